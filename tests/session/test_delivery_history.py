@@ -1,9 +1,7 @@
 """The history has the outcome that a query's client saw, whenever its coordinator is lost."""
 
-import socket
 import struct
-import threading
-from contextlib import closing, suppress
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -11,7 +9,7 @@ from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.proxy import Proxy, forward_bytes, start_thread
+from harness.proxy import HoldingProxy
 from harness.session import Store, fetch_with_id, run_in_background
 from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message
 
@@ -163,26 +161,8 @@ def test_delivery_that_outlasts_a_pause_is_recorded_as_finished(cluster, store):
     wait_until(lambda: other.fetch_rows(OUTCOME_SQL) == [("finished", None)], "its record is replaced")
 
 
-class FinalFlushProxy(Proxy):
-    """Holds the write that records a shutdown's error, until `passes_to_target` is set."""
-
-    def __init__(self, target_port):
-        self.has_write = threading.Event()
-        super().__init__(target_port)
-        self.cut(from_target=False)
-
-    def serve_connection(self, client):
-        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
-            start_thread(forward_bytes, target, client, self.passes_from_target)
-            while data := client.recv(1 << 16):
-                if b"outlasted --shutdown-timeout" in data:
-                    self.has_write.set()
-                    self.passes_to_target.wait()
-                target.sendall(data)
-
-
 def test_delivery_that_a_shutdown_has_recorded_as_failed_is_not_confirmed(data, minio, tmp_path):
-    with FinalFlushProxy(minio.port) as proxy:
+    with HoldingProxy(minio.port, b"outlasted --shutdown-timeout") as proxy:
         config = ClusterConfig(
             data=data,
             worker_count=1,
@@ -195,6 +175,6 @@ def test_delivery_that_a_shutdown_has_recorded_as_failed_is_not_confirmed(data, 
             info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
             reader = client.do_get(info.endpoints[0].ticket)
             cluster.coordinators[0].popen.terminate()
-            assert proxy.has_write.wait(30)
+            assert proxy.has_request.wait(30)
             with pytest.raises(flight.FlightError):
                 reader.read_all()

@@ -132,3 +132,21 @@ def add_worker_with_s3_proxy(cluster: Cluster, s3_port: int, delay_seconds: floa
     worker = cluster.add_worker(environment={"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"})
     cluster.wait_for_workers([worker])
     return proxy
+
+
+class HoldingProxy(Proxy):
+    """Holds each request that has `marker`, until `passes_to_target` is set."""
+
+    def __init__(self, target_port: int, marker: bytes) -> None:
+        self.marker, self.has_request = marker, threading.Event()
+        super().__init__(target_port)
+        self.cut(from_target=False)
+
+    def serve_connection(self, client: socket.socket) -> None:
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if self.marker in data:
+                    self.has_request.set()
+                    self.passes_to_target.wait()
+                target.sendall(data)

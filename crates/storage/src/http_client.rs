@@ -16,7 +16,7 @@ use object_store::client::{
 use object_store::{ClientOptions, PutPayload};
 use plimsoll_protocol::error;
 use tokio::sync::Notify;
-use tokio::time::{Sleep, sleep};
+use tokio::time::sleep;
 
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The unit in which the progress of a request's body is observed.
@@ -25,6 +25,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// The timeout of a request is extended by the time in which its buffered bytes drain at this rate.
 const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
+const TIMER_STEP_COUNT: u32 = 10;
 
 #[derive(Debug)]
 pub struct TimedClient(HttpClient);
@@ -55,10 +56,17 @@ impl TimedClient {
                 biased;
                 response = &mut execution => break response?,
                 () = progress.notified() => {}
-                () = sleep(send_timeout) => return Err(build_timeout_error(send_timeout)),
+                () = sleep_while_running(send_timeout) => return Err(build_timeout_error(send_timeout)),
             }
         };
         Ok(response.map(|body| HttpResponseBody::new(TimedBody { body, timeout, timer: None })))
+    }
+}
+
+/// Sleeps for `duration`, toward which a pause of this process counts at most a tenth.
+async fn sleep_while_running(duration: Duration) {
+    for _ in 0..TIMER_STEP_COUNT {
+        sleep(duration / TIMER_STEP_COUNT).await;
     }
 }
 
@@ -100,7 +108,7 @@ struct TimedBody {
     body: HttpResponseBody,
     timeout: Duration,
     /// Runs only while the reader waits for a frame.
-    timer: Option<Pin<Box<Sleep>>>,
+    timer: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
 }
 
 impl Body for TimedBody {
@@ -116,7 +124,7 @@ impl Body for TimedBody {
             *timer = None;
             return Poll::Ready(frame);
         }
-        ready!(timer.get_or_insert_with(|| Box::pin(sleep(*timeout))).as_mut().poll(context));
+        ready!(timer.get_or_insert_with(|| Box::pin(sleep_while_running(*timeout))).as_mut().poll(context));
         Poll::Ready(Some(Err(build_timeout_error(*timeout))))
     }
 
