@@ -5,6 +5,7 @@ import random
 import select
 import socket
 import struct
+from decimal import Decimal
 
 import pytest
 
@@ -180,6 +181,32 @@ def test_parameter_values_do_not_change_the_described_columns(cluster):
     values = struct.pack("!HHi1si4sH", 0, 2, 1, b"a", 4, b"1.25", 0)
     request += build_message(b"D", b"Ss\0") + build_message(b"B", b"\0s\0" + values) + build_execute() + SYNC
     assert exchange_messages(cluster, request) == ("1tT2DCZ", [])
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_scale"),
+    [
+        ("SELECT 0.75 * %s", None),
+        ("WITH t AS (SELECT 0.75 * %s AS price) SELECT price FROM t", None),
+        ("SELECT 0.75 UNION VALUES (%s)", None),
+        ("SELECT * FROM unnest(ARRAY[%s])", None),
+        ("SELECT price FROM (SELECT 0.75 AS price WHERE %s > 1) t", 2),
+    ],
+)
+def test_scale_is_described_unless_a_parameter_may_decide_it(connection, sql, expected_scale):
+    assert connection.execute(sql, [Decimal("1.1")]).description[0].scale == expected_scale
+
+
+def test_described_scale_cannot_change_in_a_statement_with_parameters(cluster):
+    def build_definition(value):
+        return build_message(b"Q", b"CREATE OR REPLACE VIEW rescaled AS SELECT " + value + b" AS price\0")
+
+    prepare = build_parse(b"SELECT price FROM rescaled WHERE price > $1", b"s") + build_message(b"D", b"Ss\0")
+    execute = (
+        build_message(b"B", b"\0s\0" + struct.pack("!HHi1sH", 0, 1, 1, b"1", 0)) + build_execute() + SYNC
+    )
+    request = STARTUP + build_definition(b"1.5") + prepare + execute + build_definition(b"1.25") + execute
+    assert exchange_messages(cluster, request) == ("CZ1tT2DCZCZ2EZ", ["0A000"])
 
 
 def test_commit_fails_rather_than_discard_the_rows_of_its_tag(cluster):

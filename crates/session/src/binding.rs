@@ -55,7 +55,7 @@ impl Statement {
     }
 }
 
-pub fn count_parameters(tree: &ast::Query) -> usize {
+pub fn count_parameters(tree: &impl ast::Visit) -> usize {
     let mut parameter_count = 0;
     _ = ast::visit_expressions(tree, |expr| {
         parameter_count = get_parameter_number(expr).unwrap_or(0).max(parameter_count);

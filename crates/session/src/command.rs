@@ -69,6 +69,7 @@ pub enum Command {
 pub struct Query {
     pub(crate) sql: Arc<str>,
     pub(crate) parameter_count: usize,
+    pub(crate) has_output_parameter: bool,
 }
 
 #[derive(Clone, Debug)]

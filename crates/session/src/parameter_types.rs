@@ -1,15 +1,59 @@
 //! The types of parameters that a client leaves to the server. Drivers encode each value for the type reported.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
+use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, Visit, Visitor};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
 
-use crate::binding::BindingMode;
+use crate::binding::{BindingMode, count_parameters};
 use crate::resolver::{Purpose, Resolver};
 use crate::{Session, Statement};
+
+impl Statement {
+    /// Returns whether the value of a parameter may decide the precision and scale of a column.
+    pub fn has_output_parameter(&self) -> bool {
+        self.command.get_query().is_some_and(|query| query.has_output_parameter)
+    }
+}
+
+/// Returns whether a parameter is in a select list, in `VALUES` or in a table function, at any depth.
+pub fn has_output_parameter(tree: &ast::Query) -> bool {
+    tree.visit(&mut OutputParameterFinder).is_break()
+}
+
+struct OutputParameterFinder;
+
+fn find_parameter(node: &impl Visit) -> ControlFlow<()> {
+    if count_parameters(node) > 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+impl Visitor for OutputParameterFinder {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let mut operands = vec![&*query.body];
+        while let Some(operand) = operands.pop() {
+            match operand {
+                SetExpr::SetOperation { left, right, .. } => operands.extend([&**left, &**right]),
+                SetExpr::Select(select) => find_parameter(&select.projection)?,
+                SetExpr::Query(_) => {}
+                other => find_parameter(other)?,
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        match factor {
+            TableFactor::Derived { .. } | TableFactor::NestedJoin { .. } => ControlFlow::Continue(()),
+            other => find_parameter(other),
+        }
+    }
+}
 
 impl Session {
     /// Replaces each `Type::UNKNOWN` by the type that the parameter's context implies, or by `text`.

@@ -4,13 +4,12 @@ use arrow::datatypes::Schema;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::response::CommandComplete;
-use plimsoll_pgformat::{
-    RowEncoder, RowFormat, Type, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
-};
+use plimsoll_pgformat::{RowEncoder, RowFormat, Type, ValueFormat, get_postgres_type, get_type_size};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_session::{Delivery, Interrupt, RowStream};
 
 use super::connection::Connection;
+use super::described_columns::DescribedColumns;
 use crate::SQL_COMMAND_NAME;
 
 const DATA_ROW: u8 = b'D';
@@ -56,6 +55,18 @@ impl Connection {
         schema: Option<&Schema>,
         codes: &[i16],
     ) -> Result<()> {
+        self.describe_columns(&mut DescribedColumns::default(), description, schema, codes)
+    }
+
+    /// Like [`Self::queue_description`], and fails if the client relies on `columns` and `schema` differs.
+    pub fn describe_columns(
+        &mut self,
+        columns: &mut DescribedColumns,
+        description: Description,
+        schema: Option<&Schema>,
+        codes: &[i16],
+    ) -> Result<()> {
+        columns.record_or_verify(description, schema)?;
         let schema = match (description, schema) {
             (Description::Omitted, _) | (Description::RowsOnly, None) => return Ok(()),
             (Description::Always, None) => return self.writer.queue_message(NoData::new()),
@@ -64,7 +75,7 @@ impl Connection {
         let fields = schema.fields().iter().zip(expand_formats(codes, schema.fields().len())?).map(
             |(field, format)| {
                 let (value_type, modifier) =
-                    (get_postgres_type(field.data_type()), get_type_modifier(field.data_type()));
+                    (get_postgres_type(field.data_type()), columns.get_modifier(field));
                 let name = field.name().replace('\0', " ");
                 FieldDescription::new(
                     name,

@@ -3,7 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Field, Schema};
 use parking_lot::Mutex;
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
 use plimsoll_protocol::{Result, bail};
@@ -18,13 +18,17 @@ pub struct DescribedColumns {
     /// Shared by a statement and its portals: JDBC reuses the description of one portal for the later ones.
     statement_hash: Arc<Mutex<Option<u64>>>,
     portal_hash: Option<u64>,
-    /// The precision and scale of a column can depend on the value of a parameter.
-    ignores_modifiers: bool,
+    /// Whether the precision and scale of a column can depend on the value of a parameter. They are then not sent.
+    omits_modifiers: bool,
 }
 
 impl DescribedColumns {
-    pub fn new(has_parameters: bool) -> Self {
-        Self { ignores_modifiers: has_parameters, ..Self::default() }
+    pub fn new(omits_modifiers: bool) -> Self {
+        Self { omits_modifiers, ..Self::default() }
+    }
+
+    pub fn get_modifier(&self, field: &Field) -> i32 {
+        if self.omits_modifiers { -1 } else { get_type_modifier(field.data_type()) }
     }
 
     /// Returns the state of a new portal of this statement.
@@ -36,7 +40,7 @@ impl DescribedColumns {
     pub fn record_or_verify(&mut self, description: Description, schema: Option<&Schema>) -> Result<()> {
         let mut hasher = DefaultHasher::new();
         for field in schema.iter().flat_map(|schema| schema.fields()) {
-            let modifier = (!self.ignores_modifiers).then(|| get_type_modifier(field.data_type()));
+            let modifier = self.get_modifier(field);
             (field.name(), get_postgres_type(field.data_type()).oid(), modifier).hash(&mut hasher);
         }
         let hash = hasher.finish();

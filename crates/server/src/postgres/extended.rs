@@ -92,6 +92,8 @@ impl Connection {
         }
         let statement = statements.pop().map(Arc::new);
         let parameter_count = statement.as_ref().map_or(0, |statement| statement.count_parameters());
+        let has_output_parameter =
+            statement.as_ref().is_some_and(|statement| statement.has_output_parameter());
         let mut parameter_types: Vec<_> =
             parse.type_oids.iter().map(|&oid| Type::from_oid(oid).unwrap_or(Type::UNKNOWN)).collect();
         parameter_types.resize(parameter_count.max(parameter_types.len()), Type::UNKNOWN);
@@ -112,7 +114,7 @@ impl Connection {
             PreparedStatement {
                 statement,
                 parameter_types,
-                described_columns: DescribedColumns::new(parameter_count > 0),
+                described_columns: DescribedColumns::new(has_output_parameter),
                 byte_count,
                 charge: Arc::new(charge),
             },
@@ -133,8 +135,7 @@ impl Connection {
         let nulls = Parameter::build_nulls(types);
         let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
         self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
-        self.queue_description(Description::Always, schema.as_deref(), &[])?;
-        prepared.described_columns.record_or_verify(Description::Always, schema.as_deref())?;
+        self.describe_columns(&mut prepared.described_columns, Description::Always, schema.as_deref(), &[])?;
         self.statements.insert(name, prepared);
         Ok(())
     }

@@ -155,8 +155,12 @@ impl Connection {
                 self.describe_statement(statement.as_deref(), parameters).await?
             }
         };
-        self.queue_description(Description::Always, schema.as_deref(), &portal.format_codes)?;
-        portal.described_columns.record_or_verify(Description::Always, schema.as_deref())?;
+        self.describe_columns(
+            &mut portal.described_columns,
+            Description::Always,
+            schema.as_deref(),
+            &portal.format_codes,
+        )?;
         self.portals.insert(name.into(), portal);
         Ok(())
     }
@@ -231,8 +235,12 @@ impl Connection {
         };
         let guard = rows.begin_sending(&interrupt);
         let sending = async {
-            portal.described_columns.record_or_verify(description, Some(&rows.schema))?;
-            self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
+            self.describe_columns(
+                &mut portal.described_columns,
+                description,
+                Some(&rows.schema),
+                &portal.format_codes,
+            )?;
             self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await
         };
         let row_count = guard.finish(sending.await).await?;

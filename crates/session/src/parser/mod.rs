@@ -17,6 +17,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 use self::tokens::Tokens;
 use crate::binding::count_parameters;
 use crate::command::{Command, Query, Statement};
+use crate::parameter_types::has_output_parameter;
 use crate::settings::parse_boolean;
 use crate::{Identity, Session};
 
@@ -74,7 +75,10 @@ fn parse_query(sql: &str) -> Result<Query> {
     {
         return parse_query(&format!("SELECT * FROM {rest}"));
     }
-    Ok(Query { sql: sql.into(), parameter_count: count_parameters(&*parse_tree(sql)?) })
+    let tree = parse_tree(sql)?;
+    let parameter_count = count_parameters(&*tree);
+    let has_output_parameter = parameter_count > 0 && has_output_parameter(&tree);
+    Ok(Query { sql: sql.into(), parameter_count, has_output_parameter })
 }
 
 fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result<()> {
