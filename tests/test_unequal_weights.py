@@ -15,12 +15,11 @@ from harness.process import wait_until
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
 
 EVENT_COUNT, PARCEL_COUNT, HOT_KEY = 60_000, 20_000, 7
-WORKER_COUNT, SLOW_WORKER_COUNT = 18, 2
+# A plan for fewer than 16 workers has no branch for hot keys.
+WEIGHTS = [0.375, *[1] * 8, 0.5, *[1] * 8]
 # With the 50 ms of `repeat_action`, a slow worker's speed is 0.4. Under 0.6 lowers its weight, and under 0.3
 # excludes it. Shorter pauses cost too little on contended cores, where a worker often waits anyway.
 PAUSE_SECONDS, RUN_SECONDS = 0.3, 0.15
-# A plan for fewer workers has no branch for hot keys.
-HOT_KEY_WORKER_COUNT = 16
 WEIGHT_TIMEOUT_SECONDS = 120
 SPLIT_ROW_COUNT = 50_000
 # Each worker joins its own splits with a broadcast table, so none waits for another. A page takes longer than
@@ -69,62 +68,26 @@ def tables(tmp_path_factory):
         columns = {"id": ids, "key": key_column, "bucket": ids % 128, "label": (ids % 9973).astype(str)}
         pq.write_table(pa.table(columns), directory / f"{name}.parquet", row_group_size=len(ids) // 3)
     (directory / "numbers").mkdir()
-    for index in range(6 * WORKER_COUNT):
+    for index in range(6 * len(WEIGHTS)):
         pq.write_table(
             pa.table({"id": np.arange(SPLIT_ROW_COUNT) % 2}), directory / f"numbers/{index}.parquet"
         )
     return directory
 
 
-@pytest.fixture(scope="module")
-def cluster(tables, tmp_path_factory):
-    config = ClusterConfig(
-        data=tables, worker_count=WORKER_COUNT, thread_count=1, worker_arguments=["--drain-timeout=1"]
-    )
-    with Cluster(config, tmp_path_factory.mktemp("state")) as cluster:
-        yield cluster
-        cluster.check_memory_cap()
-
-
 def fetch_weights(cluster):
     return dict(cluster.fetch_rows("SELECT pid, weight FROM system.workers WHERE state = 'active'"))
 
 
-def has_unequal_weights(cluster):
-    weights = [weight for weight in fetch_weights(cluster).values() if weight > 0]
-    return len(weights) >= HOT_KEY_WORKER_COUNT and len(set(weights)) > 1
-
-
-def pause_workers(workers):
-    for worker in workers:
-        worker.pause()
-    time.sleep(PAUSE_SECONDS)
-    for worker in workers:
-        worker.resume()
-    time.sleep(RUN_SECONDS)
-
-
-def saturate_until_weights_differ(cluster):
-    throttle = repeat_action(lambda: pause_workers(cluster.workers[:SLOW_WORKER_COUNT]), None)
-    with cluster.connect() as connection, ThreadPoolExecutor(1) as executor, closing(throttle):
-        next(throttle)
-        connection.execute("SET force_distribution = broadcast")
-        load = executor.submit(connection.execute, SATURATING_SQL)
-
-        def check_weights():
-            assert not load.done(), load.exception()
-            weights = fetch_weights(cluster)
-            for worker in cluster.workers:
-                if weights.get(worker.pid) == 0:
-                    # Other processes can make a worker an outlier. A restart ends its exclusion of 30 s.
-                    worker.stop()
-                    worker.start()
-            return has_unequal_weights(cluster)
-
-        try:
-            wait_until(check_weights, "the workers' weights are unequal", WEIGHT_TIMEOUT_SECONDS)
-        finally:
-            wait_until(lambda: connection.cancel() or load.done(), "the saturating query is cancelled")
+@pytest.fixture(scope="module")
+def cluster(tables, tmp_path_factory):
+    config = ClusterConfig(data=tables, worker_count=0, thread_count=1)
+    with Cluster(config, tmp_path_factory.mktemp("state")) as cluster:
+        for weight in WEIGHTS:
+            cluster.add_worker(f"--reported-speed={weight}")
+        wait_until(lambda: sorted(fetch_weights(cluster).values()) == sorted(WEIGHTS), "the weights are set")
+        yield cluster
+        cluster.check_memory_cap()
 
 
 @pytest.mark.parametrize("routing", ["direct", "relay"])
@@ -132,14 +95,33 @@ def saturate_until_weights_differ(cluster):
 def test_answer_is_exact_with_unequal_weights(cluster, connection, tables, name, routing):
     expected_rows = use_postgres_dialect(connect_duckdb(tables)).execute(QUERIES[name]).fetchall()
     connection.execute(f"SET force_distribution = hash; SET force_routing = {routing}")
+    assert sorted(fetch_weights(cluster).values()) == sorted(WEIGHTS)
+    rows = connection.execute(QUERIES[name]).fetchall()
+    assert sorted(fetch_weights(cluster).values()) == sorted(WEIGHTS)
+    assert_same_rows(rows, expected_rows, ordered=name.startswith("sort"))
 
-    def check_answer():
-        """Compare every answer, and return whether the weights were unequal both before and after it."""
-        if not has_unequal_weights(cluster):
-            saturate_until_weights_differ(cluster)
-        rows = connection.execute(QUERIES[name]).fetchall()
-        is_still_unequal = has_unequal_weights(cluster)
-        assert_same_rows(rows, expected_rows, ordered=name.startswith("sort"))
-        return is_still_unequal
 
-    wait_until(check_answer, "the query has run with unequal weights", WEIGHT_TIMEOUT_SECONDS)
+def pause_worker(worker):
+    worker.pause()
+    time.sleep(PAUSE_SECONDS)
+    worker.resume()
+    time.sleep(RUN_SECONDS)
+
+
+def test_throttled_worker_gets_a_lower_weight(tables, tmp_path):
+    with Cluster(ClusterConfig(data=tables, worker_count=3, thread_count=1), tmp_path) as cluster:
+        throttled_worker = cluster.workers[0]
+        throttle = repeat_action(lambda: pause_worker(throttled_worker), None)
+        with cluster.connect() as connection, ThreadPoolExecutor(1) as executor, closing(throttle):
+            next(throttle)
+            connection.execute("SET force_distribution = broadcast")
+            load = executor.submit(connection.execute, SATURATING_SQL)
+
+            def has_lower_weight():
+                assert not load.done(), load.exception()
+                return 0 < fetch_weights(cluster)[throttled_worker.pid] < 1
+
+            try:
+                wait_until(has_lower_weight, "the worker has a lower weight", WEIGHT_TIMEOUT_SECONDS)
+            finally:
+                wait_until(lambda: connection.cancel() or load.done(), "the saturating query is cancelled")

@@ -70,6 +70,10 @@ pub struct WorkerConfig {
     #[arg(long, hide = true)]
     pub minimum_credit: bool,
 
+    /// Report this CPU speed instead of the measured speeds. It only changes the worker's weight, so it is for tests
+    #[arg(long, hide = true, value_name = "RATE")]
+    pub reported_speed: Option<f64>,
+
     /// Fail a query as soon as it holds this much more memory than it has reserved
     // Off by default, because it slows every allocation and its tables are outside the cap. Tests turn it on to
     // find accounting bugs long before they abort a worker: see journal/memory-audit.md.

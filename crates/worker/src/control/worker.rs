@@ -12,6 +12,7 @@ use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
+use plimsoll_protocol::speed::Speed;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, TableStorage};
 use plimsoll_spill::{DiskBuffers, SpillDirectory};
@@ -193,6 +194,8 @@ impl Worker {
             self.spill_directory.get_counters(),
             self.transport.get_metrics(),
         );
+        let build_speeds = |rate| [Some(Speed { rate, is_saturated: true }), None, None];
+        let speeds = self.config.reported_speed.map_or(speeds, build_speeds);
         if speeds.iter().any(Option::is_some) {
             let frame = encode_message(&WorkerMessage::Speeds(speeds));
             self.control.lock().connections.values().for_each(|(frames, _)| _ = frames.send(frame.clone()));
