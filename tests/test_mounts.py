@@ -1,11 +1,13 @@
 """A detached, hung or full file system loses nothing, and stops only the queries that need it."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -18,7 +20,7 @@ from harness.mounts import (
     run_in_namespace,
     start_in_namespace,
 )
-from harness.process import run_command, wait_until
+from harness.process import is_listening, read_proc_field, run_command, wait_until
 from harness.session import raises_sqlstate
 
 SPILLED_ROW_COUNT = 6_000_000
@@ -130,14 +132,127 @@ def test_detached_store_confirms_nothing_and_recovers(tmp_path, has_catalog):
         assert (tmp_path / "disk/store/exports/one.csv").read_text() == "1\n"
 
 
-@pytest.mark.parametrize("subdirectory", ["store", ""], ids=["below", "at"])
-def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, subdirectory):
+def restart_without_mount(cluster):
+    """Restart the coordinator of `start_with_mount` outside its namespace. Return whether it has started."""
+    [coordinator] = cluster.coordinators
+    coordinator.kill()
+    if coordinator.command[0] == "unshare":
+        del coordinator.command[:6]
+    coordinator.start()
+    wait_until(lambda: is_listening(cluster.port) or not coordinator.is_running(), "the process has a port")
+    try:
+        cluster.connect().close()
+    except psycopg.OperationalError:
+        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited")
+    return coordinator.is_running()
+
+
+def delete_mount_record(error_message):
+    Path(re.findall(r"is not mounted; mount it, or delete (\S+) to use", error_message)[-1]).unlink()
+
+
+@pytest.mark.parametrize("local_content", ["nothing", "no directory", "a file", "another store"])
+def test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start(tmp_path, local_content):
+    mount_point = tmp_path / "mount point"
+    config = ClusterConfig(store=mount_point / "store", worker_count=0)
+    if local_content == "another store":
+        with Cluster(config, tmp_path / "earlier"):
+            wait_until((config.store / "probe").exists, "the store has been used")
+    with start_with_mount(tmp_path, config) as cluster:
+        [coordinator] = cluster.coordinators
+        cluster.execute("CREATE VIEW earlier AS SELECT 1")
+        mounting_command = list(coordinator.command)
+        if local_content == "a file":
+            (mount_point / "NOT_MOUNTED").touch()
+        elif local_content == "no directory":
+            mount_point.rmdir()
+        local_paths = set(mount_point.rglob("*"))
+        assert not restart_without_mount(cluster)
+        assert set(mount_point.rglob("*")) == local_paths
+        mount_point.mkdir(exist_ok=True)
+        coordinator.command = mounting_command
+        coordinator.start()
+        coordinator.wait_for_port(cluster.port)
+        assert cluster.fetch_rows("TABLE earlier") == [(1,)]
+        delete_mount_record(coordinator.read_log())
+        assert restart_without_mount(cluster)
+
+
+def test_store_is_deleted_or_restored_without_its_former_mount(tmp_path):
+    store = tmp_path / "mount point/store"
+    with start_with_mount(tmp_path, ClusterConfig(store=store)) as cluster:
+        [coordinator] = cluster.coordinators
+        coordinator.kill()
+        shutil.rmtree(tmp_path / "disk/store")
+        coordinator.start()
+        cluster.wait_until_whole()
+        cluster.execute("CREATE VIEW earlier AS SELECT 1")
+        coordinator.kill()
+        shutil.copytree(tmp_path / "disk/store", store, ignore=shutil.ignore_patterns("probe"))
+        for index in range(2):
+            assert restart_without_mount(cluster)
+            cluster.execute(f"COPY (TABLE earlier) TO '{index}.csv'")
+            wait_until((store / "probe").exists, "the store has been used")
+
+
+def test_directory_that_a_sandbox_has_mounted_on_itself_is_not_missed(tmp_path):
+    require_mount_namespace()
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        restart_in_namespace(cluster, cluster.coordinators[0], f"mount --bind {tmp_path} {tmp_path}")
+        cluster.execute("CREATE VIEW earlier AS SELECT 1")
+        assert restart_without_mount(cluster)
+        assert cluster.fetch_rows("TABLE earlier") == [(1,)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+def test_files_under_a_bare_mount_point_permit_no_export_or_query(tmp_path, is_restarted):
+    mount_point = tmp_path / "mount point"
+    write_table(mount_point / "events", [0])
+    write_table(tmp_path / "disk/events")
+    statements = ["TABLE events", "TABLE one_file", "COPY (SELECT 1) TO 'one.csv'"]
+    config = ClusterConfig(coordinator_arguments=[f"--export-location={mount_point}"])
+    with start_with_mount(tmp_path, config) as cluster:
+        cluster.execute(f"CREATE EXTERNAL TABLE events LOCATION '{mount_point}/events'")
+        cluster.execute(f"CREATE EXTERNAL TABLE one_file LOCATION '{mount_point}/events/0.parquet'")
+        if is_restarted:
+            assert restart_without_mount(cluster)
+        else:
+            run_in_namespace(cluster.coordinators[0], "umount", "--lazy", mount_point)
+        for sql in statements:
+            with pytest.raises(psycopg.errors.IoError, match="is not mounted") as failure:
+                cluster.execute(sql)
+        delete_mount_record(str(failure.value))
+        cluster.execute(statements[-1])
+        assert (mount_point / "one.csv").read_text() == "1\n"
+
+
+def test_link_in_data_to_a_detached_mount_is_a_storage_error(tmp_path):
+    write_table(tmp_path / "disk/archive")
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/archive").symlink_to(tmp_path / "mount point/archive")
+    columns_sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'archive'"
+    with start_with_mount(tmp_path, ClusterConfig(data=tmp_path / "data")) as cluster:
+        with detach_mount(cluster, tmp_path):
+            for sql in (columns_sql, "TABLE archive"):
+                with raises_sqlstate("58030", "is not mounted"):
+                    cluster.execute(sql)
+        assert cluster.fetch_rows(columns_sql) == [("value",)]
+
+
+@pytest.mark.parametrize(
+    ("subdirectory", "configured_path"),
+    [("store", "mount"), ("", "mount"), ("store", "parent_link/mount"), ("store", "link")],
+    ids=["below", "at", "through-link", "link"],
+)
+def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, subdirectory, configured_path):
     require_mount_namespace()
     if not Path("/etc/fstab").exists():
         pytest.skip("needs /etc/fstab as a mount point")
     mount_point = tmp_path / "mount"
     mount_point.mkdir()
-    (tmp_path / "fstab").write_text(f"server:/export {mount_point} nfs nofail 0 0\n")
+    (tmp_path / "link").symlink_to("mount")
+    (tmp_path / "parent_link").symlink_to(".")
+    (tmp_path / "fstab").write_text(f"server:/export {tmp_path / configured_path} nfs nofail 0 0\n")
     config = ClusterConfig(store=mount_point / subdirectory, worker_count=0)
     with Cluster(config, tmp_path) as cluster:
         [coordinator] = cluster.coordinators
@@ -216,8 +331,40 @@ def test_hung_link_in_data_delays_no_other_table_or_its_metadata(tmp_path):
             sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'numbers'"
             assert cluster.fetch_rows(sql) == [("value",)]
         with hang_directory(cluster.coordinators[0], tmp_path / "data"):
-            assert cluster.fetch_value("SELECT count(*) FROM managed") == 3
+            for name in ("managed", "generate_series(1, 3)"):
+                assert cluster.fetch_value(f"SELECT count(*) FROM {name}") == 3
             cluster.execute("DROP TABLE managed")
+
+
+def test_table_with_a_cycle_of_links_hides_no_other_tables_columns(tmp_path):
+    for name in ("healthy", "cyclic"):
+        write_table(tmp_path / "data" / name)
+    (tmp_path / "data/cyclic/link").symlink_to("link")
+    with Cluster(ClusterConfig(data=tmp_path / "data", worker_count=1), tmp_path) as cluster:
+        assert ("healthy",) in cluster.fetch_rows("SELECT table_name FROM information_schema.columns")
+        with raises_sqlstate("22000", "loop"):
+            cluster.execute("TABLE cyclic")
+
+
+def test_paths_on_a_hung_mount_do_not_each_keep_a_thread(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    write_table(tmp_path / "data/numbers")
+    (tmp_path / "mount").mkdir()
+    config = ClusterConfig(
+        tmp_path / "data", 1, coordinator_arguments=[f"--export-location={tmp_path}/mount"]
+    )
+    with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(30) as executor:
+        [coordinator] = cluster.coordinators
+
+        def submit_export(index):
+            with cluster.connect(options="-cstatement_timeout=200") as connection, raises_sqlstate("57014"):
+                connection.execute(f"COPY (SELECT 1) TO '{index}.csv'")
+
+        restart_in_namespace(cluster, coordinator)
+        with hang_directory(coordinator, tmp_path / "mount"):
+            list(executor.map(submit_export, range(1200)))
+            assert read_proc_field(coordinator.pid, "status", "Threads") < 700
+            assert cluster.fetch_value("SELECT count(*) FROM numbers") == 3
 
 
 def test_several_small_spill_quotas_are_no_fault(spilling_cluster):

@@ -134,6 +134,33 @@ def test_worker_without_credentials_is_left_out(data, minio, tmp_path):
         check_fault_is_hidden(cluster, data, "no S3 credentials")
 
 
+class ReplacingProxy(Proxy):
+    """Answers the first read of a Parquet file as if the file had been replaced since it was listed."""
+
+    has_replaced = False
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"GET ") and b".parquet HTTP/" in data and not self.has_replaced:
+                    self.has_replaced = True
+                    client.sendall(b"HTTP/1.1 412 Precondition Failed\r\nContent-Length: 0\r\n\r\n")
+                else:
+                    target.sendall(data)
+
+
+def test_replaced_file_fails_no_query_of_column_metadata(minio, tmp_path):
+    (tmp_path / "data/numbers").mkdir(parents=True)
+    pq.write_table(pa.table({"value": [1]}), tmp_path / "data/numbers/0.parquet")
+    with ReplacingProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        data_url = minio.upload_directory(tmp_path / "data", tmp_path.name)
+        with Cluster(ClusterConfig(data_url, 0, environment=environment), tmp_path) as cluster:
+            sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'numbers'"
+            assert (cluster.fetch_rows(sql), proxy.has_replaced) == ([("value",)], True)
+
+
 @pytest.mark.parametrize(("location", "reason"), [("data", "was removed"), ("store", "is it mounted")])
 def test_worker_without_a_mount_is_left_out(data, tmp_path, location, reason):
     require_mount_namespace()

@@ -12,7 +12,10 @@ which moved to `storage`. The progress of a body is seen only up to the socket's
 includes the time in which that drains at 128 KiB/s. After 3 s, a worker also sends parts of 32 KiB to a multipart upload that it later aborts. An unanswered
 probe is a stall after 15 s.
 
-**Still open.** The timeout is too short where a proxy buffers the body and forwards it more slowly: `tests/known_bugs/H25_very_slow_buffered_upload.py`.
+**No fix is possible** within the 60 s promise where a proxy buffers the body and forwards it more slowly (`tests/known_bugs/H25_very_slow_buffered_upload.py`, and
+`test_storage_issues.py` there for an export). Take one proxy that answers a large request after 70 s, and one that never does. Both accept its bytes at once and answer every
+small request alike, so for 70 s the client sees the same. The second must end the attempt within 60 s, and that ends it with the first too. Smaller requests would
+show progress, but S3 takes no chunk under 5 MiB, an export is one object, and a table of tiny files would outlast the fault.
 
 **Failed attempt.** The probes measured the link's rate, and the timeout covered the body at half that rate. The store tester (a model) found that a hung
 upload on a link of 100 kB/s then delayed its query for over 60 s. A client cannot tell that from a slow proxy, and the 60 s promise prevails, so the

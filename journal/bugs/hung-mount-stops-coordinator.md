@@ -11,6 +11,6 @@ against the configured roots one after another.
 **Fix.** Listings, footers and the resolution of links run on their own pool (`run_file_access`), and a path gets no new thread while an
 abandoned access to it is in progress. The roots are resolved concurrently.
 
-**Left.** 4,096 different hung paths would exhaust that pool, and with it the planning of tables in directories.
+**Later.** 4,096 different hung paths [exhausted that pool](one-location-fails-other-statements.md).
 
 **Tests.** `test_hung_mount_fails_only_its_own_tables` in `tests/test_storage_faults.py`, and that in `storage/src/blocking.rs`.

@@ -113,7 +113,7 @@ class Coordinator(Process, Endpoint):
             data=config.data,
             store=config.store or state_directory / "store",
         )
-        environment = dict(config.environment)
+        environment = {"STATE_DIRECTORY": str(state_directory.absolute()), **config.environment}
         if config.clock_offset_seconds:
             # Every coordinator loads the library, so that its overhead is the same on all.
             environment |= build_faketime_environment(config.clock_offset_seconds if index == 0 else 0)
@@ -259,7 +259,7 @@ class SupervisedCluster(Process, Endpoint):
                 *config.coordinator_arguments,
             ],
             state_directory / "cluster.log",
-            environment=config.environment,
+            environment={"STATE_DIRECTORY": str(state_directory.absolute()), **config.environment},
             cores=config.cores,
         )
 

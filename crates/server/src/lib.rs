@@ -19,6 +19,7 @@ use plimsoll_link::Link;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::TableStorage;
 use plimsoll_session::Service;
+use plimsoll_storage::load_mount_points;
 use plimsoll_store::Store;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -63,6 +64,7 @@ impl Coordinator {
         let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
         let storage = TableStorage::new(Handle::current(), || ());
         let store = Store::open(&storage, store_location).await?;
+        load_mount_points(store.get_url()).await;
         store.initialize_and_verify_format().await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
         let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use plimsoll_protocol::{ErrorKind, Result, bail};
-use plimsoll_storage::normalize_url;
+use plimsoll_storage::{is_local, normalize_url};
 use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
 use crate::ServiceConfig;
@@ -38,6 +38,11 @@ impl Locations {
         let writable =
             normalize_roots("--export-location", exports, &[Overlap::Reserved, Overlap::Unreserved]).await?;
         let readable = [&data[..], &external, &writable].concat();
+        for url in readable.iter().filter(|url| is_local(url)).cloned() {
+            // This records the location's mount before its first use, which reports any error.
+            let storage = store.get_storage().clone();
+            tokio::spawn(async move { storage.describe_file(&url).await });
+        }
         Ok(Self { data: data.into_iter().next(), readable, writable, store_boundary })
     }
 

@@ -1,6 +1,7 @@
 //! Opens the relations that one query names, each once, so that all its attempts read the same files.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -13,6 +14,8 @@ use datafusion::common::TableReference;
 use datafusion::datasource::ViewTable;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{ObjectName, TableFactor, Visit, Visitor};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
@@ -33,6 +36,8 @@ use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEM
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
+/// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
+const MAX_REOPEN_COUNT: usize = 3;
 const MAX_VIEW_DEPTH: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,7 +125,13 @@ impl<'a> Resolver<'a> {
     }
 
     pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
-        let provider = self.open_relation(name, 0).await?;
+        let mut outcome = self.open_relation(name, 0).await;
+        for _ in 0..MAX_REOPEN_COUNT {
+            if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SourceChanged) {
+                outcome = self.open_relation(name, 0).await;
+            }
+        }
+        let provider = outcome?;
         if provider.get_logical_plan().is_none() {
             let fields = provider.schema().fields().clone();
             let remove_metadata =
@@ -252,7 +263,10 @@ impl<'a> Resolver<'a> {
     fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<Arc<LogicalPlan>>> {
         async move {
             let opening = try_join_all(
-                query.references.iter().map(|reference| self.register_relation(reference, depth)),
+                query
+                    .references
+                    .iter()
+                    .map(|reference| self.register_relation(reference, &query.statement, depth)),
             );
             if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
             create_logical_plan(&self.state, query.statement).await
@@ -260,11 +274,16 @@ impl<'a> Resolver<'a> {
         .boxed()
     }
 
-    async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
+    async fn register_relation(
+        &self,
+        reference: &TableReference,
+        statement: &Statement,
+        depth: usize,
+    ) -> Result<()> {
         let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
         let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
         let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
-        if schema.table_exist(name) || self.is_table_function(name).await? {
+        if schema.table_exist(name) || self.is_table_function(name, statement).await? {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
@@ -293,10 +312,13 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    /// A relation may have the name of a table function.
-    async fn is_table_function(&self, name: &str) -> Result<bool> {
-        Ok(self.state.table_functions().contains_key(name)
-            && !self.get_namespace().await?.has_relation(name).await?)
+    /// A relation may have the name of a table function. The search for one would wait for a hung `--data`.
+    async fn is_table_function(&self, name: &str, statement: &Statement) -> Result<bool> {
+        if !self.state.table_functions().contains_key(name) {
+            return Ok(false);
+        }
+        let namespace = self.get_namespace().await?;
+        Ok(is_always_called(statement, name) || !namespace.has_relation(name).await?)
     }
 
     async fn open_table(
@@ -318,6 +340,30 @@ impl<'a> Resolver<'a> {
         let plan = create_logical_plan(&self.state, query.statement).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
+}
+
+/// Returns whether `statement` has `name` in `FROM` only without a schema and with arguments.
+fn is_always_called(statement: &Statement, name: &str) -> bool {
+    struct RelationFinder<'a>(&'a str);
+
+    impl Visitor for RelationFinder<'_> {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+            match factor {
+                TableFactor::Table { name: ObjectName(parts), args, .. }
+                    if (args.is_none() || parts.len() > 1)
+                        && let Some(identifier) = parts.last().and_then(|part| part.as_ident())
+                        && identifier.value.eq_ignore_ascii_case(self.0) =>
+                {
+                    ControlFlow::Break(())
+                }
+                _ => ControlFlow::Continue(()),
+            }
+        }
+    }
+
+    matches!(statement, Statement::Statement(tree) if tree.visit(&mut RelationFinder(name)).is_continue())
 }
 
 /// Returns the column names of a new relation: `overrides`, and then those of the query's remaining columns.

@@ -18,6 +18,9 @@ use crate::FILE_SCHEME;
 use crate::mounts::MOUNT_TABLE_PATH;
 
 const MAX_THREAD_COUNT: usize = 4096;
+/// Beyond this many hung paths, a further path gets a thread only once its ancestors answer. Paths on one mount share
+/// the accesses to those.
+const MAX_HUNG_PATH_COUNT: usize = 256;
 /// Linux's limit for one path.
 pub const MAX_LINK_COUNT: usize = 40;
 /// A component of a blocked path that takes longer counts as being on the hung mount.
@@ -86,23 +89,39 @@ pub async fn run_file_access<T: Send + 'static>(
     access: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T> {
     let is_blocked = BLOCKING_ACCESSES.lock().get(url).is_some_and(BlockingAccess::is_running);
-    let link_targets = match url.strip_prefix(FILE_SCHEME) {
-        Some(path) if is_blocked => read_link_targets(path.into()).await,
-        _ => Vec::new(),
-    };
+    let mut link_targets = Vec::new();
+    if let Some(path) = url.strip_prefix(FILE_SCHEME).filter(|_| is_blocked || has_many_hung_paths()) {
+        link_targets = loop {
+            let (targets, has_answered) = read_link_targets(path.into()).await;
+            if has_answered || !has_many_hung_paths() {
+                break targets;
+            }
+        };
+    }
     run_on_thread(url, link_targets, access).await
 }
 
-/// Returns the targets of the symbolic links through which `path` resolves, as far as its mounts answer.
-async fn read_link_targets(mut path: PathBuf) -> Vec<PathBuf> {
+/// Starts `access` at once, so the caller must bound how many can hang.
+pub fn spawn_file_access(access: Box<dyn FnOnce() + Send>) {
+    THREADS.spawn_blocking(access);
+}
+
+fn has_many_hung_paths() -> bool {
+    let accesses = BLOCKING_ACCESSES.lock();
+    accesses.values().filter(|access| access.is_running()).nth(MAX_HUNG_PATH_COUNT).is_some()
+}
+
+/// Returns the targets of the symbolic links through which `path` resolves, as far as its mounts answer, and whether
+/// all of them have.
+async fn read_link_targets(mut path: PathBuf) -> (Vec<PathBuf>, bool) {
     let (mut targets, mut resolved_count) = (Vec::new(), 0);
     while resolved_count < path.components().count() && targets.len() < MAX_LINK_COUNT {
         resolved_count += 1;
         let prefix = PathBuf::from_iter(path.components().take(resolved_count));
         let (name, link) = (format!("link {}", prefix.display()), prefix.clone());
-        match tokio::time::timeout(LINK_TIMEOUT, run_on_thread(&name, Vec::new(), move || link.read_link()))
-            .await
-        {
+        // Only the first call reaches the server of a mount's root directory.
+        let read_link = move || link.symlink_metadata().and_then(|_| link.read_link());
+        match tokio::time::timeout(LINK_TIMEOUT, run_on_thread(&name, Vec::new(), read_link)).await {
             Ok(Ok(Ok(target))) => {
                 let remainder = PathBuf::from_iter(path.components().skip(resolved_count));
                 path = prefix.parent().unwrap_or(Path::new("/")).join(&target).join(remainder);
@@ -110,10 +129,10 @@ async fn read_link_targets(mut path: PathBuf) -> Vec<PathBuf> {
                 targets.push(target);
             }
             Ok(_) => {}
-            Err(_) => break,
+            Err(_) => return (targets, false),
         }
     }
-    targets
+    (targets, true)
 }
 
 async fn run_on_thread<T: Send + 'static>(

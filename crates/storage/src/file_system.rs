@@ -8,7 +8,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -37,6 +37,7 @@ fn convert_io_error(source: io::Error) -> Error {
     match source.kind() {
         ErrorKind::PermissionDenied => error!(PermissionDenied, "{source}"),
         ErrorKind::UnexpectedEof => error!(SourceChanged, "the file was truncated during the query"),
+        _ if source.raw_os_error() == Some(libc::ELOOP) => error!(InvalidData, "symbolic links form a loop"),
         _ => error!(Io, "{source}"),
     }
 }
@@ -67,9 +68,7 @@ fn build_entry(name: &str, metadata: &Metadata) -> FileEntry {
 
 pub(crate) fn describe_file(path: &Path) -> Result<Option<FileEntry>> {
     let metadata = allow_missing(fs::metadata(path))?.filter(Metadata::is_file);
-    if metadata.is_none() {
-        check_mount(path)?;
-    }
+    check_mount(path)?;
     Ok(metadata.zip(path.file_name()).map(|(metadata, name)| build_entry(&name.to_string_lossy(), &metadata)))
 }
 
@@ -93,6 +92,7 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
         (allow_missing(fs::metadata(path))?, allow_missing(fs::read_dir(path))?)
     else {
         if path.is_symlink() && !path.exists() {
+            check_mount(path)?;
             bail!(UndefinedTable, "the target of the symbolic link does not exist");
         }
         if path.to_string_lossy().contains(char::REPLACEMENT_CHARACTER) && !path.exists() {
@@ -156,6 +156,18 @@ pub(crate) fn preview_directory(path: &Path) -> Result<Option<Preview>> {
     };
     let names: Option<Vec<String>> = allow_missing(fs::read_dir(path).and_then(read_names))?;
     Ok(names.map(|names| Preview { is_complete: names.len() < PREVIEW_NAME_COUNT, names }))
+}
+
+/// Resolves the symbolic links in the part of `path` that exists, including one whose target does not exist yet.
+pub fn resolve_links(path: &Path, link_limit: usize) -> Option<PathBuf> {
+    let existing = path.ancestors().find(|ancestor| ancestor.symlink_metadata().is_ok())?;
+    let resolved = match (existing.canonicalize(), existing.read_link()) {
+        (Ok(resolved), _) => resolved,
+        (_, Ok(target)) => resolve_links(&existing.parent()?.join(target), link_limit.checked_sub(1)?)?,
+        // It was removed meanwhile.
+        _ => resolve_links(existing, link_limit.checked_sub(1)?)?,
+    };
+    Some(resolved.join(path.strip_prefix(existing).ok()?))
 }
 
 /// Resolves the symbolic links in `url`, if it is a file URL that exists.

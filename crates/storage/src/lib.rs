@@ -10,6 +10,7 @@ mod fetcher;
 mod file_system;
 mod http_client;
 mod listing;
+mod mount_record;
 mod mounts;
 mod response;
 
@@ -26,15 +27,15 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::access::{Access, AccessTracker};
-pub use crate::blocking::{MAX_LINK_COUNT, run_file_access};
+pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
 pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{
-    add_checksum, describe_link_target, follow_links, open_version, read_local_range,
+    add_checksum, describe_link_target, follow_links, open_version, read_local_range, resolve_links,
 };
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
-pub use crate::mounts::{check_mount, check_new_store_mount};
+pub use crate::mounts::{check_mount, check_new_store_mount, load_mount_points, replace_recorded_mounts};
 pub use crate::response::send_request;
 
 const FILE_SCHEME: &str = "file://";
@@ -70,7 +71,6 @@ pub struct Location {
 impl Storage {
     /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
     pub fn new(runtime: Handle, before_io: fn()) -> Self {
-        mounts::record_mount_points();
         let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
         Self {
             runtime,

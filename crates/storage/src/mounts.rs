@@ -1,18 +1,30 @@
-//! Tells the mount point of a detached file system from an ordinary empty directory.
+//! Tells the mount point of a detached file system from an ordinary directory.
 //!
-//! A directory is *detached* if it holds no visible file and nothing is mounted on it, although this process has seen a mount there
-//! or `/etc/fstab` configures one. Reading it would omit rows, and a file written below it would vanish at the remount.
+//! Reading it would omit rows, and a file written below it would vanish at the remount. A directory on which nothing is
+//! mounted is *detached* in two cases:
+//!
+//! - The [`MountRecord`] shows that the cluster's files were on a mount there, and it is not that mount's root directory.
+//! - It holds no visible file, although this process has seen a mount there or `/etc/fstab` configures one.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::DirEntry;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail};
 
+use crate::file_system::resolve_links;
+use crate::mount_record::{MOUNT_RECORD, MountRecord};
+use crate::{FILE_SCHEME, MAX_LINK_COUNT, limit_request, run_file_access};
+
 pub(crate) const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
+/// A start waits this long for the links of a configured mount point, which may lead into an unrelated hung mount.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 static KNOWN_MOUNT_POINTS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
@@ -46,11 +58,31 @@ fn read_mount_points(table_path: &str, field_index: usize) -> std::io::Result<BT
     std::fs::read(table_path).map(|table| parse_mount_points(&table, field_index))
 }
 
-/// Adds the configured and the current mount points to the known ones.
-pub(crate) fn record_mount_points() {
-    for mount_points in [read_mount_points("/etc/fstab", 1), read_mount_points(MOUNT_TABLE_PATH, 4)] {
-        KNOWN_MOUNT_POINTS.lock().extend(mount_points.unwrap_or_default());
+/// Loads the [`MountRecord`] of the store at `store_url`, and adds the configured and the current mount points to the
+/// known ones.
+pub async fn load_mount_points(store_url: &str) {
+    let current = read_mount_points(MOUNT_TABLE_PATH, 4).unwrap_or_default();
+    let configured = read_mount_points("/etc/fstab", 1).unwrap_or_default();
+    KNOWN_MOUNT_POINTS.lock().extend(current.union(&configured).cloned());
+    join_all((&configured - &current).into_iter().map(add_link_target)).await;
+    let store_url = store_url.to_owned();
+    let load_record =
+        move || MountRecord::load_for_store(&store_url).map(|record| _ = MOUNT_RECORD.set(record));
+    let name = "the state directory";
+    if limit_request(name, run_file_access(name, load_record)).await != Ok(Ok(Some(()))) {
+        tracing::warn!(
+            "there is no usable state directory, so a missing mount may go unnoticed after a restart"
+        );
     }
+}
+
+async fn add_link_target(path: PathBuf) {
+    let url = format!("{FILE_SCHEME}{}", path.display());
+    let add_target = move || {
+        let target = resolve_links(&path, MAX_LINK_COUNT);
+        KNOWN_MOUNT_POINTS.lock().extend(target);
+    };
+    _ = tokio::time::timeout(RESOLUTION_TIMEOUT, run_file_access(&url, add_target)).await;
 }
 
 /// Whether a visible file is in `directory` at any depth, other than at or below an excluded path. A write that races
@@ -64,7 +96,8 @@ fn has_visible_file(directory: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> bo
     directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_match))
 }
 
-/// Fails if `path` is at or below a detached directory. It may block on the file system of `path`.
+/// Fails if `path` is at or below a detached directory, and otherwise records its mount. It may block on the file
+/// system of `path`.
 pub fn check_mount(path: &Path) -> Result<()> {
     check_ancestors(path, &|_| false)
 }
@@ -80,21 +113,34 @@ pub fn check_new_store_mount(path: &Path, own_names: &[&str]) -> Result<()> {
     })
 }
 
+/// Records that the directories above `path` have taken the place of the mounts that were there.
+pub fn replace_recorded_mounts(path: &Path) {
+    let (Some(record), Ok(path)) = (MOUNT_RECORD.get(), path.canonicalize()) else { return };
+    for directory in path.ancestors().filter(|directory| record.get_root_inode(directory).is_some()) {
+        read_inode(directory).inspect(|&inode| record.set_root_inode(directory, inode));
+    }
+}
+
+fn read_inode(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|metadata| metadata.ino())
+}
+
 fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<()> {
-    let Some(existing) = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) else {
-        return Ok(());
-    };
+    let Some(path) = resolve_links(path, MAX_LINK_COUNT) else { return Ok(()) };
     let known = {
         let mount_points = KNOWN_MOUNT_POINTS.lock();
-        existing.ancestors().find(|ancestor| mount_points.contains(*ancestor))
+        path.ancestors().find(|ancestor| mount_points.contains(*ancestor))
     };
-    // Opening the directory can trigger an automount, so it precedes the read of the mount table.
-    let is_readable = known.is_some_and(|directory| directory.read_dir().is_ok());
+    // Opening a directory can trigger an automount, so it precedes the read of the mount table.
+    _ = path.read_dir();
+    let known = known.filter(|directory| directory.read_dir().is_ok());
     let Ok(mount_points) = read_mount_points(MOUNT_TABLE_PATH, 4) else { return Ok(()) };
-    if let Some(directory) = known.filter(|_| is_readable)
-        && !existing
-            .ancestors()
-            .any(|ancestor| ancestor.starts_with(directory) && mount_points.contains(ancestor))
+    let mount_point = path.ancestors().find(|ancestor| mount_points.contains(*ancestor));
+    let unmounted = Vec::from_iter(path.ancestors().take_while(|&ancestor| Some(ancestor) != mount_point));
+    if let Some(record) = MOUNT_RECORD.get() {
+        check_recorded_mounts(record, &unmounted)?;
+    }
+    if let Some(directory) = known.filter(|directory| unmounted.contains(directory))
         && !has_visible_file(directory, is_excluded)
     {
         bail!(
@@ -103,8 +149,34 @@ fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<(
             directory.display()
         );
     }
+    if let Some((record, mount_point)) = MOUNT_RECORD.get().zip(mount_point)
+        && mount_point.parent().is_some()
+        && let Some(inode) = read_inode(mount_point)
+    {
+        record.set_root_inode(mount_point, inode);
+    }
     KNOWN_MOUNT_POINTS.lock().extend(mount_points);
     Ok(())
+}
+
+/// Fails if `record` has a mount at one of the `unmounted` directories. A sandbox mounts a directory on itself, so one
+/// with the recorded inode number has lost nothing.
+fn check_recorded_mounts(record: &MountRecord, unmounted: &[&Path]) -> Result<()> {
+    let is_detached = |directory| {
+        record.get_root_inode(directory).is_some_and(|inode| read_inode(directory) != Some(inode))
+    };
+    if unmounted.iter().any(|directory| is_detached(directory)) {
+        record.reload_entries();
+    }
+    match unmounted.iter().find(|directory| is_detached(directory)) {
+        Some(directory) => bail!(
+            Io,
+            "the file system at {} is not mounted; mount it, or delete {} to use the local directory",
+            directory.display(),
+            record.path.display()
+        ),
+        None => Ok(()),
+    }
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{MAX_LINK_COUNT, limit_file_request, normalize_url, run_file_access};
+use plimsoll_storage::{MAX_LINK_COUNT, limit_file_request, normalize_url, resolve_links, run_file_access};
 
 use crate::Store;
 use crate::layout::{EXPORT_PREFIX, list_reserved_names};
@@ -78,24 +78,12 @@ async fn canonicalize_url(location: String, store_directory: Option<PathBuf>) ->
     let url = normalize_url(&location)?;
     let Some(path) = url.strip_prefix("file://").map(PathBuf::from) else { return Ok(url.into()) };
     let resolve_path = move || {
-        let path = follow_links(&path, MAX_LINK_COUNT)?;
+        let path = resolve_links(&path, MAX_LINK_COUNT)?;
         Some(store_directory.and_then(|directory| rebase_on_directory(&path, &directory)).unwrap_or(path))
     };
     let resolved = limit_file_request(&url, run_file_access(&url, resolve_path)).await??;
     let path = resolved.ok_or_else(|| error!(InvalidArgument, "{url} has a cycle of symbolic links"))?;
     Ok(format!("file://{}", path.display()).into())
-}
-
-/// Resolves the symbolic links in the part of `path` that exists, including one whose target does not exist yet.
-fn follow_links(path: &Path, link_limit: usize) -> Option<PathBuf> {
-    let existing = path.ancestors().find(|ancestor| ancestor.symlink_metadata().is_ok())?;
-    let resolved = match (existing.canonicalize(), existing.read_link()) {
-        (Ok(resolved), _) => resolved,
-        (_, Ok(target)) => follow_links(&existing.parent()?.join(target), link_limit.checked_sub(1)?)?,
-        // It was removed meanwhile.
-        _ => follow_links(existing, link_limit.checked_sub(1)?)?,
-    };
-    Some(resolved.join(path.strip_prefix(existing).ok()?))
 }
 
 /// If an ancestor of `path` is `directory` under another name, returns `path` under its canonical name.

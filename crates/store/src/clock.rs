@@ -28,8 +28,13 @@ impl Store {
         {
             return Ok(time);
         }
-        let probe = self.run_request(PROBE_KEY, self.objects.head(&Path::from(PROBE_KEY))).await?;
-        Ok(self.clock_reading.lock().insert((probe.last_modified.into(), Instant::now())).0)
+        self.read_clock(PROBE_KEY).await
+    }
+
+    /// Takes the modification time of the object at `key` for the store's time.
+    pub(crate) async fn read_clock(&self, key: &str) -> Result<SystemTime> {
+        let object = self.run_request(key, self.objects.head(&Path::from(key))).await?;
+        Ok(self.clock_reading.lock().insert((object.last_modified.into(), Instant::now())).0)
     }
 
     /// Like [`Self::measure_time`], but makes no request once there is a reading.

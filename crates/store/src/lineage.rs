@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use plimsoll_protocol::Result;
 
-use crate::catalog_log::{Transaction, get_version_key};
+use crate::catalog_log::{Head, Transaction, get_version_key};
 use crate::history_keys::convert_to_microseconds;
-use crate::layout::PROBE_KEY;
+use crate::layout::{HEAD_KEY, PROBE_KEY};
 use crate::{Catalog, Store};
 
 /// That of modification times in a bucket.
@@ -21,7 +21,12 @@ impl Store {
     /// it in the original store then no longer continue this log, should a later backup be copied over them.
     pub async fn start_lineage(&self) -> Result<()> {
         if self.get_cached_catalog().version > 0 && self.is_unused_backup().await? {
-            self.append_version(&mut self.read_catalog().await?, &[]).await?;
+            let mut catalog = self.read_catalog().await?;
+            // The commit needs the store's time, and a probe before it would mark the backup as used.
+            self.overwrite_document(HEAD_KEY, &Head { version: catalog.version, nonce: catalog.nonce })
+                .await?;
+            self.read_clock(HEAD_KEY).await?;
+            self.append_version(&mut catalog, &[]).await?;
         }
         Ok(())
     }
@@ -106,7 +111,7 @@ impl Store {
         Ok(())
     }
 
-    async fn is_unused_backup(&self) -> Result<bool> {
+    pub(crate) async fn is_unused_backup(&self) -> Result<bool> {
         Ok(self.read_metadata(PROBE_KEY).await?.is_none())
     }
 

@@ -16,7 +16,8 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, check_new_store_mount, limit_file_request, normalize_url,
+    Fetcher, Location, Storage, check_mount, check_new_store_mount, limit_file_request, normalize_url,
+    replace_recorded_mounts,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -103,8 +104,14 @@ impl Store {
             if !directory.join(key).exists() {
                 let own_names = Vec::from_iter(list_reserved_names().chain([EXPORT_PREFIX]));
                 check_new_store_mount(directory, &own_names)
-                    .map_err(|source| self.build_error(key, source))?;
+            } else {
+                // A backup may have been restored to the local disk, in place of a file system that was lost.
+                if self.is_unused_backup().await? {
+                    replace_recorded_mounts(directory);
+                }
+                check_mount(directory)
             }
+            .map_err(|source| self.build_error(key, source))?;
             // It holds every user's results, and the password hashes.
             for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
                 let path = directory.join(prefix);

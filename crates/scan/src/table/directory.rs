@@ -322,6 +322,8 @@ pub async fn find_root(
 ) -> Result<Root> {
     // A bucket may have both an object and a prefix of this name, and may permit only one of the two requests.
     match tokio::join!(storage.describe_file(url), listing) {
+        // The listed directory may be under the mount point of a detached file system.
+        (Err(error), _) if is_local(url) => Err(error),
         // Some tools mark a directory with an empty object of its name.
         (Ok(Some(FileEntry { bytes: 0, .. }) | None) | Err(_), Ok(Some(entries))) => {
             Ok(Root::Directory(entries))

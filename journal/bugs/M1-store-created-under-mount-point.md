@@ -1,0 +1,18 @@
+# M1 to M3: a coordinator did not notice that a mount was missing
+
+- **Found by** the clients and mounts testers (models).
+- **Symptom.** A coordinator that started before its store was mounted created an empty store, and the mount then hid its commits (M1), even with the mount in
+  `/etc/fstab` under a symbolic link (M2). A link in `--data` into an unmounted file system was a table without columns (M3). Any visible file under a bare mount
+  point let exports be confirmed there, and older files there be read as the table.
+- **Cause.** What a process knew of mounts ended with it. `/etc/fstab` and the absence of files were only guesses, and paths were compared before their links were resolved.
+- **Fix.** A coordinator records each mount on which it finds the store, a table or an export location, in a file outside the store (`mount_record.rs`). A recorded mount
+  that is missing fails the start or the statement, whatever lies under it. The record is of mounts, and not of stores, so deleting a store and starting again
+  works. A backup, which has no `probe`, replaces the mount that it is restored under. Links are resolved in `/etc/fstab` and in every checked path.
+- **Rejected.** A store id that coordinators or workers remember: it cannot tell a missing mount from `rm -r plimsoll-state`, and a coordinator commits views and
+  users without any worker.
+- **No fix is possible** for the first start on a machine, or in a container that keeps no directory, if `/etc/fstab` lacks the mount. The process then has the options, the files and
+  the mount table of the first start of a new store, which must succeed before any worker exists: `tests/known_bugs/M1_first_start_before_the_mount.py`.
+- **Cost.** One small file for each store, if a location is on another file system than `/`. To use the local directory in place of a mount, an operator deletes that file.
+- **Tests.** In `tests/test_mounts.py`: `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`, which has a real mount where M1's script had a rename,
+  `test_coordinator_creates_no_store_under_a_configured_mount_point`, `test_link_in_data_to_a_detached_mount_is_a_storage_error` and
+  `test_files_under_a_bare_mount_point_permit_no_export_or_query`.
