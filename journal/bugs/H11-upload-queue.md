@@ -24,8 +24,11 @@ worker's queries restart at once. The test is `test_upload_that_times_out_restar
 **Two regressions of those fixes**, found by the store tester (a model).
 
 - A cancellation on a slow link failed every upload that had waited for 15 s. Such an upload now starts, and fails only if its first chunk has no answer 45 s after
-  the wait began. The test is `test_cancellation_on_a_slow_link_fails_no_queued_upload`. A full chunk below about 230 kB/s can still miss that deadline
-  (`tests/known_bugs/H11_cancellation_on_a_slow_link.py`). Letting the cancelled request run on would be exact, but could create a part after its query's files were deleted.
+  the wait began. The test is `test_cancellation_on_a_slow_link_fails_no_queued_upload`. A full chunk below about 230 kB/s could still miss that deadline.
 - Each stall was a storage error of every query on the worker, so the four attempts of one `CREATE TABLE AS` failed a query that uploaded nothing. A timeout is
   no stall any more. The scheduler instead restarts the worker's other queries, uncharged, and only if that worker is left out. With one worker they therefore meet the
   fault in turn. `test_upload_that_times_out_restarts_the_other_queries_of_its_worker` checks both the restart and that the query survives.
+
+**The deadline was removed.** A cancelled upload now finishes the chunk in flight on a task of its own, and keeps its turn until the answer or the timeout. The
+waiting uploads therefore see what they would have seen without the cancellation. The task deletes a part that it has created too late. The cost is that the next
+upload waits for up to 5 MiB that nobody needs. The script became `test_cancellation_on_a_slow_link_fails_no_queued_upload[100000]`.

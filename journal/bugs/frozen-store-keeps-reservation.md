@@ -1,6 +1,8 @@
-# A query that is cancelled on a frozen directory store keeps its memory (open)
+# A query that was cancelled on a frozen directory store kept its memory
 
-- **Found by** the fault check, once it checked the release during a fault.
-- **Cause.** A task is blocked in the kernel in a write to the store, and its query's memory is freed only with its last task.
-- **Not fixed.** The check exempts this case as a hung disk, an exemption that was added after it failed. A fix would write parts on threads that own their buffers.
-- **Test.** `test_query_that_is_cancelled_on_a_frozen_store_releases_its_memory` in `tests/session/test_full_store.py`, which is expected to fail.
+- **Found by** the fault check, once it checked the release during a fault. The check then exempted the case for a while.
+- **Cause.** A task was blocked in the kernel in a write to the store, and its query's memory is freed only with its last task.
+- **Fix.** A worker's writes to a directory store, its closing of parts and its deletions run on up to 16 other threads, each with a copy of at most 256 KiB
+  (`directory_file.rs`). The task waits as it does for an upload, so a cancellation ends the wait within 3 s. The exemption is removed.
+- **Cost.** A copy of each byte, and two thread switches for each write.
+- **Test.** `test_query_that_is_cancelled_on_a_frozen_store_releases_its_memory` in `tests/session/test_full_store.py`, and the fault check's "hang store".

@@ -1,6 +1,5 @@
 """Runs faults under load, and lists the violations of each promise in docs/promises.md."""
 
-import math
 import random
 import threading
 import time
@@ -253,8 +252,6 @@ class Checker:
         except TimeoutError as error:
             self.report_violation(str(error))
         workers = [worker for worker in self.cluster.workers if worker not in self.targets]
-        if any(release.is_store_disk_hung(fault) and fault.end_time == math.inf for fault in self.faults):
-            workers = []
         start_time = time.monotonic()
         if holders := release.wait_for_release(self.testbed, self.list_healthy_coordinators(), workers):
             self.report_violation(

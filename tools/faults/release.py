@@ -53,17 +53,11 @@ def wait_for_release(testbed: Testbed, coordinators: list[Coordinator], workers:
     return holders
 
 
-def is_store_disk_hung(fault: Fault) -> bool:
-    """A frozen directory store blocks the writes of every worker in the kernel, as its own hung disk does."""
-    return fault.name == "hang store" and fault.target is None
-
-
 def find_oldest_owner_time(worker_name: str, requests: Iterable[Request], faults: list[Fault]) -> float:
     """Return the start of the oldest request that may still own a spill file on the worker."""
     cutoff_time = time.monotonic() - RELEASE_SECONDS
     for fault in reversed(faults):
-        is_own = fault.name in SUSPENDING_FAULTS and fault.target == worker_name
-        if (is_own or is_store_disk_hung(fault)) and fault.end_time > cutoff_time:
+        if fault.name in SUSPENDING_FAULTS and fault.target == worker_name and fault.end_time > cutoff_time:
             cutoff_time = min(cutoff_time, fault.start_time - RELEASE_SECONDS)
     owners = [request for request in requests if request.get_end_time() > cutoff_time]
     return min((request.start_time for request in owners), default=cutoff_time)

@@ -2,6 +2,9 @@
 //! so it works on a full store.
 
 use std::collections::HashSet;
+use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
+use std::path::Path;
+use std::{fs, io};
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, QueryId};
@@ -28,7 +31,11 @@ impl Store {
         attempt_id: AttemptId,
     ) -> Result<()> {
         for attempt in 1..attempt_id.attempt {
-            self.delete_directory(&get_attempt_prefix(target, AttemptId { attempt, ..attempt_id })).await?;
+            let prefix = get_attempt_prefix(target, AttemptId { attempt, ..attempt_id });
+            match self.directory {
+                Some(_) => self.remove_path(&prefix, |path| fs::remove_dir_all(path)).await?,
+                None => self.delete_directory(&prefix).await?,
+            }
         }
         Ok(())
     }
@@ -42,9 +49,23 @@ impl Store {
         part_count: u32,
     ) -> Result<()> {
         for sequence in 0..part_count {
-            self.delete_object(&get_part_key(target, attempt_id, partition, sequence)).await?;
+            let key = get_part_key(target, attempt_id, partition, sequence);
+            match self.directory {
+                Some(_) => self.remove_path(&key, |path| fs::remove_file(path)).await?,
+                None => self.delete_object(&key).await?,
+            }
         }
         Ok(())
+    }
+
+    /// A frozen store would exhaust a worker's other threads for blocking calls, which queries need in order to end.
+    async fn remove_path(&self, key: &str, remove: fn(&Path) -> io::Result<()>) -> Result<()> {
+        let operation = move |path: &Path| match remove(path) {
+            // Another process may be deleting it, or adding to it.
+            Err(source) if !matches!(source.kind(), NotFound | DirectoryNotEmpty) => Err(source),
+            _ => Ok(None),
+        };
+        self.run_write(key, || Box::new(operation)).await.map(drop)
     }
 
     pub(crate) async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {

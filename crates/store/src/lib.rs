@@ -14,6 +14,7 @@ mod collector;
 mod commit;
 mod commit_queue;
 mod conditional_upload;
+mod directory_file;
 mod discard;
 mod document;
 mod export_intent;

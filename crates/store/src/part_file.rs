@@ -3,7 +3,7 @@
 //! In a directory store they are appended to the part itself, which nothing reads before a manifest names
 //! it. For a bucket they are appended to an unlinked file, and uploaded when the part is complete.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -15,8 +15,9 @@ use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio_util::sync::CancellationToken;
 
 use crate::Store;
+use crate::directory_file::{DirectoryFile, MAX_WRITE_BYTES};
 use crate::document::FORMAT_VERSION;
-use crate::layout::{FORMAT_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::layout::{RESULT_PREFIX, TABLE_PREFIX};
 use crate::part_upload::StagedPart;
 
 const BUFFER_BYTES: usize = 32 << 10;
@@ -84,11 +85,8 @@ impl Destination {
         if self.cancellation.is_cancelled() { Err(build_cancellation_error()) } else { Ok(()) }
     }
 
-    /// Converts an error of the file that holds the part at `key`. For a bucket, that is on the spill disk.
+    /// Converts an error of the file in which the part at `key` is staged.
     pub fn convert_file_error(&self, key: &str, source: io::Error) -> Error {
-        if self.store.directory.is_some() {
-            return self.store.build_error(key, source);
-        }
         let is_full = matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let directory = self.staging_directory.display();
         Error::new(
@@ -103,8 +101,13 @@ pub(crate) struct PartFile {
     sequence: u32,
     key: String,
     buffer: Vec<u8>,
-    file: Option<File>,
+    file: Option<OpenFile>,
     digest: Digest,
+}
+
+enum OpenFile {
+    Part(DirectoryFile),
+    Staging(File),
 }
 
 impl PartFile {
@@ -137,43 +140,41 @@ impl PartFile {
     }
 
     fn save(&mut self) -> Result<()> {
-        let (destination, key) = (&self.destination.clone(), &self.key.clone());
-        let (store, byte_count, checksum) =
-            (&destination.store, self.get_byte_count(), self.digest.finalize());
-        let convert_error = |source| destination.convert_file_error(key, source);
-        let file = store.storage.access_file(|| self.write_buffer()).map_err(convert_error)?;
-        let Some(directory) = &store.directory else {
-            return destination
-                .wait_for_store(StagedPart { destination, key, file, byte_count, checksum }.upload_file());
-        };
-        let sync_file = || {
-            file.sync_all()?;
-            let path = directory.join(key);
-            path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
-        };
-        store.storage.access_file(sync_file).map_err(convert_error)
+        self.write_buffer(&[], true)?;
+        let Some(OpenFile::Staging(file)) = &self.file else { return Ok(()) };
+        let (destination, key, byte_count, checksum) =
+            (&self.destination, &self.key, self.get_byte_count(), self.digest.finalize());
+        destination.wait_for_store(StagedPart { destination, key, file, byte_count, checksum }.upload_file())
     }
 
-    fn write_buffer(&mut self) -> io::Result<&mut File> {
-        let file = match (self.file.take(), &self.destination.store.directory) {
-            (Some(file), _) => file,
-            (None, None) => tempfile::tempfile_in(&self.destination.staging_directory)?,
-            (None, Some(directory)) => {
-                // Otherwise the part would go to the local disk under the mount point, where no reader finds it.
-                if !directory.join(FORMAT_KEY).try_exists()? {
-                    let message =
-                        format!("the directory has no file \"{FORMAT_KEY}\"; is it mounted on this worker?");
-                    return Err(io::Error::other(message));
-                }
-                let path = directory.join(&self.key);
-                path.parent().map_or(Ok(()), fs::create_dir_all)?;
-                File::create_new(path)?
+    /// Appends the buffer and then `bytes` to the file.
+    fn write_buffer(&mut self, bytes: &[u8], is_last: bool) -> Result<()> {
+        let Self { destination, key, buffer, .. } = self;
+        let (store, convert_error) =
+            (&destination.store, |source| destination.convert_file_error(key, source));
+        let file = match self.file.take() {
+            Some(file) => file,
+            None if store.directory.is_some() => {
+                OpenFile::Part(DirectoryFile::new(store.clone(), key.clone()))
+            }
+            None => {
+                let creation =
+                    store.storage.access_file(|| tempfile::tempfile_in(&destination.staging_directory));
+                OpenFile::Staging(creation.map_err(convert_error)?)
             }
         };
-        let file = self.file.insert(file);
-        file.write_all(&self.buffer)?;
-        self.buffer.clear();
-        Ok(file)
+        match self.file.insert(file) {
+            OpenFile::Part(file) => {
+                destination.check_cancellation()?;
+                destination.wait_for_store(file.append_bytes([buffer, bytes], is_last))?;
+            }
+            OpenFile::Staging(file) => {
+                let write_pieces = || file.write_all(buffer).and_then(|()| file.write_all(bytes));
+                store.storage.access_file(write_pieces).map_err(convert_error)?;
+            }
+        }
+        buffer.clear();
+        Ok(())
     }
 }
 
@@ -183,10 +184,9 @@ impl Write for PartFile {
         if self.destination.target == ResultTarget::Memory {
             self.buffer.extend_from_slice(bytes);
         } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
-            let storage = self.destination.store.storage.clone();
-            let outcome = storage.access_file(|| self.write_buffer()?.write_all(bytes));
-            outcome
-                .map_err(|source| io::Error::other(self.destination.convert_file_error(&self.key, source)))?;
+            for chunk in bytes.chunks(MAX_WRITE_BYTES - BUFFER_BYTES) {
+                self.write_buffer(chunk, false).map_err(io::Error::other)?;
+            }
         } else {
             self.buffer.reserve_exact(BUFFER_BYTES - self.buffer.len());
             self.buffer.extend_from_slice(bytes);

@@ -3,26 +3,23 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
-use plimsoll_protocol::{Error, ErrorKind, Result};
+use plimsoll_memory::audit::Owner;
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_storage::Location;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::Instant;
 
 use crate::part_file::Destination;
 use crate::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
 const CHUNK_BYTES: u64 = 5 << 20;
-/// If an upload has waited this long without an answer to another, that one was cancelled, and the store may hang.
-const MAX_UNANSWERED_WAIT: Duration = Duration::from_secs(15);
-/// The upload then fails unless its first chunk is answered within this time, which includes that wait. The request's
-/// own timeout of up to 42 s would otherwise follow the wait.
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// A part of the HTTP client's error for a timeout. `object_store` has no variant for it.
 const TIMEOUT_MESSAGE: &str = "no answer within";
@@ -35,17 +32,10 @@ pub fn is_upload_timeout(error: &Error) -> bool {
 }
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
-#[derive(Default)]
-pub(crate) struct UploadQueue(Mutex<QueueState>);
-
-#[derive(Default)]
-struct QueueState {
-    /// The store's latest failure and its time. The uploads that were waiting then fail with it, since each would
-    /// otherwise wait for its own timeout in turn.
-    failure: Option<(Instant, Error)>,
-    /// When the store last accepted a chunk.
-    answer_time: Option<Instant>,
-}
+///
+/// It holds the store's latest failure and its time. The uploads that were waiting then fail with it, since each would
+/// otherwise wait for its own timeout in turn.
+pub(crate) type UploadQueue = Mutex<Option<(Instant, Error)>>;
 
 pub(crate) struct StagedPart<'a> {
     pub destination: &'a Destination,
@@ -56,72 +46,76 @@ pub(crate) struct StagedPart<'a> {
     pub checksum: u64,
 }
 
+/// An upload that has its turn.
+struct Upload {
+    destination: Destination,
+    location: Location,
+    multipart: Option<IncompleteUpload>,
+    probes: BoxFuture<'static, object_store::Error>,
+    last_failure: OwnedMutexGuard<Option<(Instant, Error)>>,
+}
+
+impl Upload {
+    /// It must run to its end even if the query is cancelled: only its answer or its timeout tells the waiting uploads
+    /// whether the link is slow or the store hangs.
+    async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
+        let Self { destination, location, multipart, probes, last_failure } = &mut self;
+        let request = async {
+            let upload = match multipart {
+                Some(upload) => upload,
+                None if is_last => return location.store.put(&location.path, chunk).await.map(drop),
+                None => multipart.insert(IncompleteUpload::start(location).await?),
+            };
+            upload.get_upload().put_part(chunk).await?;
+            match multipart.take_if(|_| is_last && !destination.cancellation.is_cancelled()) {
+                Some(upload) => upload.complete().await,
+                None => Ok(()),
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = request => outcome,
+            source = probes => Err(source),
+        };
+        if let Err(source) = outcome {
+            let mut error = destination.store.build_error(location.path.as_ref(), source);
+            if error.message.contains(TIMEOUT_MESSAGE) {
+                error.message.insert_str(0, UPLOAD_TIMEOUT_PREFIX);
+            }
+            **last_failure = Some((Instant::now(), error.clone()));
+            return Err(error);
+        }
+        if let Err(error) = destination.check_cancellation() {
+            // The query's other parts may have been deleted already. If this fails, a collector deletes the object.
+            let (store, key) = (destination.store.clone(), location.path.to_string());
+            tokio::spawn(async move { _ = store.delete_object(&key).await }.boxed());
+            return Err(error);
+        }
+        Ok(self)
+    }
+}
+
 impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
         let (store, start_time) = (&self.destination.store, Instant::now());
-        let mut state = store.upload_queue.0.lock().await;
+        let last_failure = store.upload_queue.clone().lock_owned().await;
         self.destination.check_cancellation()?;
-        if let Some((_, error)) = state.failure.as_ref().filter(|(time, _)| *time > start_time) {
+        if let Some((_, error)) = last_failure.as_ref().filter(|(time, _)| *time > start_time) {
             return Err(error.clone());
         }
-        let silence_start_time = state.answer_time.map_or(start_time, |time| time.max(start_time));
-        let deadline = (silence_start_time.elapsed() > MAX_UNANSWERED_WAIT)
-            .then(|| silence_start_time + FIRST_ANSWER_TIMEOUT);
         let location = Location { store: store.objects.clone(), path: Path::from(self.key) };
-        let mut outcome = tokio::select! {
-            biased;
-            outcome = self.send_chunks(&location, deadline, &mut state.answer_time) => outcome,
-            source = probe_uploads(&store.storage, &location) => Err(store.build_error(self.key, source)),
-        };
-        match &mut outcome {
-            Ok(()) => state.answer_time = Some(Instant::now()),
-            Err(error) if error.kind == ErrorKind::Io => {
-                if error.message.contains(TIMEOUT_MESSAGE) {
-                    error.message.insert_str(0, UPLOAD_TIMEOUT_PREFIX);
-                }
-                state.failure = Some((Instant::now(), error.clone()));
-            }
-            Err(_) => {}
-        }
-        outcome
-    }
-
-    /// `deadline` applies until the first chunk is answered.
-    async fn send_chunks(
-        &self,
-        location: &Location,
-        mut deadline: Option<Instant>,
-        answer_time: &mut Option<Instant>,
-    ) -> Result<()> {
+        let probes = probe_uploads(store.storage.clone(), location.clone()).boxed();
+        let mut upload =
+            Upload { destination: self.destination.clone(), location, multipart: None, probes, last_failure };
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-        if self.byte_count <= CHUNK_BYTES {
-            let content = self.read_chunk(&mut digest)?;
-            return self.run_request(deadline, location.store.put(&location.path, content)).await.map(drop);
-        }
-        let mut upload = self.run_request(deadline, IncompleteUpload::start(location)).await?;
         while digest.get_amount() < self.byte_count {
-            self.destination.check_cancellation()?;
-            let request = upload.get_upload().put_part(self.read_chunk(&mut digest)?);
-            self.run_request(deadline.take(), request).await?;
-            *answer_time = Some(Instant::now());
+            let chunk = Owner::WORKER.run(|| self.read_chunk(&mut digest))?;
+            let sending = tokio::spawn(upload.send_chunk(chunk, digest.get_amount() == self.byte_count));
+            upload = sending
+                .await
+                .map_err(|source| error!(Internal, "cannot upload {}: {source}", self.key))??;
         }
-        self.run_request(None, upload.complete()).await
-    }
-
-    async fn run_request<T>(
-        &self,
-        deadline: Option<Instant>,
-        request: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        let store = &self.destination.store;
-        let response = match deadline {
-            Some(deadline) => timeout_at(deadline, request).await.map_err(|_| {
-                let cause = format!("no answer to this or an earlier upload within {FIRST_ANSWER_TIMEOUT:?}");
-                store.build_error(self.key, cause)
-            })?,
-            None => request.await,
-        };
-        response.map_err(|source| store.build_error(self.key, source))
+        Ok(())
     }
 
     /// Returns the chunk after the bytes in `digest`, and adds it. The last is returned only if the file is intact.

@@ -41,8 +41,8 @@ impl Drop for IncompleteUpload {
 }
 
 /// Sends probes to `location` until a request fails. The time since the last answer counts as a stall.
-pub(crate) async fn probe_uploads(storage: &Storage, location: &Location) -> object_store::Error {
-    let Err(error) = send_probes(storage, location).await;
+pub(crate) async fn probe_uploads(storage: Storage, location: Location) -> object_store::Error {
+    let Err(error) = send_probes(&storage, &location).await;
     error
 }
 

@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
+use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_page::{Batch, MAX_ROW_BYTES};
@@ -275,11 +276,9 @@ impl Drop for SharedState {
         let Destination { store, target, attempt_id, partition, .. } = self.destination.clone();
         let part_count = self.part_count.load(Relaxed);
         // If this fails, a collector deletes the parts.
-        self.destination
-            .store
-            .storage
-            .get_runtime()
-            .spawn(async move { store.discard_partition(target, attempt_id, partition, part_count).await });
+        let deletion =
+            async move { _ = store.discard_partition(target, attempt_id, partition, part_count).await };
+        self.destination.store.storage.get_runtime().spawn(deletion.boxed());
     }
 }
 

@@ -74,6 +74,10 @@ fn write_rows(writer: &ResultWriter, ids: std::ops::Range<i64>) -> Result<()> {
     std::thread::scope(|scope| scope.spawn(write).join().unwrap())
 }
 
+fn finish_parts(writer: &ResultWriter) -> Result<Vec<ResultPart>> {
+    std::thread::scope(|scope| scope.spawn(|| writer.finish()).join().unwrap())
+}
+
 fn write_parts(
     store: &Store,
     attempt_id: AttemptId,
@@ -82,7 +86,7 @@ fn write_parts(
     ids: std::ops::Range<i64>,
 ) -> Vec<ResultPart> {
     let writer = create_writer(store, attempt_id, partition, &build_spec(target), &create_memory(0));
-    write_rows(&writer, ids).and_then(|()| writer.finish()).unwrap()
+    write_rows(&writer, ids).and_then(|()| finish_parts(&writer)).unwrap()
 }
 
 async fn publish_parts(

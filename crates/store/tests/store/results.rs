@@ -124,7 +124,8 @@ async fn a_table_is_written_whole_with_any_memory() {
         let memory = create_memory(pool_bytes);
         let writer = create_writer(&store, attempt_id, 0, &build_spec(Table), &memory);
         write_rows(&writer, 0..200_000).unwrap();
-        let manifest = publish_parts(&store, attempt_id, Table, writer.finish().unwrap()).await.unwrap();
+        let manifest =
+            publish_parts(&store, attempt_id, Table, finish_parts(&writer).unwrap()).await.unwrap();
         let mut files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
         files.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
         let open_file = |path| {
@@ -155,7 +156,7 @@ async fn concurrent_writes_lose_no_row_and_later_ones_keep_their_order() {
         }
     });
     write_rows(writer, 1_200_000..1_600_000).unwrap();
-    let manifest = publish_parts(&store, attempt_id, Client, writer.finish().unwrap()).await.unwrap();
+    let manifest = publish_parts(&store, attempt_id, Client, finish_parts(writer).unwrap()).await.unwrap();
     let mut ids = read_ids(&store, manifest).await.unwrap();
     assert!(ids.iter().filter(|&&id| id >= 1_200_000).is_sorted());
     ids.sort_unstable();
