@@ -196,6 +196,13 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
     wait_until(lambda: store.list_keys("exports") == expected_keys, "the staging files are deleted")
 
 
+def test_empty_export_hides_no_later_one(connection, store):
+    connection.execute("COPY (SELECT 1 WHERE false) TO 'empty' (FORMAT csv)")
+    with raises_sqlstate("58P02" if "://" in store.url else "58030"):
+        connection.execute("COPY shipments TO 'empty/below.parquet'")
+    store.filesystem.delete_file("exports/empty")
+
+
 @pytest.mark.parametrize("fault", ["deleted", "all deleted", "emptied", "truncated", "added", "nested"])
 def test_table_with_changed_files_fails_until_they_are_restored(cluster, connection, store, fault):
     previous_keys = store.list_keys("tables")

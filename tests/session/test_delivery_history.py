@@ -141,6 +141,27 @@ def test_lost_delivery_replaces_a_restored_record(cluster, store):
     wait_until(lambda: survivor.fetch_rows(OUTCOME_SQL) == LOST_OUTCOME, "its record is replaced")
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "completed"])
+def test_delivery_decides_the_restored_record_on_every_coordinator(cluster, store, is_lost):
+    client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
+    info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+    wait_for_history(store, info.app_metadata.decode())
+    wait_until(lambda: not store.is_claimed(LARGE_QUERY), "the query is not listed")
+    # Its timeout is longer, so the other survivor's collector finds the loss.
+    third = cluster.add_coordinator(coordinator_arguments=["--orphan-timeout=10s"])
+    finder, finished_outcome = cluster.add_coordinator(), [("finished", None)]
+    assert third.fetch_rows(OUTCOME_SQL) == finished_outcome
+    reader = client.do_get(info.endpoints[0].ticket)
+    reader.read_chunk()
+    if is_lost:
+        cluster.coordinators[0].kill()
+        wait_until(lambda: finder.fetch_rows(OUTCOME_SQL) == LOST_OUTCOME, "the loss is found")
+    wait_until(lambda: third.fetch_rows(OUTCOME_SQL) != finished_outcome, "the record is withdrawn", 30)
+    if not is_lost:
+        reader.read_all()
+        wait_until(lambda: third.fetch_rows(OUTCOME_SQL) == finished_outcome, "the final record is read")
+
+
 def test_confirmed_query_is_recorded_as_finished(cluster, store):
     with closing(cluster.connect()) as connection:
         cluster.workers[0].pause()

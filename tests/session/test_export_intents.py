@@ -48,6 +48,49 @@ def test_export_does_not_hide_one_that_is_committing(minio, tmp_path):
             wait_until(lambda: not list(tmp_path.glob("store/export_intents/*")), "the intents are deleted")
 
 
+class IntentProxy(Proxy):
+    """Holds the first write of an intent until `passes_to_target` is set, and then completes it in any case."""
+
+    def __init__(self, target_port):
+        self.has_write, self.has_answer = threading.Event(), threading.Event()
+        super().__init__(target_port)
+        self.cut(from_target=False)
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"PUT ") and b"/export_intents/" in data and not self.has_write.is_set():
+                    while not data.endswith(b"}"):
+                        data += client.recv(1 << 16)
+                    self.has_write.set()
+                    self.passes_to_target.wait()
+                    with socket.create_connection(("127.0.0.1", self.target_port)) as other:
+                        other.sendall(data)
+                        answer = other.recv(1 << 16)
+                    self.has_answer.set()
+                    client.sendall(answer)
+                else:
+                    target.sendall(data)
+
+
+def test_export_that_is_cancelled_while_it_writes_its_intent_blocks_no_name(minio, tmp_path):
+    with IntentProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        store = Store.create(tmp_path, minio)
+        config = ClusterConfig(worker_count=1, store=store.url, environment=environment)
+        with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+            with run_in_background(connection, "COPY (SELECT 1) TO 'monthly/january.csv'") as (_, future):
+                assert proxy.has_write.wait(30)
+                connection.cancel_safe()
+                assert future.exception(30).sqlstate == "57014"
+            # A deletion that does not wait for the write has now overtaken it.
+            cluster.execute("COPY (SELECT 2) TO 'other.csv'")
+            proxy.heal()
+            assert proxy.has_answer.wait(30)
+            cluster.execute("COPY (SELECT 3) TO 'monthly' (FORMAT csv)")
+
+
 def test_staging_file_of_a_killed_export_is_deleted(data, tmp_path):
     store = Store.create(tmp_path / "store", None)
     arguments = ["--orphan-timeout=3s", "--result-retention=2s"]

@@ -4,7 +4,7 @@ import ctypes
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import psycopg
@@ -88,10 +88,14 @@ def test_statement_that_fills_the_store_is_deleted(cluster, disk, prefix):
     wait_until_usable(cluster, disk, 48 << 20)
 
 
-def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk):
+@pytest.mark.parametrize("used_block_indexes", [[], [0, 1, 2]], ids=["whole_reserve", "half_reserve"])
+def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk, used_block_indexes):
     with cluster.connect() as connection:
         connection.execute(f"BEGIN; CREATE TABLE uncommitted AS {LARGE_SQL.format(2)}")
         wait_until(lambda: store.is_claimed("uncommitted"), "the table is claimed")
+        cluster.coordinators[0].kill()
+        for index in used_block_indexes:
+            store.filesystem.delete_file(f"reserve/{index}")
         restart_on_full_disk(cluster, disk)
         connection.close()
     wait_until_usable(cluster, disk, 10 << 20)
@@ -109,6 +113,19 @@ def test_dropped_table_is_deleted_after_other_writes_have_used_the_reserve(clust
     cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
     cluster.execute("DROP TABLE large")
     cluster.coordinators[0].kill()
+    store.filesystem.delete_dir("reserve")
+    restart_on_full_disk(cluster, disk)
+    wait_until_usable(cluster, disk, 10 << 20)
+
+
+def test_claim_that_cannot_be_withdrawn_keeps_no_dropped_table(cluster, store, disk):
+    cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
+    sql = "SELECT count(*) FROM large a, large b WHERE md5(a.md5 || b.md5) = ''"
+    with closing(cluster.connect()) as connection, run_in_background(connection, sql) as (query_id, future):
+        wait_until(lambda: store.is_claimed(query_id), "the reader is listed")
+        cluster.execute("DROP TABLE large")
+        cluster.coordinators[0].kill()
+        future.exception()
     store.filesystem.delete_dir("reserve")
     restart_on_full_disk(cluster, disk)
     wait_until_usable(cluster, disk, 10 << 20)
@@ -163,7 +180,6 @@ def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
         assert list(mount_point.glob("*.csv")) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_query_that_is_cancelled_on_a_frozen_store_releases_its_memory(data, mount_point, tmp_path):
     mount_ext4(mount_point)
     with Cluster(ClusterConfig(data=data, store=mount_point / "store", worker_count=1), tmp_path) as cluster:

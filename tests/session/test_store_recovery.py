@@ -144,10 +144,10 @@ def test_backup_over_that_of_another_lineage_restores_only_its_own(store, create
 
 
 class DiscardProxy(Proxy):
-    """Holds each request that saves a discarded version, until `passes_to_target` is set."""
+    """Holds each write of a key that contains `key_part`, until `passes_to_target` is set."""
 
-    def __init__(self, target_port):
-        self.has_request = Event()
+    def __init__(self, target_port, key_part=b".discarded-"):
+        self.key_part, self.has_request = key_part, Event()
         super().__init__(target_port)
         self.cut(from_target=False)
 
@@ -155,7 +155,7 @@ class DiscardProxy(Proxy):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             start_thread(forward_bytes, target, client, self.passes_from_target)
             while data := client.recv(1 << 16):
-                if data.startswith(b"PUT ") and b".discarded-" in data:
+                if data.startswith(b"PUT ") and self.key_part in data:
                     self.has_request.set()
                     self.passes_to_target.wait()
                 target.sendall(data)
@@ -182,6 +182,44 @@ def test_late_start_on_a_backup_discards_no_new_version(minio, tmp_path):
                 assert late.is_running(), late.read_log()
     with start_on_store(backup, tmp_path, worker_count=0) as cluster:
         assert sorted(list_views(cluster)) == ["common", "confirmed"]
+
+
+def test_backup_starts_its_own_lineage_although_its_first_start_was_killed(minio, tmp_path):
+    store, backup = (Store.create(tmp_path / name, minio) for name in ["killed_source", "killed_backup"])
+    with start_on_store(store, tmp_path, worker_count=0) as cluster:
+        cluster.execute("CREATE VIEW common AS SELECT 1")
+    copy_objects(store, backup, list_documented_names())
+    with DiscardProxy(minio.port, b"/catalog/") as proxy:
+        environment = {**backup.environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=backup.url, environment=environment, worker_count=0)
+        with closing(Coordinator(config, tmp_path, 9)) as killed:
+            assert proxy.has_request.wait(30)
+            killed.kill()
+        with start_on_store(backup, tmp_path, worker_count=0):
+            assert len(list_versions(backup)) == 2
+
+
+def test_table_that_is_collected_during_its_verification_is_a_serialization_failure(minio, tmp_path):
+    store = Store.create(tmp_path, minio)
+    with (
+        DiscardProxy(minio.port, b"/manifests/") as proxy,
+        start_on_store(
+            store, tmp_path, worker_count=0, coordinator_arguments=["--orphan-timeout=3s"]
+        ) as cluster,
+    ):
+        environment = {**store.environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        paused = cluster.add_coordinator(environment=environment)
+        cluster.wait_for_workers([cluster.add_worker()])
+        with (
+            paused.connect() as connection,
+            run_in_background(connection, "CREATE TABLE one AS SELECT 1") as run,
+        ):
+            assert proxy.has_request.wait(30)
+            paused.pause()
+            proxy.heal()
+            wait_until(lambda: not store.list_keys("tables"), "the table is collected")
+            paused.resume()
+            assert run[1].exception(60).sqlstate == "40001"
 
 
 def test_distant_coordinator_commits_beside_a_busy_one(minio, tmp_path):

@@ -50,12 +50,16 @@ impl Service {
         let live_ids = BTreeSet::from_iter(activity.into_iter().map(|record| record.query_id));
         let records = self.store.read_history(MAX_ENDED_COUNT).await?.into_iter().rev();
         // A query whose delivery began after its record was saved has no outcome yet.
-        self.restore_history(records.filter(|record| !live_ids.contains(&record.query_id)));
+        let records = Vec::from_iter(records.filter(|record| !live_ids.contains(&record.query_id)));
+        let finished_records = records.iter().filter(|record| record.error.is_none());
+        let finished_ids = finished_records.map(|record| record.query_id.clone()).collect();
+        self.restore_history(records);
         tokio::spawn(run_flushes(Arc::downgrade(self)));
         tokio::spawn(run_history_writes(Arc::downgrade(self)));
         let migration = ChecksumMigration::new(self.store.clone());
         tokio::spawn(run_checksum_migration(Arc::downgrade(self), migration));
-        let collector = Collector::new(self.store.clone(), self.config.get_retention());
+        let collector = Collector::new(self.store.clone(), self.config.get_retention())
+            .with_restored_queries(finished_ids);
         tokio::spawn(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
         Ok(())
     }

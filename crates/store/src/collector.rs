@@ -69,6 +69,8 @@ pub struct Collector {
     /// When each query was reported as lost that its coordinator may still complete, and where its timeline then ended.
     resumable_ids: HashMap<String, (Instant, u64)>,
     resumed_ids: Vec<String>,
+    /// The queries whose records were restored at the start. Their first delivery may begin later, and decides the outcome.
+    restored_ids: HashSet<String>,
 }
 
 /// What one pass knows.
@@ -79,7 +81,8 @@ struct Pass {
     previous_ages: HashMap<String, Duration>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
-    /// The same for the files of a dropped table. It also counts while the store is full, since they would free it.
+    /// The same for claims, and for the files of a dropped or uncommitted table. It also counts while the store is
+    /// full, since those files would free it.
     dropped_elapsed: Duration,
 }
 
@@ -102,7 +105,13 @@ impl Collector {
             was_unwritable: false,
             resumable_ids: HashMap::new(),
             resumed_ids: Vec::new(),
+            restored_ids: HashSet::new(),
         }
+    }
+
+    /// Treats each of the ended `query_ids` as resumed if its coordinator lists it as live again.
+    pub fn with_restored_queries(self, query_ids: HashSet<String>) -> Self {
+        Self { restored_ids: query_ids, ..self }
     }
 
     /// Runs one pass. `live_query_ids` are this coordinator's. Returns the queries of coordinators that were lost.
@@ -217,11 +226,21 @@ impl Collector {
             let Some(activity) = activity else { continue };
             let mut queries = activity.get_live_queries().to_vec();
             if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
+                for query in queries.iter().filter(|query| self.restored_ids.remove(&query.query_id)) {
+                    self.resumable_ids.insert(query.query_id.clone(), (Instant::now(), get_end_us(query)));
+                }
                 let listed_ids = queries.iter().map(|query| &query.query_id);
                 self.resumed_ids
                     .extend(listed_ids.filter(|id| self.resumable_ids.contains_key(*id)).cloned());
-                pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
-                pass.claimed_query_ids.extend(activity.claimed_query_ids);
+                // A full store keeps an activity from being rewritten, so claims that have ended would keep it full.
+                if !self.advance_age(
+                    pass,
+                    format!("claims of {key}@{}", activity.nonce),
+                    pass.dropped_elapsed,
+                ) {
+                    pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
+                    pass.claimed_query_ids.extend(activity.claimed_query_ids);
+                }
                 continue;
             }
             queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
@@ -394,10 +413,13 @@ impl Collector {
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
             let has_files = attempts.iter().any(|attempt_id| attempt_id.query_id.to_string() == query_id);
-            let is_orphan = self.is_orphan(pass, query_id.clone())
-                && (has_files || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
+            let name = format!("pending {query_id}");
+            let is_orphan = !pass.is_needed(&query_id)
+                && self.advance_age(pass, name.clone(), pass.dropped_elapsed)
+                && (has_files || self.candidate_ages[&name] >= EMPTY_TABLE_TIMEOUT);
+            let user = if has_files { ReserveUser::DropTable } else { ReserveUser::Collector };
             if (outcome == Some(Outcome::Aborted) || is_orphan)
-                && self.store.ensure_writable(ReserveUser::Collector).await.is_ok()
+                && self.store.ensure_writable(user).await.is_ok()
             {
                 self.end_pending_query(&query_id).await?;
             }

@@ -14,6 +14,7 @@ use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_storage::{is_local, limit_file_request, run_file_access};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 
 use crate::clock::is_expired;
 use crate::document::{Document, skip_unreadable};
@@ -41,13 +42,30 @@ impl Document for StoredIntent {
 pub struct ExportIntent {
     store: Store,
     key: String,
+    /// A write goes on if its statement is cancelled, and must not take effect after the deletion.
+    pending_write: Option<JoinHandle<Result<()>>>,
+}
+
+impl ExportIntent {
+    async fn write_url(&mut self, url: String) -> Result<()> {
+        let (store, key) = (self.store.clone(), self.key.clone());
+        let write = tokio::spawn(async move { store.overwrite_document(&key, &StoredIntent { url }).await });
+        let outcome = self.pending_write.insert(write).await;
+        self.pending_write = None;
+        outcome.map_err(|source| self.store.build_error(&self.key, source))?
+    }
 }
 
 impl Drop for ExportIntent {
     fn drop(&mut self) {
-        let (store, key) = (self.store.clone(), self.key.clone());
-        // A collector deletes it if this fails.
-        tokio::spawn(async move { store.delete_object(&key).await });
+        let (store, key, pending_write) = (self.store.clone(), self.key.clone(), self.pending_write.take());
+        tokio::spawn(async move {
+            if let Some(write) = pending_write {
+                _ = write.await;
+            }
+            // A collector deletes it if this fails.
+            store.delete_object(&key).await
+        });
     }
 }
 
@@ -62,8 +80,8 @@ impl Store {
         query_id: QueryId,
         staging_url: Option<String>,
     ) -> Option<ExportIntent> {
-        let (url, intent) = (staging_url?, self.create_intent(query_id));
-        if let Err(error) = self.overwrite_document(&intent.key, &StoredIntent { url }).await {
+        let (url, mut intent) = (staging_url?, self.create_intent(query_id));
+        if let Err(error) = intent.write_url(url).await {
             tracing::warn!("cannot record the staging file of an export: {error}");
         }
         Some(intent)
@@ -74,9 +92,9 @@ impl Store {
         if is_local(url) {
             return Ok(None);
         }
-        let (intent, mut conflict_count) = (self.create_intent(query_id), 0);
+        let (mut intent, mut conflict_count) = (self.create_intent(query_id), 0);
         loop {
-            match self.overwrite_document(&intent.key, &StoredIntent { url: url.into() }).await {
+            match intent.write_url(url.into()).await {
                 // Exporting a saved result elsewhere is a way to free a full store.
                 Err(error) if is_store_full(&error) => {}
                 outcome => outcome?,
@@ -136,7 +154,11 @@ impl Store {
     }
 
     fn create_intent(&self, query_id: QueryId) -> ExportIntent {
-        ExportIntent { store: self.clone(), key: format!("{EXPORT_INTENT_PREFIX}/{query_id}") }
+        ExportIntent {
+            store: self.clone(),
+            key: format!("{EXPORT_INTENT_PREFIX}/{query_id}"),
+            pending_write: None,
+        }
     }
 
     async fn read_intent_url(&self, key: &str) -> Result<Option<String>> {

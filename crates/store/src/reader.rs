@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
@@ -29,6 +30,8 @@ pub(crate) const READ_PERMIT_COUNT: usize = 64;
 /// The permits that the verification of one result uses.
 const VERIFY_PERMIT_COUNT: u32 = READ_PERMIT_COUNT as u32 / 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
+/// How long a failed verification waits for the catalog, which may explain it.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Random access to the parts of a verified result. A part that was evicted is read and verified again.
 pub struct ResultReader {
@@ -176,7 +179,19 @@ impl Store {
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
         let verifications =
             stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
-        verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await?;
+        let outcome =
+            verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await;
+        let query_id = manifest.attempt_id.query_id.to_string();
+        if outcome.is_err()
+            && let Ok(Ok(catalog)) = tokio::time::timeout(CATALOG_TIMEOUT, self.read_catalog()).await
+            && catalog.end_versions.contains_key(&query_id)
+        {
+            bail!(
+                SourceChanged,
+                "the files of query {query_id} were collected while the coordinator was unresponsive"
+            );
+        }
+        outcome?;
         let file_sizes = manifest
             .parts
             .iter()

@@ -10,7 +10,8 @@ use crate::objects::Marker;
 
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCK_COUNT: usize = 6;
-/// Other writes use up what a collector releases, so the remaining blocks are kept for `DROP TABLE`.
+/// Other writes use up what a collector releases, so the remaining blocks are kept for the commits
+/// that free a table's files.
 const COLLECTOR_BLOCK_COUNT: usize = 3;
 /// ENOSPC and EDQUOT, and their equivalents on S3 servers. `object_store` has no variant for them.
 const FULL_STORE_MESSAGES: [&str; 4] =

@@ -11,7 +11,7 @@ use object_store::{
 };
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use plimsoll_storage::{
     Location, Storage, check_mount, convert_storage_error, is_local, limit_file_request, normalize_url,
@@ -76,18 +76,28 @@ async fn check_location(url: &str, Location { store: objects, path }: &Location)
         Err(object_store::Error::NotFound { .. }) => {}
         Err(source) => return Err(convert_storage_error(source)),
     }
-    if objects.list(Some(path)).next().await.transpose().map_err(convert_storage_error)?.is_some() {
+    let has_objects_below = async |path: &Path| {
+        objects
+            .list(Some(path))
+            .next()
+            .await
+            .transpose()
+            .map(|object| object.is_some())
+            .map_err(convert_storage_error)
+    };
+    if has_objects_below(path).await? {
         return Err(build_exists_error(url));
     }
     let ancestors = std::iter::successors(path.parent(), Path::parent).filter(|parent| !parent.is_root());
     let ancestors = join_all(ancestors.map(async |ancestor| objects.head(&ancestor).await)).await;
-    // An empty object marks a directory, and the credentials may not reach every ancestor.
-    match ancestors.into_iter().flatten().find(|object| object.size > 0) {
-        Some(object) => {
-            Err(error!(DuplicateFile, "cannot write {url}, because {} is a file", object.location))
+    // The credentials may not reach every ancestor.
+    for object in ancestors.into_iter().flatten() {
+        // An empty object may mark a directory, but some servers then list nothing below it.
+        if object.size > 0 || has_objects_below(&object.location).await == Ok(false) {
+            bail!(DuplicateFile, "cannot write {url}, because {} is a file", object.location);
         }
-        None => Ok(()),
     }
+    Ok(())
 }
 
 impl FileUpload {
