@@ -6,12 +6,9 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- `estimate_time` writes `probe` before the lineage's version is committed, so a kill between the two may skip that version.
-- Only a coordinator whose collector finds a lost delivery replaces the `finished` record that it restored at its start. A third coordinator may keep it.
 
 ## Hangs and failures
 
-- Cancelling an export during the write of its intent may leave an intent that blocks `a` or `a/b` for an hour.
 - A panic in one of the coordinator's essential background tasks does not end the process.
 - A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
 - A short query took 32 s on a worker with 16 threads and the smallest cap. Seen once, in `memory_fuzz` seeds 400390 to 400399.
@@ -21,11 +18,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - An interrupted query that the remaining workers cannot hold starts, is preempted, and then waits in the queue without a bound.
 - Queued queries fail if workers that answer heartbeats cannot reach each other for 40 s.
 - Many queries that are planned again after one crash could together exceed the 40 s in which a retry must start.
-- If `--data` itself hangs, `CREATE`, table functions and listings of relations fail too.
-- One table's loop of links, or a file that is replaced meanwhile, fails a query of all tables' columns.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
-- Any visible file under a bare mount point, even one that a write to the store left during the unmount, disables the check for the exports and tables below it.
-- 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - With one worker that has bad credentials, a replaced file often gives 42501 instead of 40001.
 

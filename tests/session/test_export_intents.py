@@ -49,7 +49,7 @@ def test_export_does_not_hide_one_that_is_committing(minio, tmp_path):
 
 
 class IntentProxy(Proxy):
-    """Holds the first write of an intent until `passes_to_target` is set, and then completes it in any case."""
+    """Holds the first write of an intent until `passes_to_target` is set, even if its client has gone."""
 
     def __init__(self, target_port):
         self.has_write, self.has_answer = threading.Event(), threading.Event()
