@@ -121,6 +121,13 @@ def test_catalog_expression(connection, expression, expected):
         "SELECT 'float(10)'::regtype, 'float(30)'::regtype, 'char'::regtype",
         "SELECT 'text'::regtype, * FROM generate_series(1, 1) AS n UNION SELECT 'text'::regtype, 1",
         "SELECT oid::regtype, oid::regtype::text FROM pg_type WHERE typname = 'int4'",
+        "SELECT typname FROM pg_type WHERE oid::regtype IN ('float8', 'bool') ORDER BY 1",
+        """SELECT typnamespace::regnamespace, typnamespace::regnamespace::text <> 'pg_catalog',
+            typnamespace = 'pg_catalog'::regnamespace, typnamespace::regnamespace = 'public'::regnamespace
+            FROM pg_type WHERE oid = 23""",
+        "SELECT 'public'::regnamespace, 'public'::regnamespace::oid, to_regnamespace('missing')",
+        """SELECT has_schema_privilege('public', 'CREATE'), has_schema_privilege(current_user, oid, 'create')
+            FROM pg_namespace WHERE nspname = 'public'""",
         "SELECT typname FROM pg_type WHERE oid = 23 AND oid <> 'json'::regtype",
     ],
 )
@@ -128,6 +135,13 @@ def test_object_ids_are_shown_as_in_postgres(connection, postgres, sql):
     actual, expected = (server.execute(sql) for server in (connection, postgres))
     assert [column.name for column in actual.description] == [column.name for column in expected.description]
     assert actual.fetchall() == expected.fetchall()
+
+
+def test_regclass_quotes_a_keyword(empty_cluster):
+    empty_cluster.execute('CREATE TABLE "order" AS SELECT 1 AS id')
+    assert (
+        empty_cluster.fetch_value("SELECT oid::regclass FROM pg_class WHERE relname = 'order'") == '"order"'
+    )
 
 
 def test_unknown_regtype_is_an_error(connection):

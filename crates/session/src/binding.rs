@@ -20,6 +20,7 @@ use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::{convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_store::Role;
 
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
@@ -80,6 +81,7 @@ struct BindingContext {
     mode: BindingMode,
     parameters: Vec<Parameter>,
     user_name: String,
+    is_writer: bool,
     settings: Settings,
     backend_pid: i32,
 }
@@ -98,6 +100,7 @@ impl Session {
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
+            is_writer: self.identity.role >= Role::Writer,
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
         };
@@ -168,6 +171,7 @@ impl BindingContext {
             ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
+            ("$is_writer", []) => return Ok(Some((name, Value::Boolean(self.is_writer)))),
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,

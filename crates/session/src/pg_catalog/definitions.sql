@@ -158,11 +158,29 @@ CREATE TABLE information_schema.referential_constraints (
 );
 CREATE TABLE information_schema.routines (routine_schema text, routine_name text, routine_type text);
 
+-- The words that PostgreSQL quotes as names.
+CREATE FUNCTION "$is_keyword" RETURN strpos(
+    ' all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean '
+    || 'both case cast char character check coalesce collate collation column concurrently constraint create '
+    || 'cross current_catalog current_date current_role current_schema current_time current_timestamp '
+    || 'current_user dec decimal default deferrable desc distinct do else end except exists extract false '
+    || 'fetch float for foreign freeze from full grant greatest group grouping having ilike in initially '
+    || 'inner inout int integer intersect interval into is isnull join lateral leading least left like limit '
+    || 'localtime localtimestamp national natural nchar none normalize not notnull null nullif numeric '
+    || 'offset on only or order out outer overlaps overlay placing position precision primary real '
+    || 'references returning right row select session_user setof similar smallint some substring symmetric '
+    || 'table tablesample then time timestamp to trailing treat trim true union unique user using values '
+    || 'varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists '
+    || 'xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable ',
+    ' ' || $1 || ' '
+) > 0;
+
 -- Each relation that a regclass can name, with its text. A table of --data also has its name in lower case.
 CREATE VIEW pg_catalog."$relations" AS
 SELECT id AS "$id", name AS "$name", is_folded AS "$is_folded", schema_name AS "$schema",
     CASE WHEN schema_name = 'information_schema' THEN 'information_schema.' ELSE '' END
-        || CASE WHEN name ~ '^[a-z_][a-z0-9_]*$' THEN name ELSE '"' || replace(name, '"', '""') || '"' END AS "$text"
+        || CASE WHEN name ~ '^[a-z_][a-z0-9_]*$' AND NOT "$is_keyword"(name) THEN name
+            ELSE '"' || replace(name, '"', '""') || '"' END AS "$text"
 FROM (
     SELECT relation_id, name, owner_id = 10, 'public' FROM system.relations
     UNION ALL SELECT relation_id, name, false, 'information_schema' FROM system.builtin_relations
@@ -218,8 +236,16 @@ CREATE FUNCTION to_regtype RETURN (
         CASE "$name" WHEN 'int4' THEN 'int' WHEN 'numeric' THEN 'decimal' WHEN 'float8' THEN 'float'
             WHEN 'bpchar' THEN 'char' END)
 );
+CREATE FUNCTION regnamespaceout RETURN (
+    SELECT max("$name") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
+    WHERE $1::text IN ("$id"::text, "$name")
+);
+CREATE FUNCTION to_regnamespace RETURN (
+    SELECT max("$id") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
+    WHERE "$parse_name"($1::text) IN ("$name", "$id"::text)
+);
 -- These mark a column as holding ids.
-CREATE FUNCTION "$regclass", "$regtype" RETURN $1;
+CREATE FUNCTION "$regclass", "$regtype", "$regnamespace" RETURN $1;
 CREATE FUNCTION array_to_string RETURN $1::text;
 -- $2 is half of the unit.
 CREATE FUNCTION "$format_size" RETURN (($1::bigint / $2 + CASE WHEN $1::bigint < 0 THEN -1 ELSE 1 END) / 2)::text || $3;
@@ -237,9 +263,17 @@ CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visi
 CREATE FUNCTION pg_table_is_visible RETURN (
     $1 >= 16384 OR (SELECT max(setting) FROM system.settings WHERE name = 'search_path') <> 'public'
 );
-CREATE FUNCTION has_database_privilege, has_schema_privilege, has_table_privilege, has_column_privilege,
-    has_any_column_privilege
-RETURN upper(coalesce($3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';
+CREATE FUNCTION has_database_privilege, has_table_privilege, has_column_privilege, has_any_column_privilege
+RETURN upper(coalesce($4::text, $3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';
+CREATE VIEW pg_catalog."$session" AS SELECT current_user AS "$user", "$is_writer"() AS "$is_writer";
+-- The first of three arguments is a user. It is unknown whether another user may create relations.
+CREATE FUNCTION has_schema_privilege RETURN (
+    upper(coalesce($3::text, $2::text)) ~ 'USAGE'
+    OR upper(coalesce($3::text, $2::text)) ~ 'CREATE'
+        AND CASE WHEN $3::text IS NULL THEN $1::text ELSE $2::text END IN ('public', '2200')
+        AND CASE WHEN $3::text IS NULL OR $1::text = (SELECT max("$user") FROM pg_catalog."$session")
+            THEN (SELECT bool_or("$is_writer") FROM pg_catalog."$session") END
+);
 CREATE FUNCTION pg_relation_size, pg_table_size, pg_total_relation_size, pg_database_size RETURN NULL::bigint;
 CREATE FUNCTION obj_description, col_description, shobj_description, pg_get_expr, pg_get_constraintdef,
     pg_get_indexdef, pg_get_partkeydef, pg_get_serial_sequence

@@ -13,11 +13,11 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::object_ids::{convert_id_to_name, convert_output_ids};
+use super::object_ids::{convert_compared_names, convert_id_to_name, convert_output_ids, find_shown_type};
 use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::USER_SCHEMA;
 use crate::binding::{build_cast, get_parameter_number, get_string_literal};
-use crate::namespace::get_relation_name;
+use crate::namespace::{INFORMATION_SCHEMA, get_relation_name};
 use crate::parser::tokens::split_statements;
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
@@ -53,11 +53,9 @@ pub(super) fn is_column(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
 }
 
-/// Whether `expr` casts a column to `regclass` or `regtype`, and perhaps further.
+/// Whether `expr` casts a column to the type of an id, and perhaps further.
 fn is_shown_id(expr: &Expr) -> bool {
-    let Expr::Cast { expr: operand, data_type, .. } = expr else { return false };
-    is_shown_id(operand)
-        || is_column(operand) && matches!(get_type_name(data_type).as_deref(), Some("regclass" | "regtype"))
+    matches!(expr, Expr::Cast { expr: operand, .. } if find_shown_type(expr).is_some() || is_shown_id(operand))
 }
 
 fn is_equality_test(expr: &Expr) -> bool {
@@ -117,6 +115,12 @@ impl VisitorMut for Expander {
             }
             Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
                 [left, right].into_iter().for_each(|operand| convert_id_to_name(operand))
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } => {
+                convert_compared_names(vec![left, right])
+            }
+            Expr::InList { expr: value, list, .. } => {
+                convert_compared_names([&mut **value].into_iter().chain(list).collect())
             }
             Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
                 if ["concat", "concat_ws", "format"].contains(&get_base_name(name).as_str()) =>
@@ -204,9 +208,25 @@ impl Expander {
             "regtype" => {
                 return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
             }
+            "regnamespace" => {
+                let is_known = |text: &str| {
+                    let name = if text.starts_with('"') {
+                        text.trim_matches('"').into()
+                    } else {
+                        text.trim().to_lowercase()
+                    };
+                    text.parse::<u32>().is_ok()
+                        || [USER_SCHEMA, "pg_catalog", INFORMATION_SCHEMA].contains(&&*name)
+                };
+                if let Some(text) = get_string_literal(operand).filter(|text| !is_known(text)) {
+                    bail!(UndefinedSchema, "schema \"{text}\" does not exist");
+                }
+                return self
+                    .expand_macro(if is_column { "regnamespaceout" } else { "to_regnamespace" }, arguments);
+            }
             "oid" => "bigint",
             "char" => "varchar(1)",
-            "name" | "regproc" | "regnamespace" => "text",
+            "name" | "regproc" => "text",
             other => other,
         };
         let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql_type);

@@ -1,4 +1,4 @@
-//! A `regclass` or `regtype` is an id in computations, and a name where it becomes text or reaches the client.
+//! A `regclass`, `regtype` or `regnamespace` is an id in computations, and a name where it becomes text or reaches the client.
 
 use std::ops::ControlFlow;
 
@@ -9,29 +9,33 @@ use plimsoll_protocol::Result;
 use super::expand::{get_type_name, is_column};
 use super::get_base_name;
 use super::id_columns::{Column, Columns, Scope, list_expanded_relations, mark_id_columns};
+use crate::binding::get_string_literal;
 use crate::parser::parse_tree;
 
+/// Each lookup is a join, so the names in a longer list are compared as they are written.
+const MAX_COMPARED_NAMES: usize = 16;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IdType {
-    Relation,
-    Type,
+pub struct IdType {
+    name: &'static str,
+    /// The macro that gives the text of an id.
+    output_function: &'static str,
 }
 
 impl IdType {
-    fn parse(name: &str) -> Option<Self> {
-        match name {
-            "regclass" => Some(Self::Relation),
-            "regtype" => Some(Self::Type),
-            _ => None,
-        }
+    fn parse(type_name: &str) -> Option<Self> {
+        let types =
+            [("regclass", "regclassout"), ("regtype", "format_type"), ("regnamespace", "regnamespaceout")];
+        let (name, output_function) = types.into_iter().find(|(name, _)| *name == type_name)?;
+        Some(Self { name, output_function })
     }
 
     pub fn mark_column(self, column: Expr) -> Expr {
-        build_call(if self == Self::Relation { "$regclass" } else { "$regtype" }, [column])
+        build_call(&format!("${}", self.name), [column])
     }
 
     fn build_name(self, id: Expr) -> Expr {
-        build_call(if self == Self::Relation { "regclassout" } else { "format_type" }, [id])
+        build_call(self.output_function, [id])
     }
 }
 
@@ -128,7 +132,7 @@ pub fn get_object_type_name(expr: &Expr) -> Option<String> {
 pub fn is_lookup(expr: &Expr) -> bool {
     match expr {
         Expr::Function(function) => {
-            ["to_regclass", "to_regtype"].contains(&get_base_name(&function.name).as_str())
+            get_base_name(&function.name).strip_prefix("to_").and_then(IdType::parse).is_some()
         }
         Expr::Cast { .. } => find_id_type(expr).is_some(),
         _ => false,
@@ -175,5 +179,36 @@ pub fn find_id_type(expr: &Expr) -> Option<IdType> {
 pub fn convert_id_to_name(expr: &mut Expr) {
     if let Some(id_type) = find_id_type(expr) {
         *expr = id_type.build_name(std::mem::replace(expr, Expr::value(Value::Null)));
+    }
+}
+
+/// Returns the type of a cast of a column, which shows the name of the id in that column.
+pub fn find_shown_type(expr: &Expr) -> Option<IdType> {
+    match expr {
+        Expr::Nested(inner) => find_shown_type(inner),
+        Expr::Cast { expr: operand, data_type, .. } if is_column(operand) => {
+            IdType::parse(&get_type_name(data_type)?)
+        }
+        _ => None,
+    }
+}
+
+/// If one of the `operands` of a test for equality shows a name, gives the others their canonical names.
+pub fn convert_compared_names(operands: Vec<&mut Expr>) {
+    let Some(id_type) = operands.iter().find_map(|operand| find_shown_type(operand)) else { return };
+    if operands.len() > MAX_COMPARED_NAMES {
+        return;
+    }
+    for operand in operands {
+        let (id, text) = match &*operand {
+            literal if get_string_literal(literal).is_some() => {
+                (build_call(&format!("to_{}", id_type.name), [literal.clone()]), Some(literal.clone()))
+            }
+            id if find_id_type(id) != Some(id_type) => continue,
+            id @ Expr::Cast { expr, .. } => (id.clone(), get_string_literal(expr).map(|_| (**expr).clone())),
+            id => (id.clone(), None),
+        };
+        // An unknown name stays as it is, and equals no canonical one.
+        *operand = build_call("coalesce", [id_type.build_name(id)].into_iter().chain(text));
     }
 }
