@@ -67,3 +67,15 @@ Each tester (a model) read the tests that its group of fixes changed. These were
 | `test_store_upgrade.py`, L5 | A pause of 3 s, so a version under 1 s older than the commit is untested | Unchanged: modification times have that resolution |
 | `memory_fuzz/refusals.py` | An error for planning memory counts as a refusal | Unchanged. The permitted share of refusals fell from 3% to 1.8% |
 | `join.rs`, the cache | Either batching may give the hit | Unchanged. Its results are checked more strictly |
+
+## The memory checks and the simulation's release check
+
+Reviewed from 73f8706 to 3497725 by the memory fixer (a model), before it changed any of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `world.rs`, `check_release` | It also checks each member's stages, but only once some member is overdue | Weaker in one case, and restored: an execution without members was never overdue. The 30 s and their start are the same |
+| `test_memory_audit.py`, `test_random_plans` | 120 seeds for 60. All but seed 13 must be correct, where over half of each ten had sufficed | Stricter. Seeds 0 to 59 keep their plans, but some now run as a table, an export or a pass, whose rows are compared too |
+| `test_memory_audit.py`, the others | Only additions. One was an expected failure that was not strict | As strict. That one is a regular test now |
+| `memory_fuzz/runner.py` | A refusal was any error of class 53 or 54. It must now be of one of four kinds, and recur on the idle cluster. Panics, coordinators' exits and failed passes count | Stricter. The tolerance, the 2 s, the 120 s and the first worker's size are the same |
+| `memory_fuzz/__main__.py` | It also fails on too many refusals | Stricter |

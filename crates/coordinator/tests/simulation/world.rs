@@ -211,8 +211,8 @@ impl World {
         };
         for execution in self.workers.iter().flatten().flat_map(|worker| worker.executions.values()) {
             let members = execution.list_members();
+            assert!(!members.iter().all(is_overdue), "an execution is not released");
             if members.iter().any(is_overdue) {
-                assert!(!members.iter().all(is_overdue), "an execution is not released");
                 let is_released = !execution.list_stage_owners().any(|owners| owners.iter().all(is_overdue));
                 assert!(is_released, "a member's stage is not released");
             }
