@@ -46,6 +46,8 @@ const MAX_USEFUL_DISTINCT_SHARE: f64 = 0.8;
 const REFUSAL_PAUSE_ROWS: usize = 1 << 16;
 /// Longer rows are not buffered, because a revocation has no scratch for them.
 const MAX_BUFFERED_ROW_BYTES: usize = MAX_BATCH_BYTES / 8;
+/// Deeper merges allocate no slots in advance. Those of wide groups can take the scratch in which one group must merge.
+const MAX_PRESIZED_DEPTH: u64 = 1;
 
 pub struct CompleteAggregate {
     context: Arc<Context>,
@@ -282,6 +284,9 @@ impl CompleteAggregate {
         let row_count = merge.pages.get_size(merge.partition).0 as usize + buffer.get_row_count();
         let (mut table, mut buffers) =
             (self.create_merge_table(row_count, scratch_bytes), BlockBuffers::default());
+        if merge.radix.depth > MAX_PRESIZED_DEPTH {
+            table.limits.expected_group_count = 0;
+        }
         let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
         let repartition = |(pages, radix): &(Arc<PartitionedPages>, Radix), batch: Batch| {
             pages.append_partitioned(&batch, &radix.partition_rows(&self.merging.hash_keys(&batch)))
