@@ -10,11 +10,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Hangs and failures
 
 - A panic in one of the coordinator's essential background tasks does not end the process.
-- A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
-- A short query took 32 s on a worker with 16 threads and the smallest cap. Seen once, in `memory_fuzz` seeds 400390 to 400399.
-- Queries that wait for each other's memory on different workers are retried only after 30 s. That probably caused the three timeouts in `memory_fuzz` seeds 303750 to 303759.
-- "too many operators spill at once" is a final 53200, although other queries can cause it.
-- A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
 - An interrupted query that the remaining workers cannot hold starts, is preempted, and then waits in the queue without a bound.
 - Queued queries fail if workers that answer heartbeats cannot reach each other for 40 s.
 - Many queries that are planned again after one crash could together exceed the 40 s in which a retry must start.

@@ -4,7 +4,6 @@ import math
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -120,15 +119,20 @@ def test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables):
     assert_matches_duckdb(cluster, connect_duckdb(tables), sql, ordered=True)
 
 
-@pytest.mark.xfail(raises=psycopg.errors.OutOfMemory, reason="a retry's scratch exceeds a reservation")
-def test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_cap(tables, tmp_path):
+@pytest.mark.parametrize(("seed", "thread_count"), [(302491, 3), (403655, 2)])
+def test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_cap(
+    tables, tmp_path, seed, thread_count
+):
     """The plan succeeds alone. The other query's minimum leaves no room for the strings of its condition."""
-    plan = PlanGenerator(302491, 400_000_000).generate_plan()
+    plan = PlanGenerator(seed, 400_000_000).generate_plan()
     sql = f"CREATE TABLE created AS {plan.with_clause} SELECT * FROM {plan.relation.name}"
     branches = " ".join(f"WHEN a.id + b.id + {index} = -1 THEN {index}" for index in range(1500))
     endless_sql = f"SELECT sum(CASE {branches} ELSE 1 END) FROM large a, medium b"
+    config = ClusterConfig(
+        tables, 1, thread_count, find_minimum_cap_bytes(thread_count), worker_arguments=[AUDIT_ARGUMENT]
+    )
     with (
-        Cluster(ClusterConfig(tables, 1, 3, find_minimum_cap_bytes(3)), tmp_path) as cluster,
+        Cluster(config, tmp_path) as cluster,
         cluster.connect(options="-cpriority=low") as other,
         ThreadPoolExecutor(1) as executor,
     ):
@@ -137,6 +141,13 @@ def test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_c
             future = executor.submit(cluster.execute, sql)
             wait_until(lambda: future.done() or list_retries(cluster), "the statement is retried")
         future.result()
+
+
+def test_batches_whose_arrays_just_exceed_half_a_page(tables, tmp_path):
+    """The seed's table has 226 integer columns. The heap rounds each array of a batch from 2.3 to 4 KiB."""
+    report = check_cluster([500232], tables, tmp_path, budget_bytes=400_000_000)
+    assert report.list_failures() == []
+    assert [result.outcome for result in report.results] == [Outcome.CORRECT]
 
 
 # These plans never fit on their clusters.

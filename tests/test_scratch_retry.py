@@ -1,5 +1,6 @@
 """An admitted query that needs much scratch spills, waits or is retried, unless it can never fit."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
@@ -60,6 +61,18 @@ def test_long_states_of_one_group_merge_without_a_reservation(tables, tmp_path, 
     )
     with Cluster(config, tmp_path) as cluster:
         assert cluster.fetch_rows(sql) == expected
+
+
+@pytest.mark.parametrize("function", ["sum", "max"])
+def test_many_states_of_one_group_merge_without_a_reservation(tables, tmp_path, function):
+    """Only the later states are NULL, which widens the table's slots."""
+    aggregates = ", ".join(f"{function}(CASE WHEN id < 1500 THEN id + {index} END)" for index in range(300))
+    config = ClusterConfig(tables, 1, 1, worker_arguments=["--refusal-probability=1", AUDIT_ARGUMENT])
+    with Cluster(config, tmp_path) as cluster:
+        expected = tuple(
+            {"sum": sum, "max": max}[function](range(index, 1500 + index)) for index in range(300)
+        )
+        assert cluster.fetch_rows(f"SELECT {aggregates} FROM depots") == [expected]
 
 
 @pytest.mark.parametrize("join", ["JOIN", "FULL JOIN"])
@@ -249,6 +262,11 @@ def test_a_retry_does_not_wait_on_a_worker_that_can_never_give_its_scratch(table
             )
 
 
+ENDLESS_WIDE_SQL = "SELECT sum(CASE {} ELSE 1 END) FROM items a, items b".format(
+    " ".join(f"WHEN a.id + b.id + {index} = -1 THEN {index}" for index in range(3000))
+)
+
+
 def check_ordinary_query(cluster):
     with cluster.connect(options="-cstatement_timeout=60s") as connection:
         assert connection.execute("SELECT count(DISTINCT label) FROM items").fetchall() == [(1_000_000,)]
@@ -256,11 +274,9 @@ def check_ordinary_query(cluster):
 
 def test_a_retry_that_waits_for_scratch_delays_no_other_query(tables, tmp_path):
     """The page does not fit beside the minimum of the endless query."""
-    branches = " ".join(f"WHEN a.id + b.id + {index} = -1 THEN {index}" for index in range(3000))
-    endless_sql = f"SELECT sum(CASE {branches} ELSE 1 END) FROM items a, items b"
     with (
         Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster,
-        start_query(cluster, "batch", endless_sql, "cpu_ms > 1000", "-cpriority=low"),
+        start_query(cluster, "batch", ENDLESS_WIDE_SQL, "cpu_ms > 1000", "-cpriority=low"),
         start_query(cluster, "reader", "SELECT sum(length(body)) FROM pages", "retry_reason IS NOT NULL"),
     ):
         check_ordinary_query(cluster)
@@ -279,3 +295,14 @@ def test_a_task_holds_no_pool_memory_while_it_waits_for_static_scratch(tables, t
             start_query(cluster, "reader", "SELECT sum(length(body)) FROM large_pages", "attempt_count > 0")
         )
         check_ordinary_query(cluster)
+
+
+def test_a_task_that_needs_another_query_to_end_is_retried_early(tables, tmp_path):
+    """The other query could in turn be waiting for this one, on another worker."""
+    with (
+        Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster,
+        start_query(cluster, "batch", ENDLESS_WIDE_SQL, "cpu_ms > 0", "-cpriority=low"),
+        start_query(cluster, "reader", "SELECT sum(length(body)) FROM pages", "retry_reason IS NOT NULL"),
+    ):
+        [line] = list_retries(cluster)
+        assert float(re.findall(r"not free within ([\d.]+)s", line)[0]) < 30

@@ -17,6 +17,6 @@ now adds half of the static scratch, which it used to leave idle.
 **Failed attempts**, both found by the scheduler tester (a model). Charging the retry's slot for its scratch blocked all later admissions
 behind one long query. Claiming the pool before the static scratch held the pool without a timeout, so the static part now comes first.
 
-**Cost.** A further attempt. Later queries pass a retry, and may use up its 8 attempts on a busy worker. A cycle across workers is still noticed only after 30 s.
+**Cost.** A further attempt. Later queries pass a retry, and may use up its 8 attempts on a busy worker. A cycle across workers is noticed only [by a timeout](scratch-cycle-across-workers.md).
 
 **Tests.** `tests/test_scratch_retry.py`.

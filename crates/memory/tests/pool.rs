@@ -198,6 +198,15 @@ fn scratch_revokes_and_withholds_memory_only_once_it_fits_beside_the_minimums() 
 }
 
 #[test]
+fn scratch_is_contended_by_memory_that_only_other_queries_have_borrowed() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let [first, second] = [0, 1].map(|deadline| open_account(&pool, 100, deadline));
+    let mut reservation = second.create_reservation(Usage::Scratch);
+    assert!(reservation.try_grow(800));
+    assert!(first.is_scratch_contended(1000) && !second.is_scratch_contended(1000));
+}
+
+#[test]
 fn younger_scratch_passes_a_request_only_while_older_scratch_excludes_it() {
     let memory = open_account(&MemoryPool::new(CAPACITY_BYTES), 0, 0);
     let [first, second, third, fourth] =

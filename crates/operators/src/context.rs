@@ -35,7 +35,7 @@ pub struct Context {
     pub lane_count: usize,
     /// The scratch in which one task may build a table. Tests lower it to reach recursion with small inputs.
     pub table_scratch_bytes: usize,
-    /// The scratch that each task has for the strings of a join's condition, beyond those of an ordinary batch.
+    /// The scratch that each task asks for, for the strings of a join's condition, beyond those of an ordinary batch.
     pub condition_scratch_bytes: usize,
     pub counters: Counters,
     revocation_error: OnceLock<Error>,

@@ -42,6 +42,11 @@ pub trait Output {
 
     /// Returns an index below [`crate::Context::lane_count`] that no concurrent task of this pipeline has.
     fn get_lane(&self) -> usize;
+
+    /// Returns the part of [`crate::Context::condition_scratch_bytes`] that the task has: all that the worker can give.
+    fn get_condition_scratch_bytes(&self) -> usize {
+        0
+    }
 }
 
 pub trait Operator: Send + Sync {

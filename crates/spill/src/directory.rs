@@ -4,8 +4,8 @@ use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
@@ -137,6 +137,7 @@ impl SpillDirectory {
             used_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
+            is_index_contended: AtomicBool::new(false),
         };
         SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
     }
@@ -197,6 +198,7 @@ struct QuerySpace {
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
     extent_count: AtomicU64,
+    is_index_contended: AtomicBool,
 }
 
 /// One consumer's handle on the spill files of a query attempt. Clones share their statistics.
@@ -234,6 +236,11 @@ impl SpillSpace {
         directory.extent_count.load(Relaxed) > directory.config.max_extent_count / INDEX_SPILL_DIVISOR
     }
 
+    /// Whether a write has failed only because other queries' extents filled the worker's index.
+    pub fn is_index_contended(&self) -> bool {
+        self.query.is_index_contended.load(Relaxed)
+    }
+
     /// Allocates `length` bytes at the end of the open file.
     pub(crate) fn allocate_range(&self, length: u64) -> Result<FileRange> {
         let (query, directory) = (&self.query, &self.query.directory);
@@ -269,9 +276,12 @@ impl SpillSpace {
             directory.access_disk(|| directory.measure_disk(worker_bytes - length))?;
             directory.check_quotas(query_bytes, worker_bytes)?;
         }
-        if directory.extent_count.load(Relaxed) > config.max_extent_count
-            && query.extent_count.load(Relaxed) > config.max_extent_count / INDEX_GUARANTEE_DIVISOR
+        let (worker_count, query_count) =
+            (directory.extent_count.load(Relaxed), query.extent_count.load(Relaxed));
+        if worker_count > config.max_extent_count
+            && query_count > config.max_extent_count / INDEX_GUARANTEE_DIVISOR
         {
+            query.is_index_contended.store(query_count <= config.max_extent_count, Relaxed);
             bail!(
                 OutOfMemory,
                 "too many operators spill at once: they exceed the worker's index of {} spill extents",

@@ -120,6 +120,19 @@ fn query_past_its_quota_fails_alone_and_recovers_freed_space() {
 }
 
 #[test]
+fn a_full_index_is_contended_only_if_the_query_would_fit_alone() {
+    let fixture = Fixture::new(|config| config.max_extent_count = 4);
+    for other_count in [2, 0] {
+        let space = fixture.directory.create_space();
+        let extents = [write_blocks(&fixture.space, other_count), write_blocks(&space, 4 - other_count)];
+        assert!(Extent::write(&space, &[&BLOCK]).is_err());
+        assert_eq!(space.is_index_contended(), other_count > 0);
+        drop(extents);
+        fixture.wait_until_released();
+    }
+}
+
+#[test]
 fn worker_limits_apply_to_all_queries_together() {
     let limit_bytes = Fixture::new(|config| config.worker_quota_bytes = 4 * 4096);
     let limit_extents = Fixture::new(|config| config.max_extent_count = 4);

@@ -68,14 +68,35 @@ impl QueryMemory {
         pool.ledger.lock().compute_scratch_limit(pool.capacity_bytes, |id| id == self.handle.id)
     }
 
-    /// Whether the minimums of all queries and the scratch of the others leave no room for `bytes` of scratch.
+    /// Returns the scratch that fits beside the minimums of all queries.
+    pub fn get_shared_scratch_bytes(&self) -> usize {
+        let pool = &self.handle.pool;
+        pool.ledger.lock().compute_scratch_limit(pool.capacity_bytes, |_| true)
+    }
+
+    /// Whether the query's minimum and all that the others hold leave no room for `bytes` of scratch.
     pub fn is_scratch_contended(&self, bytes: usize) -> bool {
         let (pool, id) = (&self.handle.pool, self.handle.id);
         let ledger = pool.ledger.lock();
         let granted =
             ledger.scratch_entries.iter().filter(|entry| entry.is_granted && entry.account_id != id);
-        bytes + granted.map(|entry| entry.bytes).sum::<usize>()
-            > ledger.compute_scratch_limit(pool.capacity_bytes, |_| true)
+        let others = ledger.accounts.iter().filter(|(other_id, _)| **other_id != id);
+        let other_bytes =
+            granted.map(|entry| entry.bytes).chain(others.map(|(_, other)| other.get_committed_bytes()));
+        bytes + other_bytes.sum::<usize>()
+            > ledger.compute_scratch_limit(pool.capacity_bytes, |other_id| other_id == id)
+    }
+
+    /// Whether the query could reserve `bytes` more, beside its scratch, if no other query held or awaited memory.
+    pub fn would_fit_alone(&self, bytes: usize) -> bool {
+        let (pool, id) = (&self.handle.pool, self.handle.id);
+        let ledger = pool.ledger.lock();
+        let granted =
+            ledger.scratch_entries.iter().filter(|entry| entry.is_granted && entry.account_id == id);
+        let account = &ledger.accounts[&id];
+        account.minimum_bytes.max(account.used_bytes + bytes)
+            + granted.map(|entry| entry.bytes).sum::<usize>()
+            <= pool.capacity_bytes
     }
 
     /// Records that the query fails for lack of `demand`, which a retry can ask for in advance.
@@ -124,6 +145,11 @@ impl ScratchRequest {
     /// Whether every older request has been dropped.
     pub fn is_oldest(&self) -> bool {
         self.memory.handle.pool.ledger.lock().get_scratch_index(self.id) == 0
+    }
+
+    /// Whether the request cannot be granted until another query ends.
+    pub fn is_excluded(&self) -> bool {
+        self.bytes > self.memory.get_shared_scratch_bytes()
     }
 
     /// It is cancel safe, and must not be called again after it has completed.

@@ -136,7 +136,7 @@ impl<'a> Matcher<'a> {
             {
                 let pairs = gather_pairs(&mut condition.inputs.iter(), &mask, &words)?;
                 if pairs.row_count > 0
-                    && let is_met = self.evaluate_condition(condition, &pairs)?
+                    && let is_met = self.evaluate_condition(condition, &pairs, output)?
                     && is_met.true_count() < pairs.row_count
                 {
                     words.retain_rows(is_met.values());
@@ -190,17 +190,33 @@ impl<'a> Matcher<'a> {
     }
 
     /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
-    /// If that is refused, the query is retried with the scratch.
-    fn evaluate_condition(&self, condition: &Condition, pairs: &Batch) -> Result<BooleanArray> {
+    /// If that is refused, the query is retried with the scratch, unless it has asked for that and no other query is
+    /// the cause.
+    fn evaluate_condition(
+        &self,
+        condition: &Condition,
+        pairs: &Batch,
+        output: &dyn Output,
+    ) -> Result<BooleanArray> {
         let mut reservation = None;
         condition.predicate.evaluate_predicate_in_scratch(pairs, &mut |bytes| {
             let Context { memory, condition_scratch_bytes, .. } = self.context;
             let reservation = reservation.get_or_insert_with(|| memory.create_reservation(Usage::Stream));
-            let missing_bytes = bytes.saturating_sub(*condition_scratch_bytes);
+            let missing_bytes = bytes.saturating_sub(output.get_condition_scratch_bytes());
             if !reservation.try_resize(missing_bytes)
                 && !reservation.try_grow_guaranteed(missing_bytes - reservation.get_bytes())
             {
-                memory.record_refused_scratch(ScratchDemand { condition_bytes: bytes as u64, ..Default::default() });
+                let was_requested = bytes <= *condition_scratch_bytes;
+                let is_contended = was_requested && memory.would_fit_alone(missing_bytes - reservation.get_bytes());
+                if was_requested && !is_contended {
+                    let available_bytes = bytes - missing_bytes;
+                    bail!(
+                        OutOfMemory,
+                        "a join condition needs {bytes} bytes to process, but the worker has {available_bytes}"
+                    );
+                }
+                let condition_bytes = bytes as u64;
+                memory.record_refused_scratch(ScratchDemand { task_bytes: 0, condition_bytes, is_contended });
                 bail!(
                     OutOfMemory,
                     "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"
@@ -358,9 +374,9 @@ impl<'a> Probe<'a, '_> {
         let Some(condition) = &self.matcher.plan.condition else {
             return self.accept_pairs(probe_rows, rows);
         };
-        let mask = self
-            .matcher
-            .evaluate_condition(condition, &self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?)?;
+        let pairs = self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?;
+        let mask = self.matcher.evaluate_condition(condition, &pairs, self.output)?;
+        drop(pairs);
         if mask.true_count() == rows.len() {
             return self.accept_pairs(probe_rows, rows);
         }

@@ -218,10 +218,9 @@ impl Lanes {
         produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.pipeline.prepare_task(lane);
-        let source_bytes = source_bytes + self.execution.get_condition_scratch_bytes(self.stage);
-        let Some((prefix, spool, remainder)) =
-            self.pipeline.cut_to_fit(row_bytes, self.compute_scratch_limit(source_bytes, row_bytes))
-        else {
+        let limit_bytes =
+            self.compute_scratch_limit(source_bytes + self.get_condition_scratch_bytes(), row_bytes);
+        let Some((prefix, spool, remainder)) = self.pipeline.cut_to_fit(row_bytes, limit_bytes) else {
             return self
                 .run_task(lane, kind, source_bytes + self.pipeline.get_scratch_bytes(row_bytes), produce)
                 .await;
@@ -243,6 +242,10 @@ impl Lanes {
         result
     }
 
+    fn get_condition_scratch_bytes(&self) -> usize {
+        self.source_context.condition_scratch_bytes.max(self.pipeline.get_condition_scratch_bytes())
+    }
+
     /// Returns the most scratch for the operators of one task.
     fn compute_scratch_limit(&self, source_bytes: usize, row_bytes: usize) -> usize {
         let Context { memory, lane_count, .. } = &*self.source_context;
@@ -261,18 +264,23 @@ impl Lanes {
     ) -> Result<T> {
         self.wait_for_credit().await?;
         self.source_context.memory.check_revocations()?;
+        let max_bytes = self.source_context.memory.get_max_scratch_bytes()
+            + self.execution.scheduler.get_max_static_bytes();
+        let condition_bytes = self.get_condition_scratch_bytes().min(max_bytes.saturating_sub(scratch_bytes));
         let spec = TaskSpec {
             task_group: self.execution.get_resources(self.stage).task_group.clone(),
             kind,
             stage: self.stage,
-            scratch_bytes,
+            scratch_bytes: scratch_bytes + condition_bytes,
+            has_condition_scratch: condition_bytes > 0,
         };
         let lanes = self.clone();
         let mut result = self
             .execution
             .scheduler
             .run(spec, move |task| {
-                let lane = Lane { task, index, stopped: &lanes.stopped, runtime: &lanes.runtime };
+                let lane =
+                    Lane { task, index, condition_bytes, stopped: &lanes.stopped, runtime: &lanes.runtime };
                 let result =
                     lanes.pipeline.execute(&lane, &lanes.source_context, |output| produce(&lane, output));
                 clear_pattern_cache();

@@ -26,7 +26,9 @@ use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
-use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
+use plimsoll_protocol::execution::{
+    ExecutionMetrics, ExecutionSpec, ScratchDemand, StageCommand, StageEvent,
+};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
@@ -188,7 +190,7 @@ impl Execution {
             has_read_input: self.has_read_input.load(Relaxed),
             peak_memory_bytes: self.state.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
-            refused_scratch: self.state.memory.get_refused_scratch(),
+            refused_scratch: self.state.get_refused_scratch(),
             is_suspended: *self.state.is_suspended.borrow(),
             tasks: self.state.scheduler.take_task_status(&Vec::from_iter(self.state.iterate_task_groups())),
         }
@@ -265,12 +267,13 @@ impl ExecutionState {
         self.iterate_task_groups().map(|task_group| task_group.get_cpu_time()).sum()
     }
 
-    /// Returns the scratch that each task of `stage` gets for the strings of a join's condition.
-    fn get_condition_scratch_bytes(&self, stage: StageId) -> usize {
-        let has_condition =
-            |node: &Node| matches!(&node.kind, NodeKind::Join { spec, .. } if spec.residual.is_some());
-        let bytes = self.condition_scratch_bytes.load(Relaxed);
-        if bytes > 0 && self.iterate_nodes(stage).any(has_condition) { bytes } else { 0 }
+    /// If other queries have filled the spill index, asks for all scratch, so that the retry starts once they have ended.
+    fn get_refused_scratch(&self) -> ScratchDemand {
+        let demand = self.memory.get_refused_scratch();
+        if !self.spill_space.is_index_contended() {
+            return demand;
+        }
+        ScratchDemand { task_bytes: self.memory.get_max_scratch_bytes() as u64, is_contended: true, ..demand }
     }
 
     fn iterate_nodes(&self, stage: StageId) -> impl Iterator<Item = &Node> {

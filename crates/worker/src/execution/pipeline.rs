@@ -11,7 +11,7 @@ use plimsoll_operators::masks::MaskedBatch;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, OVERSIZE_ROW_COPIES};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, OVERSIZE_ROW_COPIES};
 use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
@@ -24,6 +24,8 @@ use crate::scheduler::{Task, preempt_task};
 /// How long a task waits for credit while it keeps another from starting. After that it spills its output.
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The heap rounds an array up to whole pages, but by less than its size.
+const MAX_ARRAY_ROUNDING_BYTES: usize = 4 << 10;
 
 pub fn build_closed_error() -> Error {
     error!(OutputClosed, "the pipeline needs no more rows")
@@ -51,6 +53,8 @@ pub struct PipelineNode {
     pub context: Arc<Context>,
     /// Smaller batches are combined before they reach the operator.
     pub batch_target: BatchTarget,
+    /// The scratch that the heap's rounding adds to an output batch, and to the next operator's copy of it.
+    rounding_bytes: usize,
 }
 
 impl PipelineNode {
@@ -60,6 +64,7 @@ impl PipelineNode {
             consumer: Consumer::Operator(operator),
             context: context.clone(),
             batch_target: BatchTarget::DEFAULT,
+            rounding_bytes: 0,
         }
     }
 
@@ -72,6 +77,7 @@ impl PipelineNode {
             consumer: Consumer::FanOut(branches.into()),
             context: context.clone(),
             batch_target: BatchTarget::DEFAULT,
+            rounding_bytes: 0,
         }
     }
 
@@ -101,6 +107,10 @@ impl Pipeline {
     }
 
     pub fn prepend(&self, node: PipelineNode, output_types: &[DataType]) -> Self {
+        let node = PipelineNode {
+            rounding_bytes: 2 * (output_types.len() * MAX_ARRAY_ROUNDING_BYTES).min(MAX_BATCH_BYTES),
+            ..node
+        };
         Self {
             nodes: [&[node], &self.nodes[..]].concat(),
             output_types: [&[output_types.into()], &self.output_types[..]].concat(),
@@ -111,6 +121,14 @@ impl Pipeline {
     /// Returns the operators' scratch for source rows of up to `source_row_bytes`.
     pub fn get_scratch_bytes(&self, source_row_bytes: usize) -> usize {
         compute_scratch_bytes(&self.nodes, source_row_bytes)
+    }
+
+    /// Returns the further scratch for the conditions of the joins that the pipeline probes, which run one at a time.
+    pub fn get_condition_scratch_bytes(&self) -> usize {
+        let (sink, nodes) = self.nodes.split_last().expect("a pipeline has a sink");
+        let branch_bytes =
+            sink.iterate_open_branches().map(|(_, pipeline)| pipeline.get_condition_scratch_bytes());
+        nodes.iter().map(|node| node.context.condition_scratch_bytes).chain(branch_bytes).fold(0, usize::max)
     }
 
     /// Cuts the pipeline if its scratch exceeds `limit_bytes`, unless a cut would not shorten it. Returns the longest
@@ -229,6 +247,7 @@ fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usi
     let operator_bytes = nodes.iter().map(|node| {
         node.get_operator().map_or(0, |operator| operator.get_extra_scratch_bytes())
             + node.batch_target.get_scratch_bytes()
+            + node.rounding_bytes
     });
     oversize_bytes + operator_bytes.sum::<usize>()
 }
@@ -237,6 +256,8 @@ fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usi
 pub struct Lane<'a> {
     pub task: &'a Task,
     pub index: usize,
+    /// See [`Output::get_condition_scratch_bytes`].
+    pub condition_bytes: usize,
     /// Fires when the pipeline needs no more rows from its source.
     pub stopped: &'a CancellationToken,
     pub runtime: &'a Handle,
@@ -371,5 +392,9 @@ impl Output for ChainOutput<'_, '_> {
 
     fn get_lane(&self) -> usize {
         self.state.lane.index
+    }
+
+    fn get_condition_scratch_bytes(&self) -> usize {
+        self.state.lane.condition_bytes
     }
 }

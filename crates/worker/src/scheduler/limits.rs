@@ -1,8 +1,9 @@
 //! The limits on live tasks and their scratch, which decide whether a queued task may start.
 //!
 //! A live task may keep its thread and its scratch for hours, even while it gets no CPU. So that this does not stop
-//! more urgent queries, a *reserve* is kept from ordinary tasks: some threads, and half of the pool. A query that is
-//! short, or more urgent than one with a live task, may start one drain and one other task in the reserve.
+//! more urgent queries, a *reserve* is kept from ordinary tasks: some threads, and half of the scratch that fits beside
+//! the minimums. A query that is short, or more urgent than one with a live task, may start one drain and one other task
+//! in the reserve.
 
 use std::sync::Arc;
 
@@ -56,16 +57,16 @@ struct ReserveTask {
 
 pub struct TaskLimits {
     thread_count: usize,
-    max_static_bytes: usize,
+    pub max_static_bytes: usize,
     free_static_bytes: usize,
     /// The scratch that live tasks have taken from free pool memory.
     borrowed_bytes: usize,
     live_task_count: usize,
     live_groups: Vec<LiveGroup>,
     reserve_tasks: Vec<ReserveTask>,
-    /// The sequences of the tasks that add the *supplement*, half of the static budget, to their claims. They hold it
-    /// together, so that all queue in the pool, which can then see that they wait for each other's queries.
-    supplement_holders: Vec<u64>,
+    /// The sequence of each task that adds static scratch, its *supplement*, to its claim, and the bytes. They hold the
+    /// largest together, so that all queue in the pool, which can then see that they wait for each other's queries.
+    supplement_holders: Vec<(u64, usize)>,
     /// The one holder that has started.
     supplement_user: Option<u64>,
 }
@@ -90,16 +91,26 @@ impl TaskLimits {
         spec.scratch_bytes > self.max_static_bytes
     }
 
-    /// Returns all of the task's scratch, less half of the static budget if the pool can never grant all.
+    /// Returns all of the task's scratch, less a supplement if the pool can never grant all.
     pub fn compute_claim_bytes(&self, spec: &TaskSpec) -> usize {
-        match spec.scratch_bytes <= spec.task_group.memory.get_max_scratch_bytes() {
-            true => spec.scratch_bytes,
-            false => spec.scratch_bytes.saturating_sub(self.get_supplement_bytes()),
-        }
+        let missing_bytes = spec.scratch_bytes.saturating_sub(spec.task_group.memory.get_max_scratch_bytes());
+        let supplement_bytes = match missing_bytes {
+            0 => 0,
+            _ if spec.has_condition_scratch && missing_bytes > self.max_static_bytes / 2 => {
+                self.max_static_bytes
+            }
+            _ => self.max_static_bytes / 2,
+        };
+        spec.scratch_bytes.saturating_sub(supplement_bytes)
     }
 
+    fn holds_supplement(&self, sequence: u64) -> bool {
+        self.supplement_holders.iter().any(|(holder, _)| *holder == sequence)
+    }
+
+    /// Returns the static scratch that `supplement_holders` have taken.
     fn get_supplement_bytes(&self) -> usize {
-        self.max_static_bytes / 2
+        self.supplement_holders.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0)
     }
 
     pub fn try_start(
@@ -113,7 +124,7 @@ impl TaskLimits {
         }
         if request.claim.is_some()
             && !spec.task_group.is_cancelled()
-            && self.supplement_holders.contains(&sequence)
+            && self.holds_supplement(sequence)
             && *self.supplement_user.get_or_insert(sequence) != sequence
         {
             return None;
@@ -183,28 +194,27 @@ impl TaskLimits {
         // A claim that can never be granted fails at once.
         if claim_bytes == spec.scratch_bytes
             || claim_bytes > spec.task_group.memory.get_max_scratch_bytes()
-            || self.supplement_holders.contains(&sequence)
+            || self.holds_supplement(sequence)
         {
             return true;
         }
-        if self.supplement_holders.is_empty() {
-            if self.get_supplement_bytes() + DRAIN_SCRATCH_BYTES > self.free_static_bytes {
+        let supplement_bytes = spec.scratch_bytes - claim_bytes;
+        if let missing_bytes @ 1.. = supplement_bytes.saturating_sub(self.get_supplement_bytes()) {
+            if missing_bytes + DRAIN_SCRATCH_BYTES > self.free_static_bytes {
                 return false;
             }
-            self.free_static_bytes -= self.get_supplement_bytes();
+            self.free_static_bytes -= missing_bytes;
         }
-        self.supplement_holders.push(sequence);
+        self.supplement_holders.push((sequence, supplement_bytes));
         true
     }
 
     /// Also ends the task's hold on the supplement.
     pub fn leave_reserve(&mut self, sequence: u64) {
         self.supplement_user.take_if(|user| *user == sequence);
-        if self.supplement_holders.extract_if(.., |holder| *holder == sequence).count() > 0
-            && self.supplement_holders.is_empty()
-        {
-            self.free_static_bytes += self.get_supplement_bytes();
-        }
+        self.free_static_bytes += self.get_supplement_bytes();
+        self.supplement_holders.retain(|(holder, _)| *holder != sequence);
+        self.free_static_bytes -= self.get_supplement_bytes();
         self.reserve_tasks.retain(|task| task.sequence != sequence);
     }
 
@@ -271,7 +281,7 @@ impl TaskLimits {
             if is_oversize && pool_bytes > capacity_bytes / OVERSIZE_BORROWING_DIVISOR {
                 return None;
             }
-            let may_borrow = self.borrowed_bytes + pool_bytes <= capacity_bytes / 2
+            let may_borrow = self.borrowed_bytes + pool_bytes <= memory.get_shared_scratch_bytes() / 2
                 || !is_oversize && self.try_enter_reserve(spec, sequence);
             (may_borrow
                 && reservation.insert(memory.create_reservation(Usage::Scratch)).try_grow(pool_bytes))
@@ -296,7 +306,13 @@ mod tests {
     fn create_scan(pool: &Arc<MemoryPool>, class: QueryClass, scratch_bytes: usize) -> TaskSpec {
         let priority = Priority { class, deadline: 0 };
         let task_group = TaskGroup::new(pool.create_account(priority), priority);
-        TaskSpec { task_group, kind: TaskKind::Scan, stage: StageId(0), scratch_bytes }
+        TaskSpec {
+            task_group,
+            kind: TaskKind::Scan,
+            stage: StageId(0),
+            scratch_bytes,
+            has_condition_scratch: false,
+        }
     }
 
     #[test]
@@ -328,6 +344,17 @@ mod tests {
             });
             assert_eq!(started_counts[..], [&[2][..], &[1; 12], &[0]].concat());
         }
+    }
+
+    #[test]
+    fn a_large_minimum_and_borrowed_scratch_leave_room_for_a_short_query() {
+        let (mut limits, pool) = (TaskLimits::new(16, 12 * MIB), MemoryPool::new(32 * MIB));
+        let spec = create_scan(&pool, QueryClass::Long, 2 * MIB);
+        let _other = pool.open_account(16 * MIB, spec.task_group.get_priority()).now_or_never().unwrap();
+        let start_task = |sequence| limits.try_start(&spec, sequence, &mut StartRequest::default());
+        let _live = Vec::from_iter((0..16).filter_map(start_task));
+        let short = create_scan(&pool, QueryClass::Short, 4 * MIB);
+        assert!(limits.try_start(&short, 16, &mut StartRequest::default()).is_some());
     }
 
     #[test]

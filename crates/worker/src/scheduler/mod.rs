@@ -45,8 +45,12 @@ use self::queue::{Queue, Waiter};
 const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A draining task loses its boost after this long, so that an exploding join cannot abuse it.
 const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
-/// How long the oldest request for pool scratch may wait. It ends a cycle of waits across workers.
+/// How long the oldest request for pool scratch may wait.
 const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A task that needs other queries to end may be in a cycle: they may wait for its query on another worker, or be
+/// suspended for it. A retry loses only the work so far, so the task waits for twice its query's age, and at least this.
+const MIN_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+const POOL_SCRATCH_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long a short query's task waits for scratch before other queries spill for it.
 const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -148,6 +152,9 @@ pub struct TaskSpec {
     /// Later stages run first.
     pub stage: StageId,
     pub scratch_bytes: usize,
+    /// Whether `scratch_bytes` includes what an earlier attempt reserved for a join's condition. That attempt could
+    /// use the whole static budget beside its reservation, so this task can too.
+    pub has_condition_scratch: bool,
 }
 
 /// A task's work. It returns the notification of its submitter, which runs once the scratch is released.
@@ -264,12 +271,15 @@ impl TaskScheduler {
     /// Gives a queued task its scratch from the pool. An oversize task that cannot get it leaves the queue and fails.
     async fn claim_for_waiter(self: &Arc<Self>, spec: &TaskSpec, sequence: u64) -> Result<()> {
         let is_oversize = self.state.lock().queue.limits.is_oversize(spec);
-        if !is_oversize {
+        let exclusion_timeout = if is_oversize {
+            (2 * spec.task_group.start_time.elapsed()).clamp(MIN_EXCLUSION_TIMEOUT, POOL_SCRATCH_TIMEOUT)
+        } else {
             tokio::time::sleep(SHORT_SCRATCH_TIMEOUT).await;
-        }
+            Duration::MAX
+        };
         let memory = &spec.task_group.memory;
         let claim_bytes = self.state.lock().queue.limits.compute_claim_bytes(spec);
-        let claim = claim_pool_scratch(memory, claim_bytes).await;
+        let claim = claim_pool_scratch(memory, claim_bytes, exclusion_timeout).await;
         let mut state = self.state.lock();
         let Some(waiter) = state.queue.remove(sequence) else { return Ok(()) };
         // The task may have started meanwhile, and now wait only for a CPU.
@@ -302,6 +312,11 @@ impl TaskScheduler {
             has_queued: task_groups.iter().any(|group| queue.has_waiter(group)),
             is_starved: starved_count > 0,
         }
+    }
+
+    /// Returns the most static scratch that one task can get.
+    pub fn get_max_static_bytes(&self) -> usize {
+        self.state.lock().queue.limits.max_static_bytes
     }
 
     pub fn get_cpu_counters(&self) -> CpuCounters {
@@ -346,20 +361,28 @@ impl TaskScheduler {
     }
 }
 
-async fn claim_pool_scratch(memory: &QueryMemory, bytes: usize) -> Result<ScratchRequest> {
-    let request = memory.request_scratch(bytes)?;
-    loop {
-        let was_oldest = request.is_oldest();
-        if tokio::time::timeout(POOL_SCRATCH_TIMEOUT, request.wait_until_granted()).await.is_ok() {
-            return Ok(request);
-        }
-        if was_oldest {
+/// Fails once other queries' minimums have excluded the request for `exclusion_timeout` without a gap.
+async fn claim_pool_scratch(
+    memory: &QueryMemory,
+    bytes: usize,
+    exclusion_timeout: Duration,
+) -> Result<ScratchRequest> {
+    let (request, mut oldest_duration, mut excluded_duration) =
+        (memory.request_scratch(bytes)?, Duration::ZERO, Duration::ZERO);
+    while tokio::time::timeout(POOL_SCRATCH_POLL_INTERVAL, request.wait_until_granted()).await.is_err() {
+        let advance =
+            |duration, is_true| if is_true { duration + POOL_SCRATCH_POLL_INTERVAL } else { Duration::ZERO };
+        oldest_duration = advance(oldest_duration, request.is_oldest());
+        excluded_duration = advance(excluded_duration, request.is_excluded());
+        if oldest_duration >= POOL_SCRATCH_TIMEOUT || excluded_duration >= exclusion_timeout {
+            let duration = oldest_duration.max(excluded_duration);
             bail!(
                 OutOfMemory,
-                "a row or Parquet page needs {bytes} bytes to process, which were not free within {POOL_SCRATCH_TIMEOUT:?}"
+                "a row or Parquet page needs {bytes} bytes to process, which were not free within {duration:?}"
             );
         }
     }
+    Ok(request)
 }
 
 /// Runs a task on this thread. Then calls `continue_with` with the state in which the task has just ended.
@@ -544,8 +567,13 @@ mod tests {
             (MemoryPool::new(64 << 20), Priority { class: QueryClass::Short, deadline: 0 });
         let scheduler = TaskScheduler::new(1, 16 << 20, pool.clone());
         let task_group = TaskGroup::new(pool.open_account(1 << 20, priority).await, priority);
-        let spec =
-            Arc::new(TaskSpec { task_group, kind: TaskKind::Scan, stage: StageId(0), scratch_bytes: 1 });
+        let spec = Arc::new(TaskSpec {
+            task_group,
+            kind: TaskKind::Scan,
+            stage: StageId(0),
+            scratch_bytes: 1,
+            has_condition_scratch: false,
+        });
         let action = Action::Resume(Arc::default());
         let waiter = Waiter {
             spec: spec.clone(),

@@ -174,7 +174,13 @@ mod tests {
     ) {
         let priority = Priority { class, deadline };
         let task_group = TaskGroup::new(MemoryPool::new(0).create_account(priority), priority);
-        let spec = Arc::new(TaskSpec { task_group, kind, stage: StageId(0), scratch_bytes });
+        let spec = Arc::new(TaskSpec {
+            task_group,
+            kind,
+            stage: StageId(0),
+            scratch_bytes,
+            has_condition_scratch: false,
+        });
         queue.push(Waiter {
             spec,
             branch_group: None,

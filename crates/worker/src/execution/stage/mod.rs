@@ -105,22 +105,23 @@ impl<'a> StageRunner<'a> {
     }
 
     fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
-        let mut context = Context::new(
+        Context::new(
             name,
             &self.execution.memory,
             usage,
             &self.execution.get_resources(self.id).spill_space,
             self.execution.config.thread_count,
-        );
-        Arc::get_mut(&mut context).expect("the context is new").condition_scratch_bytes =
-            self.execution.get_condition_scratch_bytes(self.id);
-        context
+        )
     }
 
     fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {
         let is_stream = matches!(&node.kind, NodeKind::Aggregate { spec, .. } if spec.is_partial);
-        let context = self
+        let mut context = self
             .create_context(node.get_operator_name(), if is_stream { Usage::Stream } else { Usage::State });
+        if matches!(&node.kind, NodeKind::Join { spec, .. } if spec.residual.is_some()) {
+            Arc::get_mut(&mut context).expect("the context is new").condition_scratch_bytes =
+                self.execution.condition_scratch_bytes.load(Relaxed);
+        }
         NodeRun {
             node,
             context,

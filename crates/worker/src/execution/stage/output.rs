@@ -147,6 +147,7 @@ impl<'a> StageRunner<'a> {
             kind: TaskKind::Drain,
             stage: self.id,
             scratch_bytes: SOURCE_SCRATCH_BYTES,
+            has_condition_scratch: false,
         };
         scheduler.run(task, move |_| sink.0.finish()).await
     }

@@ -1,0 +1,12 @@
+# A query failed because others had filled the spill index
+
+**Found by** a review of H16's fix (a model), from the code.
+
+**Cause.** "too many operators spill at once" was a final 53200 for whichever query wrote next, if it had over 1/64 of the index.
+
+**Fix.** If the query's own extents would fit, the worker reports that as contended scratch of the largest size. The retry is then not counted, and starts once the other large queries have ended.
+Without that wait, all such queries could fail and start again together.
+
+**Cost.** On a busy worker the retry [can wait long](large-page-passed-by-later-queries.md).
+
+**Test.** `a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.
