@@ -43,6 +43,9 @@ def tables(tmp_path_factory):
     (directory / "page_copies").mkdir()
     for index in range(12):
         (directory / f"page_copies/{index}.parquet").hardlink_to(directory / "pages.parquet")
+    (directory / "item_copies").mkdir()
+    for index in range(5000):
+        (directory / f"item_copies/{index}.parquet").hardlink_to(directory / "items.parquet")
     return directory
 
 
@@ -306,3 +309,37 @@ def test_a_task_that_needs_another_query_to_end_is_retried_early(tables, tmp_pat
     ):
         [line] = list_retries(cluster)
         assert float(re.findall(r"not free within ([\d.]+)s", line)[0]) < 30
+
+
+def test_a_query_is_retried_if_another_fills_the_spill_index(tables, tmp_path):
+    """The index has 22,786 extents. Each query has 67 joins of 16 partitions, with 11 extents each."""
+    joins = "".join(
+        f" LEFT JOIN (SELECT id FROM items WHERE id < 262000) t{index} ON t{index}.id = p.id + {index}"
+        for index in range(67)
+    )
+    counts = " + ".join(f"count(t{index}.id)" for index in range(67))
+    # The later query suspends the endless one between two of its splits.
+    endless_sql, sql = (
+        f"SELECT {counts} FROM (SELECT id FROM {source}) p {joins}"
+        for source in [
+            "item_copies WHERE length(md5(label)) + id < 32",
+            "items WHERE length(label) + id < 33",
+        ]
+    )
+    first_cpu_ms = {}
+
+    def has_stopped_spilling():
+        [(spilled_bytes, cpu_ms)] = cluster.fetch_rows(
+            "SELECT spilled_bytes, cpu_ms FROM system.queries WHERE user_name = 'batch'"
+        )
+        return cpu_ms > first_cpu_ms.setdefault(spilled_bytes, cpu_ms) + 1000
+
+    config = ClusterConfig(tables, 1, 1, 140_000_000, worker_arguments=["--refusal-probability=1"])
+    with ThreadPoolExecutor(1) as executor, Cluster(config, tmp_path) as cluster:
+        with start_query(cluster, "batch", endless_sql, "spilled_bytes > 0", "-cpriority=low"):
+            wait_until(has_stopped_spilling, "the endless query reads its probe input", 200)
+            future = executor.submit(cluster.fetch_value, sql)
+            wait_until(lambda: future.done() or list_retries(cluster), "the query is retried", 200)
+        assert future.result() == 67
+        [line] = list_retries(cluster)
+        assert "too many operators spill at once" in line

@@ -1,6 +1,6 @@
 # A query failed because others had filled the spill index
 
-**Found by** a review of H16's fix (a model), from the code.
+**Found by** a review (a model), from the code, and since reproduced with two queries of 67 joins.
 
 **Cause.** "too many operators spill at once" was a final 53200 for whichever query wrote next, if it had over 1/64 of the index.
 
@@ -9,4 +9,5 @@ Without that wait, all such queries could fail and start again together.
 
 **Cost.** On a busy worker the retry [can wait long](large-page-passed-by-later-queries.md).
 
-**Test.** `a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.
+**Tests.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/test_scratch_retry.py`, and
+`a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.
