@@ -219,3 +219,31 @@ def test_clock_is_fixed_for_a_transaction(empty_cluster, is_prepared):
         cursor = connection.execute("SELECT now(); SELECT now(); COMMIT; SELECT now()")
         times = [result.fetchone() for result in cursor.results() if result.description]
         assert times[0] == times[1] < times[2]
+
+
+@pytest.mark.parametrize(
+    "template",
+    ["{} years", "{} months", "-{} weeks", "{} days", "{} hours", "{}", "P{}M", "P-{}W", "P{}D", "PT{}H"],
+)
+def test_fraction_in_an_interval(assert_same_result, template):
+    number = "n / 1000 || '.' || to_char(n % 1000, 'FM000')"
+    assert_same_result(
+        f"""SELECT replace('{template}', '{{}}', {number})::interval
+        FROM generate_series(0, 40000, 25) AS n ORDER BY n"""
+    )
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "(3240000 + n * 0.25)::real",
+        "(n * 77773.0)::real",
+        "(-1.013::float8 ^ n)::real",
+        "1e15::float8 + n * 0.25",
+        "n * 7777777777777777::float8",
+        "('1e' || n % 600 - 300)::float8",
+        "2::float8 ^ (n % 2000 - 1000)",
+    ],
+)
+def test_float_in_exponent_form(assert_same_result, value):
+    assert_same_result(f"SELECT {value}, ({value})::text FROM generate_series(0, 4000) AS n ORDER BY n")

@@ -22,7 +22,7 @@ is short, as a tie is. Rounding and exact casts read those digits, as they do a 
 
 **Cost.** For 5 million rows on two workers of a loaded machine, `round(n / s, 2)` with a standard deviation `s` took 1.6 s instead of 0.1 s, and `stddev` as a window function 1.6 s instead of 0.6 s.
 
-**Open.** The type, the text, the digits after the 16th, and a tie after a `UNION`, another aggregate or a column of arithmetic on the result.
+**Open.** The type, the text, the last digits, which PostgreSQL rounds at the scale of a quotient, and a tie after a `UNION`, another aggregate or a column of arithmetic on the result.
 
 ## `sum(real)`
 

@@ -1,6 +1,7 @@
 //! Integers, decimals, floats and bytes.
 
 use std::fmt::LowerExp;
+use std::str::FromStr;
 
 const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
 
@@ -71,7 +72,7 @@ pub fn write_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
 /// Writes the shortest digits that identify `value`, with an exponent unless it is in `plain_range`.
 fn write_float<F>(output: &mut Vec<u8>, value: F, plain_range: std::ops::Range<F>)
 where
-    F: ryu::Float + LowerExp + Into<f64>,
+    F: ryu::Float + LowerExp + FromStr + Into<f64>,
 {
     let wide: f64 = value.into();
     if wide == 0.0 || (plain_range.start.into()..plain_range.end.into()).contains(&wide.abs()) {
@@ -79,12 +80,32 @@ where
         let text = buffer.format_finite(value);
         return output.extend_from_slice(text.strip_suffix(".0").unwrap_or(text).as_bytes());
     }
-    let text = format!("{value:e}");
-    let Some((mantissa, exponent)) = text.split_once('e') else {
-        return output.extend_from_slice(text.replace("inf", "Infinity").as_bytes());
+    let shortest = format!("{value:e}");
+    let Some((mantissa, _)) = shortest.split_once('e') else {
+        return output.extend_from_slice(shortest.replace("inf", "Infinity").as_bytes());
     };
+    // Unlike `shortest`, a fixed precision rounds a tie to even. PostgreSQL does, and never writes the midpoint of two floats.
+    let precision = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let format_value = |precision: usize| format!("{value:.precision$e}");
+    let mantissa_bits = if size_of::<F>() == 4 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+    let is_unambiguous = |text: &String| {
+        text.parse::<F>().is_ok_and(|parsed| parsed.into() == wide)
+            && count_significant_bits(text) != Some(mantissa_bits + 1)
+    };
+    let candidates = [format_value(precision), shortest].into_iter();
+    let text = candidates.chain((precision + 1..).map(format_value)).find(is_unambiguous).unwrap_or_default();
+    let (mantissa, exponent) = text.split_once('e').unwrap_or_default();
     let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |digits| ('-', digits));
     output.extend_from_slice(format!("{mantissa}e{sign}{exponent:0>2}").as_bytes());
+}
+
+/// Returns the bits from the highest to the lowest that is set, if `text` is an integer in exponent form with at most 128 such bits.
+fn count_significant_bits(text: &str) -> Option<u32> {
+    let (mantissa, exponent) = text.split_once('e')?;
+    let digits = mantissa.replace(['-', '.'], "");
+    let zero_count = (exponent.parse::<u32>().ok()? + 1).checked_sub(digits.len() as u32)?;
+    let bits = digits.parse::<u128>().ok()?.checked_mul(5u128.checked_pow(zero_count)?)?;
+    Some(bits.checked_ilog2()? + 1 - bits.trailing_zeros())
 }
 
 pub fn write_real(output: &mut Vec<u8>, value: f32) {

@@ -23,8 +23,9 @@ pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
 struct Totals([i128; 3]);
 
 impl Totals {
-    /// Adds `number` units. A fraction moves to the next smaller field.
-    fn add(&mut self, number: &str, unit: Unit) -> Option<()> {
+    /// Adds `number` units. A fraction moves to the next smaller field. PostgreSQL parses its digits by themselves,
+    /// except if `is_iso`.
+    fn add(&mut self, number: &str, unit: Unit, is_iso: bool) -> Option<()> {
         let length = unit.get_length()?;
         let integer_digits = number.split('.').next()?;
         let integer = if integer_digits.len() <= 1 {
@@ -32,7 +33,11 @@ impl Totals {
         } else {
             integer_digits.parse::<i64>().ok()?
         };
-        let mut carry = number.parse::<f64>().ok()? - integer as f64;
+        let value = number.parse::<f64>().ok()?;
+        let mut carry = match number[integer_digits.len()..].parse::<f64>() {
+            Ok(fraction) if !is_iso => fraction.copysign(value),
+            _ => value - integer as f64,
+        };
         for (total, length) in self.0.iter_mut().zip(length) {
             *total += i128::from(integer) * i128::from(length);
         }
@@ -87,9 +92,10 @@ fn parse_verbose(text: &str) -> Option<Totals> {
             totals.add(
                 number,
                 if is_before_clock { Unit::Day } else { rest.is_empty().then_some(Unit::Second)? },
+                false,
             )?;
         } else {
-            totals.add(number, Unit::parse(word).ok()?)?;
+            totals.add(number, Unit::parse(word).ok()?, false)?;
             rest = after_word.trim_start_matches([' ', ',']);
         }
     }
@@ -112,7 +118,7 @@ fn parse_iso(text: &str) -> Option<Totals> {
                 (b'S', true) => Unit::Second,
                 _ => return None,
             };
-            totals.add(number, unit)?;
+            totals.add(number, unit, true)?;
             rest = &designated[1..];
         }
     }
