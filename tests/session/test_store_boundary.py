@@ -117,3 +117,15 @@ def test_link_below_a_table_does_not_lead_into_the_store(tmp_path, pattern):
         (directory / "private.parquet").symlink_to(next((tmp_path / "store").glob(pattern)))
         with raises_sqlstate("42501", "--store"):
             cluster.execute("TABLE linked")
+
+
+def test_table_over_exports_follows_a_store_that_has_two_names(tmp_path):
+    (tmp_path / "exports").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "exports")
+    store_directory = tmp_path / "exports/store"
+    with Cluster(ClusterConfig(worker_count=1, store=tmp_path / "link/store"), tmp_path / "first") as cluster:
+        cluster.execute("COPY (SELECT 1 AS id) TO 'items/a.parquet'")
+        cluster.execute(f"CREATE EXTERNAL TABLE items LOCATION '{store_directory}/exports/items'")
+    shutil.copytree(store_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("probe"))
+    with Cluster(ClusterConfig(worker_count=1, store=tmp_path / "backup"), tmp_path / "second") as cluster:
+        assert cluster.fetch_rows("TABLE items") == [(1,)]

@@ -78,7 +78,9 @@ impl Execution<'_> {
             Command::CreateView { target, query } => self.create_view(target, query).await,
             Command::CreateExternalTable { target, location, columns, has_column_list } => {
                 if self.check_new_name(target, false).await? {
-                    let location = self.session.service.locations.resolve_readable(location).await?;
+                    let locations = &self.session.service.locations;
+                    let location =
+                        locations.rebase_on_store(locations.resolve_readable(location).await?).await?;
                     let definition = Definition::External {
                         location,
                         columns: columns.clone(),

@@ -16,6 +16,7 @@ pub struct Locations {
     pub data: Option<String>,
     readable: Vec<String>,
     writable: Vec<String>,
+    store_url: String,
     store_boundary: Boundary,
 }
 
@@ -43,13 +44,36 @@ impl Locations {
             let storage = store.get_storage().clone();
             tokio::spawn(async move { storage.describe_file(&url).await });
         }
-        Ok(Self { data: data.into_iter().next(), readable, writable, store_boundary })
+        Ok(Self {
+            data: data.into_iter().next(),
+            readable,
+            writable,
+            store_url: store.get_url().into(),
+            store_boundary,
+        })
     }
 
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {
         let options = "--data, --external-location and --export-location";
         let (url, target) = self.resolve_location(location, &self.readable, options).await?;
         check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    /// If `url` reaches the store's exports through another name of the store, returns it under the store's URL, which a
+    /// restore replaces. Links below the exports stay unresolved.
+    pub async fn rebase_on_store(&self, url: String) -> Result<String> {
+        let boundary = &self.store_boundary;
+        for (offset, _) in format!("{url}/").match_indices(&format!("/{EXPORT_PREFIX}/")) {
+            let (parent, path) = url.split_at(offset);
+            if is_local(parent)
+                && parent != "file://"
+                && boundary.canonicalize_location(parent).await?
+                    == boundary.canonicalize_location(&self.store_url).await?
+            {
+                return Ok(format!("{}{path}", self.store_url));
+            }
+        }
+        Ok(url)
     }
 
     /// A table of `--data` may be a link to anywhere but the store.
