@@ -9,8 +9,10 @@ import pytest
 import sqlalchemy
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.mock_bucket import MockBucket
 from harness.process import read_cpu_seconds, read_peak_rss_bytes
 from harness.programs import require_program
+from harness.session import raises_sqlstate
 
 COLUMN_COUNT = 200
 CLASS_JOIN = "pg_class c JOIN pg_attribute a ON a.attrelid = c.oid"
@@ -120,3 +122,20 @@ def test_patterns_are_not_compiled_for_each_relation(tmp_path):
             cluster.fetch_rows(f"SELECT column_name FROM information_schema.columns WHERE {patterns}") == []
         )
         assert read_cpu_seconds(cluster.coordinators[0].pid) < 3
+
+
+def test_denied_table_fails_only_its_own_description(tmp_path):
+    pq.write_table(pa.table({"id": [1]}), tmp_path / "part.parquet")
+    sql = "SELECT table_name FROM information_schema.columns WHERE table_name LIKE %s"
+    with MockBucket() as bucket:
+        for name in ["denied", "permitted"]:
+            bucket.objects[f"data/{name}/part.parquet"] = (tmp_path / "part.parquet").read_bytes()
+        bucket.permit_listing = lambda prefix: not prefix.startswith("data/denied")
+        config = ClusterConfig(worker_count=1, data="s3://bucket/data", environment=bucket.client_environment)
+        with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+            with raises_sqlstate("42501"):
+                connection.execute(sql, ["denied"])
+            messages = []
+            connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
+            assert connection.execute(sql, ["%ed"]).fetchall() == [("permitted",)]
+            assert sum("access to their files is denied" in message for message in messages) == 1

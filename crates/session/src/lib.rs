@@ -105,7 +105,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// The receiver gets at most two notices for each statement.
+    /// The receiver gets at most a few notices for each statement.
     pub fn new(
         service: Arc<Service>,
         identity: Identity,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use arrow::array::StringArray;
@@ -16,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::namespace::CATALOG_NAME;
 use crate::resolver::{Purpose, Resolver};
-use crate::{Session, pg_catalog};
+use crate::{Notice, Session, pg_catalog};
 
 const OPEN_CONCURRENCY: usize = 8;
 /// A statement gives up its permit if one relation takes longer to open, since its storage may hang.
@@ -35,7 +36,7 @@ pub struct RelationInfo {
     pub id: i32,
     pub name: String,
     pub relation: Relation,
-    /// `None` if it was not asked for, or if the relation is invalid.
+    /// `None` if it was not asked for, or if the relation is invalid or its files are denied.
     pub schema: Option<SchemaRef>,
 }
 
@@ -126,6 +127,7 @@ impl Session {
             0..=OPEN_CONCURRENCY => None,
             _ => DESCRIPTION_PERMITS.acquire().await.ok(),
         };
+        let first_denial = &OnceLock::new();
         let add_schema = |(mut info, is_selected): (RelationInfo, bool)| async move {
             if is_selected {
                 info.schema = match resolver.describe_relation(&info.name).await {
@@ -137,6 +139,10 @@ impl Session {
                         ) =>
                     {
                         return Err(error);
+                    }
+                    Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                        _ = first_denial.set(error);
+                        None
                     }
                     schema => schema.ok(),
                 };
@@ -151,6 +157,14 @@ impl Session {
                 Ok(outcome) => break outcome.map(drop)?,
                 Err(_) => permit = None,
             }
+        }
+        // A denial can be permanent, so it must not fail the description of other relations.
+        match first_denial.get() {
+            Some(error) if described.iter().all(|info| info.schema.is_none()) => return Err(error.clone()),
+            Some(_) if self.get_settings().are_warnings_enabled() => self.send_notice(Notice::Warning(
+                "the columns of some relations are omitted, because access to their files is denied",
+            )),
+            _ => {}
         }
         if needs_permit && permit.is_none() {
             permit = DESCRIPTION_PERMITS.acquire().await.ok();
