@@ -16,7 +16,8 @@ use object_store::client::{
 use object_store::{ClientOptions, PutPayload};
 use plimsoll_protocol::error;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+
+use crate::sleep_while_running;
 
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The unit in which the progress of a request's body is observed.
@@ -25,7 +26,6 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// The timeout of a request is extended by the time in which its buffered bytes drain at this rate.
 const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
-const TIMER_STEP_COUNT: u32 = 10;
 
 #[derive(Debug)]
 pub struct TimedClient(HttpClient);
@@ -60,13 +60,6 @@ impl TimedClient {
             }
         };
         Ok(response.map(|body| HttpResponseBody::new(TimedBody { body, timeout, timer: None })))
-    }
-}
-
-/// Sleeps for `duration`, toward which a pause of this process counts at most a tenth.
-async fn sleep_while_running(duration: Duration) {
-    for _ in 0..TIMER_STEP_COUNT {
-        sleep(duration / TIMER_STEP_COUNT).await;
     }
 }
 

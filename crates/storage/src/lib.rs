@@ -13,6 +13,7 @@ mod listing;
 mod mount_record;
 mod mounts;
 mod response;
+mod timer;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 pub use crate::mounts::{check_mount, check_new_store_mount, load_mount_points, replace_recorded_mounts};
 pub use crate::response::send_request;
+pub use crate::timer::{limit_running_time, sleep_while_running};
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
@@ -201,8 +203,8 @@ pub async fn limit_file_request<T>(url: &str, request: impl Future<Output = T>) 
 }
 
 async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
-    let response = tokio::time::timeout(METADATA_TIMEOUT, request).await;
-    response.map_err(|_| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
+    let response = limit_running_time(METADATA_TIMEOUT, request).await;
+    response.ok_or_else(|| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
 }
 
 pub fn convert_storage_error(source: object_store::Error) -> Error {

@@ -16,8 +16,8 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, check_mount, check_new_store_mount, limit_file_request, normalize_url,
-    replace_recorded_mounts,
+    Fetcher, Location, Storage, check_mount, check_new_store_mount, limit_file_request, limit_running_time,
+    normalize_url, replace_recorded_mounts, sleep_while_running,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -185,7 +185,7 @@ impl Store {
             &content,
             || self.put_new(key, content.clone()),
             read_durably,
-            tokio::time::sleep,
+            sleep_while_running,
         )
         .await
         {
@@ -342,9 +342,9 @@ impl Store {
     ) -> Result<T> {
         let _access = self.storage.start_access();
         let timeout = if self.directory.is_some() { REQUEST_TIMEOUT } else { Duration::MAX };
-        match tokio::time::timeout(timeout, request).await {
-            Ok(response) => response.map_err(|source| self.build_error(key, source)),
-            Err(_) => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),
+        match limit_running_time(timeout, request).await {
+            Some(response) => response.map_err(|source| self.build_error(key, source)),
+            None => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),
         }
     }
 

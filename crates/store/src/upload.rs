@@ -14,8 +14,8 @@ use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use plimsoll_storage::{
-    Location, Storage, check_mount, convert_storage_error, is_local, limit_file_request, normalize_url,
-    run_file_access, split_bucket,
+    Location, Storage, check_mount, convert_storage_error, is_local, limit_file_request, limit_running_time,
+    normalize_url, run_file_access, split_bucket,
 };
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -189,9 +189,9 @@ impl FileUpload {
         }
         if let Some(completion) = &mut self.completion {
             let timeout = SYNC_TIMEOUT + Duration::from_secs(self.byte_count / SYNC_BYTES_PER_SECOND);
-            let outcome = tokio::time::timeout(timeout, completion).await;
+            let outcome = limit_running_time(timeout, completion).await;
             let outcome =
-                outcome.map_err(|_| error!(Io, "no answer from {} within {timeout:?}", self.url))?;
+                outcome.ok_or_else(|| error!(Io, "no answer from {} within {timeout:?}", self.url))?;
             self.completion = None;
             outcome.unwrap_or_else(|source| Err(source.into())).map_err(convert_storage_error)?;
         }
