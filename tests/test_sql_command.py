@@ -52,6 +52,12 @@ def test_copy_to_stdout_names_the_alternative(run_sql):
     assert "--format csv" in result.stderr
 
 
+@pytest.mark.parametrize("expression", [r"E'\xc3\xa9'", "'é' ||/* a; b */ ''"])
+def test_script_is_split_as_the_coordinator_reads_it(run_sql, expression):
+    script = f"SELECT {expression} AS a; SELECT 2 AS b"
+    assert run_sql("--format=json", script).stdout == '{"a":"é"}\n{"b":2}\n'
+
+
 def test_json_keeps_types_and_digits(run_sql):
     row = json.loads(run_sql("--format=json", VALUES_SQL).stdout, parse_float=Decimal)
     assert list(row.values())[:7] == [1, 'a,"b"', "", None, True, Decimal("12345678901234567890.10"), "NaN"]

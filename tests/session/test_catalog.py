@@ -257,3 +257,11 @@ def test_copy_of_the_store_is_a_complete_backup(cluster, store, data, tmp_path):
     cluster.execute("DROP TABLE saved CASCADE")
     with Cluster(ClusterConfig(worker_count=1), tmp_path) as restored:
         assert restored.fetch_value("SELECT * FROM last") == 299_999
+
+
+@pytest.mark.parametrize("name", ['"a""""b"', r'"a\""b"'])
+def test_copy_keeps_the_quotes_in_a_name(connection, name):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f'CREATE VIEW {name} AS SELECT 1 AS "a""b", 2 AS {name}')
+        with connection.cursor().copy(f"COPY {name} ({name}) TO STDOUT") as copy:
+            assert list(copy.rows()) == [("2",)]

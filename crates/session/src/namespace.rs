@@ -27,6 +27,11 @@ pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
     }
 }
 
+/// Unlike the text of an `Ident`, this also escapes a quote that is doubled or follows a backslash.
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,

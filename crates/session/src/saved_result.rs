@@ -22,6 +22,7 @@ use plimsoll_store::{Manifest, Outcome};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
+use crate::namespace::quote_name;
 use crate::{RowStream, Session};
 
 /// The schema in which each saved result is a table, named by its query id.
@@ -100,8 +101,7 @@ impl Session {
         }
         let schema = make_names_unique(&self.read_manifest(name.parse()?).await?.schema);
         let items = schema.fields().iter().map(|field| {
-            // `Ident` does not escape a quote that is doubled or follows a backslash.
-            let column = format!("\"{}\"", field.name().replace('"', "\"\""));
+            let column = quote_name(field.name());
             match field.data_type() {
                 DataType::Null => format!("NULL AS {column}"),
                 DataType::Interval(_) => format!("{column}::interval AS {column}"),

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use datafusion::sql::sqlparser::ast::Ident;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_pgformat::{DelimitedFormat, RowFormat};
 use plimsoll_protocol::{Result, bail};
@@ -10,6 +9,7 @@ use plimsoll_protocol::{Result, bail};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
 use crate::command::Command;
+use crate::namespace::quote_name;
 use crate::settings::parse_boolean;
 
 type Options = HashMap<String, String>;
@@ -38,7 +38,7 @@ pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
 }
 
 fn quote_names(names: Vec<String>, separator: &str) -> String {
-    names.into_iter().map(|name| Ident::with_quote('"', name).to_string()).collect::<Vec<_>>().join(separator)
+    names.iter().map(|name| quote_name(name)).collect::<Vec<_>>().join(separator)
 }
 
 /// Accepts the list in parentheses, and the older syntax of bare keywords.

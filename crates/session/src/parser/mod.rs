@@ -3,7 +3,7 @@
 mod control;
 mod copy;
 mod definition;
-mod spelling;
+pub mod spelling;
 pub mod tokens;
 
 use std::sync::Arc;

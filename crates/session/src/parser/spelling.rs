@@ -15,12 +15,16 @@ static MISREAD_TEXT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\|/\*|\\\\|(?:\\[23][0-7]{2}|\\x[89a-fA-F][0-9a-fA-F])+").expect("the pattern is valid")
 });
 
-pub fn respell_text(sql: &str) -> Result<Cow<'_, str>> {
-    // The masked text has the same length and the correct token boundaries, which give the context of each match.
-    let masked = MISREAD_TEXT.replace_all(sql, |found: &Captures| match &found[0] {
+/// Returns a text of the same length, in which the tokenizer finds the correct token boundaries.
+pub fn mask_misread_text(sql: &str) -> Cow<'_, str> {
+    MISREAD_TEXT.replace_all(sql, |found: &Captures| match &found[0] {
         "|/*" => " /*".into(),
         escapes => "_".repeat(escapes.len()),
-    });
+    })
+}
+
+pub fn respell_text(sql: &str) -> Result<Cow<'_, str>> {
+    let masked = mask_misread_text(sql);
     if let Cow::Borrowed(_) = masked {
         return Ok(masked);
     }

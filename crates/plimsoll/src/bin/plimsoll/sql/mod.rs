@@ -12,6 +12,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use plimsoll_session::mask_misread_text;
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use sqlparser::dialect::PostgreSqlDialect;
@@ -122,7 +123,7 @@ async fn run_shell_input(client: &mut Client, config: &SqlConfig, script: &str) 
 
 /// Returns the statements that end in a semicolon, and the unterminated one that follows them, if any.
 fn split_statements(script: &str) -> (Vec<&str>, Option<&str>) {
-    let tokenize = |text: &str| Tokenizer::new(&PostgreSqlDialect {}, text).tokenize();
+    let tokenize = |text: &str| Tokenizer::new(&PostgreSqlDialect {}, &mask_misread_text(text)).tokenize();
     let is_whitespace = |token: &Token| matches!(token, Token::Whitespace(_));
     let has_code = |text: &&str| !tokenize(text).is_ok_and(|tokens| tokens.iter().all(is_whitespace));
     let (mut statements, mut start) = (Vec::new(), 0);

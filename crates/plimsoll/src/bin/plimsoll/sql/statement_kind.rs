@@ -1,5 +1,6 @@
 //! Classifies a statement by its keywords, because the driver reports neither command tags nor transaction status.
 
+use plimsoll_session::mask_misread_text;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
@@ -17,7 +18,8 @@ pub enum StatementKind {
 }
 
 pub fn classify_statement(sql: &str) -> StatementKind {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
+    let tokens =
+        Tokenizer::new(&PostgreSqlDialect {}, &mask_misread_text(sql)).tokenize().unwrap_or_default();
     let tokens = tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_)));
     let words: Vec<_> = tokens.map(|token| token.to_string().to_lowercase()).collect();
     match Vec::from_iter(words.iter().map(String::as_str))[..] {
