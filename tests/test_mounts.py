@@ -367,15 +367,6 @@ def test_paths_on_a_hung_mount_do_not_each_keep_a_thread(tmp_path):
             assert cluster.fetch_value("SELECT count(*) FROM numbers") == 3
 
 
-def test_several_small_spill_quotas_are_no_fault(spilling_cluster):
-    cluster = spilling_cluster
-    small_workers = [cluster.add_worker("--query-spill-quota=1MB") for _ in range(2)]
-    cluster.wait_for_workers(small_workers)
-    with raises_sqlstate("53400"):
-        cluster.execute(SPILLING_SQL.replace(", 3)", ", 10)"))
-    assert cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)]
-
-
 def test_remains_of_a_write_that_raced_with_an_unmount_permit_no_export(tmp_path):
     exports = tmp_path / "mount point/exports"
     config = ClusterConfig(coordinator_arguments=[f"--export-location={exports}"])

@@ -72,3 +72,23 @@ def test_query_that_crashes_workers_fails_none_of_two_long_neighbours(data, tmp_
         wait_until(lambda: cluster.fetch_value(queued_sql) == 0, "the neighbours restart or end", 60)
         assert cluster.fetch_value(queued_sql.replace("'queued'", "'running'")) == 2
         assert [future.exception() for _, future in neighbours if future.done()] == []
+
+
+def test_damaged_file_of_one_member_excludes_no_worker(tmp_path):
+    for day in range(4):
+        (directory := tmp_path / f"data/events/day={day}").mkdir(parents=True)
+        duckdb.execute(f"""COPY (SELECT md5(id::text) AS label FROM range(60000) t(id))
+            TO '{directory}/0.parquet'""")
+    with (tmp_path / "data/events/day=0/0.parquet").open("r+b") as file:
+        file.write(b"PAR1" + b"\xff" * 100)
+    sql = "SELECT max(md5(repeat(label, {}))) FROM events WHERE day BETWEEN {} AND {}"
+    with Cluster(ClusterConfig(tmp_path / "data", 2, 1), tmp_path) as cluster, ExitStack() as stack:
+        first, second = (
+            stack.enter_context(cluster.connect(name, options="-cforce_group_size=2"))
+            for name in ["ann", "bob"]
+        )
+        _, failing = stack.enter_context(run_in_background(first, sql.format(1, 0, 1)))
+        _, endless = stack.enter_context(run_in_background(second, sql.format(3000, 1, 3)))
+        assert failing.exception(120).sqlstate == "XX001"
+        assert not endless.done()
+        assert cluster.fetch_value("SELECT count(*) FROM system.workers WHERE weight > 0") == 2

@@ -107,11 +107,15 @@ def test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute(minio, tmp_p
         wait_until(lambda: fetch_status(cluster, query_id, "retry_reason"), "the query is retried", 60)
 
 
-def test_upload_that_times_out_restarts_the_other_queries_of_its_worker(minio, tmp_path):
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_upload_that_times_out_restarts_the_other_queries_of_its_worker(minio, tmp_path, worker_count):
     """The probes pass, so only the timeouts show the fault. They are no storage errors of the other query."""
     proxy = UploadProxy(minio.port, 100_000)
     sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
-    with start_proxied_worker(minio, proxy, tmp_path, 2, thread_count=1) as cluster, ExitStack() as stack:
+    with (
+        start_proxied_worker(minio, proxy, tmp_path, worker_count, thread_count=1) as cluster,
+        ExitStack() as stack,
+    ):
         first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
         endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
         query_id, aggregate = stack.enter_context(run_in_background(first, endless_sql))

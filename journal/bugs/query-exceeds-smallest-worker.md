@@ -27,7 +27,7 @@ The tester of the SQL fixes (a model) found three. None was released.
 
 Their tests are in `tests/test_scratch_retry.py`, from `test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost` on.
 
-**Left.** The query still fails if every larger worker is excluded for a fault or for slowness, as in `memory_fuzz` seed 403997.
+[A later fix](larger-workers-unavailable.md) covers larger workers that are excluded or gone.
 
 **Last regression,** found by the tester of the last fixes (a model). An attempt that had fallen back to a small worker failed although the large one had
 returned. It is retried whenever a larger worker exists: `test_a_query_returns_to_a_restarted_larger_worker`.

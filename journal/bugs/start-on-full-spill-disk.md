@@ -8,6 +8,6 @@
 - **Failed attempt.** The worker itself dropped the query's quota while under a tenth of its disk was free. The scheduler tester (a model) showed that a
   runaway then filled every such disk and restarted its neighbours, and that a large `--input-cache-size` escaped the rule.
 - **Second failed attempt.** Comparing with the median made the small workers of a mixed cluster faults, one for each attempt (the planner tester, a model).
-  So two workers that start on full disks still give 53400, until their disks are freed.
+  [A later fix](larger-workers-unavailable.md) covers several such workers.
 - **Rejected.** A quarter of the disk's size as the query's quota: on an ordinary, half-used disk a runaway would fill it and restart other queries.
 - **Tests.** `test_worker_that_starts_on_a_full_spill_disk_fails_no_query` and `test_runaway_fails_alone_on_nearly_full_disks` in `tests/test_mounts.py`.

@@ -23,6 +23,7 @@ use crate::registry::Registry;
 use crate::scheduler::{
     Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
 };
+use crate::spawn_essential_task;
 
 const SHAPE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -112,7 +113,7 @@ impl Cluster {
             address: listener.get_address(),
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
         });
-        tokio::spawn(serve_workers(Arc::downgrade(&shared), listener));
+        spawn_essential_task(serve_workers(Arc::downgrade(&shared), listener));
         Ok(Self { shared })
     }
 

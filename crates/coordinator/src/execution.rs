@@ -70,7 +70,7 @@ type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 
 /// The outcome of an operation that a directive started.
 enum Progress {
-    Planned(Result<ExecutablePlan>),
+    Planned(ClusterShape, Result<ExecutablePlan>),
     Merged(MergeRequest, Result<MergedPlan>),
     Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
     SplitTimerExpired(ExecutionId, ScanId),
@@ -169,11 +169,22 @@ impl Execution<'_> {
         replan: impl Fn(ClusterShape) -> Planning,
     ) -> Result<Completion> {
         let mut operations = FuturesUnordered::<BoxFuture<Progress>>::new();
+        // It holds at most one future.
+        let mut planning = FuturesUnordered::<BoxFuture<Progress>>::new();
         loop {
             tokio::select! {
                 Some(progress) = operations.next() => self.report_progress(progress)?,
+                Some(progress) = planning.next() => self.report_progress(progress)?,
                 Some(directive) = directives.recv() => operations.push(match directive {
-                    Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
+                    Directive::Plan(shape) => {
+                        planning.clear();
+                        planning.push(replan(shape).map(move |plan| Progress::Planned(shape, plan)).boxed());
+                        continue;
+                    }
+                    Directive::CancelPlanning => {
+                        planning.clear();
+                        continue;
+                    }
                     Directive::Merge(request) => self.merge_units(request),
                     Directive::ListSplits(execution_id, scan, predicate) => self.list_splits(execution_id, scan, predicate),
                     Directive::StartSplitTimer(execution_id, scan) => tokio::time::sleep(SPLIT_TIMER_INTERVAL)
@@ -222,16 +233,21 @@ impl Execution<'_> {
 
     fn report_progress(&mut self, progress: Progress) -> Result<()> {
         match progress {
-            Progress::Planned(planned) => {
+            Progress::Planned(shape, planned) => {
                 let planned = planned?;
                 self.needs_tombstone = true;
                 let keys = planned.mergeable.iter().flat_map(|plan| plan.get_sharing_keys()).collect();
-                self.shared.update_state(|state, now| {
-                    state.mergeable_plans.extend(planned.mergeable.clone().map(|plan| (self.query_id, plan)));
-                    state.scheduler.submit_plan(self.query_id, planned.plan.clone(), keys, now)
+                let is_accepted = self.shared.update_state(|state, now| {
+                    let is_accepted =
+                        state.scheduler.submit_plan(self.query_id, shape, planned.plan.clone(), keys, now);
+                    let mergeable = planned.mergeable.clone().filter(|_| is_accepted);
+                    state.mergeable_plans.extend(mergeable.map(|plan| (self.query_id, plan)));
+                    is_accepted
                 });
-                self.set_plan_text((planned.format_plan)(&planned.plan, 0, None));
-                self.planned = Some(planned);
+                if is_accepted {
+                    self.set_plan_text((planned.format_plan)(&planned.plan, 0, None));
+                    self.planned = Some(planned);
+                }
             }
             Progress::Merged(request, merged) => {
                 let MergedPlan { unit_indexes, plan: planned } = merged.unwrap_or_else(|error| {

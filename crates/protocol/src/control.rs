@@ -158,8 +158,15 @@ pub enum WorkerMessage {
     Recalled(ExecutionId),
     /// The running execution must be released.
     Preempted(ExecutionId),
-    /// An execution with this suspicion has just been active beside the suspect, and could be the cause of a crash.
-    IsolationBroken(ExecutionId, Suspicion),
+    /// The execution `other_id` has just been active beside the suspect, and could be the cause of a crash. If its
+    /// `suspicion` is [`Suspicion::Cleared`], the message withdraws the earlier ones about it.
+    IsolationBroken {
+        suspect_id: ExecutionId,
+        other_id: ExecutionId,
+        suspicion: Suspicion,
+    },
+    /// A suspended suspect has its turn. It may crash the worker before its next metrics show that it computes.
+    SuspectResumed(ExecutionId),
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
 }

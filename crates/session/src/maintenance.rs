@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
+use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, spawn_essential_task};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Activity, ChecksumMigration, Collector, QueryRecord, build_lost_delivery_error};
@@ -54,13 +54,13 @@ impl Service {
         let finished_records = records.iter().filter(|record| record.error.is_none());
         let finished_ids = finished_records.map(|record| record.query_id.clone()).collect();
         self.restore_history(records);
-        tokio::spawn(run_flushes(Arc::downgrade(self)));
-        tokio::spawn(run_history_writes(Arc::downgrade(self)));
+        spawn_essential_task(run_flushes(Arc::downgrade(self)));
+        spawn_essential_task(run_history_writes(Arc::downgrade(self)));
         let migration = ChecksumMigration::new(self.store.clone());
         tokio::spawn(run_checksum_migration(Arc::downgrade(self), migration));
         let collector = Collector::new(self.store.clone(), self.config.get_retention())
             .with_restored_queries(finished_ids);
-        tokio::spawn(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
+        spawn_essential_task(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
         Ok(())
     }
 

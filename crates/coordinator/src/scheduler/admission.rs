@@ -1,14 +1,18 @@
 //! A query's way from submission to the start of an execution.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, SlotRequest, TICK_INTERVAL};
+use plimsoll_protocol::control::{
+    ClusterShape, ConnectionId, CoordinatorMessage, SlotRequest, TICK_INTERVAL,
+};
 use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, QueryId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
 
+use super::membership::{Capacity, Membership};
 use super::merging::SharingMode;
 use super::priority::{PriorityState, identify_clients};
 use super::query::{Phase, Placement, Plan, Query, Submission};
@@ -19,10 +23,16 @@ use super::{Directive, Effect, Scheduler};
 const MAX_REQUESTING_COUNT: usize = 4;
 /// How long a short query's request keeps later ones in the fair queue. Those may fit in the reserve for small queries.
 const MAX_SHORT_BLOCKING_DURATION: Duration = Duration::from_millis(500);
+/// A user's short queries wait in the fair queue while the user has this many cheap ones in progress for each thread of
+/// the cluster. Workers do not know users, so another user's query would wait for all of a burst that had reached them.
+const MAX_CHEAP_COUNT_PER_THREAD: usize = 4;
 /// How long a query waits for the cluster to have a usable worker.
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same, while a worker only waits for its storage. A stall is reported after at most 15 s.
 const STALLED_WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(40);
+/// How long a query that fits on no healthy worker waits for a larger one. It is then placed on the others, and fails
+/// with their error. This leaves a restart the time for that.
+const LARGER_WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a retry waits for more workers if over half are gone, as they are briefly after a reconnection.
 const REJOIN_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than the interval between two metrics of an execution.
@@ -39,44 +49,80 @@ impl Query {
     /// A query that waits for room for its scratch does not count, since that can take as long as another query.
     /// Nor does a short query after [`MAX_SHORT_BLOCKING_DURATION`].
     fn is_requesting_before(&self, priority: Priority, now: Duration) -> bool {
-        let is_stalled = |placement: &Placement| now >= placement.requested_at + MAX_SHORT_BLOCKING_DURATION;
         matches!(self.phase, Phase::AwaitingWorkers | Phase::Planning { .. } | Phase::Requesting { .. })
             && self.restart.scratch.task_bytes == 0
-            && !(priority.class == QueryClass::Short && self.placement.as_ref().is_some_and(is_stalled))
+            && !(priority.class == QueryClass::Short && self.is_request_stalled(now))
             && self.get_priority().is_some_and(|own| own.class == priority.class && own <= priority)
+    }
+
+    fn is_request_stalled(&self, now: Duration) -> bool {
+        self.placement
+            .as_ref()
+            .is_some_and(|placement| now >= placement.requested_at + MAX_SHORT_BLOCKING_DURATION)
+    }
+
+    /// Whether the query is short or medium, and uses a CPU, waits for one, or is about to start.
+    fn is_cheap_and_active(&self, now: Duration) -> bool {
+        self.get_priority().is_some_and(|priority| priority.class != QueryClass::Long)
+            && match &self.phase {
+                Phase::Requesting { .. } => !self.is_request_stalled(now),
+                Phase::Running(execution) => {
+                    now < execution.last_active_time + MIN_REPORTED_WAIT
+                        || execution.metrics.iter().any(|metrics| metrics.tasks.has_queued)
+                }
+                _ => false,
+            }
+    }
+
+    fn may_wait_for(&self, capacity: Capacity, membership: &Membership) -> bool {
+        self.restart.capacity_wait_duration < LARGER_WORKER_WAIT_TIMEOUT
+            && membership.has_listed_worker(capacity)
     }
 }
 
+/// Returns the clients of the active cheap queries of each user who has reached [`MAX_CHEAP_COUNT_PER_THREAD`]. A client
+/// is here a user's queries on the same columns, so a query on other columns does not wait for its user's burst.
+fn list_burst_clients(
+    queries: &BTreeMap<QueryId, Query>,
+    membership: &Membership,
+    now: Duration,
+) -> BTreeSet<u64> {
+    let mut client_ids = BTreeMap::<_, Vec<_>>::new();
+    for query in queries.values().filter(|query| query.is_cheap_and_active(now)) {
+        client_ids.entry(&query.submission.user_name).or_default().extend(query.client_ids.map(|[_, id]| id));
+    }
+    let max_count = MAX_CHEAP_COUNT_PER_THREAD * membership.count_threads();
+    client_ids.into_values().filter(|ids| ids.len() >= max_count).flatten().collect()
+}
+
 impl Scheduler {
-    /// Answers [`Directive::Plan`]. Queries are merged only if they have one of their `sharing_keys` in common.
+    /// Answers [`Directive::Plan`] for `shape`. Queries are merged only if they have one of their `sharing_keys` in common.
+    ///
+    /// Returns false if the plan is no longer awaited. The query then keeps its previous one.
     pub fn submit_plan(
         &mut self,
         query_id: QueryId,
+        shape: ClusterShape,
         plan: Arc<QueryPlan>,
         sharing_keys: BTreeSet<u64>,
         now: Duration,
-    ) {
-        if let Err(error) = self.accept_plan(query_id, plan, sharing_keys, now) {
+    ) -> bool {
+        let phase = self.queries.get(&query_id).map(|query| &query.phase);
+        if !matches!(phase, Some(Phase::Planning { shape: awaited_shape }) if *awaited_shape == shape) {
+            return false;
+        }
+        if let Err(error) = self.accept_plan(query_id, Plan::new(plan, shape, sharing_keys), now) {
             self.end_query(query_id, Err(error), now);
         }
         self.dispatch_queued(now);
+        true
     }
 
-    fn accept_plan(
-        &mut self,
-        query_id: QueryId,
-        plan: Arc<QueryPlan>,
-        sharing_keys: BTreeSet<u64>,
-        now: Duration,
-    ) -> Result<()> {
+    fn accept_plan(&mut self, query_id: QueryId, plan: Plan, now: Duration) -> Result<()> {
         let shape = self.get_shape();
-        let Some(query) = self.queries.get_mut(&query_id) else { return Ok(()) };
-        let client_ids = identify_clients(&query.submission, &plan);
-        let Phase::Planning { shape: planned_shape } = query.phase else {
-            unreachable!("a plan answers a directive")
-        };
-        let estimated_cpu_time =
-            query.plan.insert(Plan::new(plan, planned_shape, sharing_keys)).get_estimated_cpu_time();
+        let query = self.queries.get_mut(&query_id).expect("a planned query exists");
+        let client_ids = identify_clients(&query.submission, &plan.decoded);
+        let estimated_cpu_time = query.plan.insert(plan).get_estimated_cpu_time();
         self.arrival_count += 1;
         if query.priority_state.is_some() {
             self.place_query(query_id, now);
@@ -104,17 +150,28 @@ impl Scheduler {
     pub(super) fn dispatch_queued(&mut self, now: Duration) {
         while self.start_next_granted(now) {}
         for class in QueryClass::ALL {
-            while let Some((query_id, origin)) = self.queue.pop(class, now, |deadline| {
-                let priority =
-                    Priority { class, deadline: self.clock.convert_time(deadline).as_micros() as u64 };
-                self.queries.values().filter(|query| query.is_requesting_before(priority, now)).count()
-                    < MAX_REQUESTING_COUNT
-            }) {
+            while let Some((query_id, origin)) = self.pop_queued(class, now) {
                 let state = self.queries.get_mut(&query_id).and_then(|query| query.priority_state.as_mut());
                 state.expect("a queued query has a priority").origin = Some(self.clock.convert_time(origin));
                 self.place_query(query_id, now);
             }
         }
+    }
+
+    /// Takes the next query of `class` from the fair queue, if it may ask for its slots.
+    fn pop_queued(&mut self, class: QueryClass, now: Duration) -> Option<(QueryId, Duration)> {
+        let burst_client_ids = LazyCell::new(|| list_burst_clients(&self.queries, &self.membership, now));
+        let is_eligible = |query_id| {
+            class != QueryClass::Short
+                || self.queries[&query_id]
+                    .client_ids
+                    .is_none_or(|[_, client_id]| !burst_client_ids.contains(&client_id))
+        };
+        self.queue.pop(class, now, is_eligible, |deadline| {
+            let priority = Priority { class, deadline: self.clock.convert_time(deadline).as_micros() as u64 };
+            self.queries.values().filter(|query| query.is_requesting_before(priority, now)).count()
+                < MAX_REQUESTING_COUNT
+        })
     }
 
     /// Moves on each query that waits for workers or for a time, or that has asked other workers than it would now.
@@ -127,12 +184,11 @@ impl Scheduler {
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
                 let larger;
-                let (usable, shape) = match query.restart.exceeded_pool_bytes {
-                    0 => (&usable, shape),
-                    bytes => {
-                        larger = self.membership.list_usable_above(bytes);
-                        (&larger, self.membership.get_shape(&larger))
-                    }
+                let (usable, shape) = if query.restart.required_capacity == Capacity::default() {
+                    (&usable, shape)
+                } else {
+                    larger = self.membership.list_usable_with(query.restart.required_capacity);
+                    (&larger, self.membership.get_shape(&larger))
                 };
                 !plan.suits_workers(shape)
                     || placement.precedence != self.get_precedence(query)
@@ -143,7 +199,9 @@ impl Scheduler {
                         .iter()
                         .any(|connection| usable.binary_search(connection).is_err())
             }
-            (phase, ..) => matches!(phase, Phase::AwaitingWorkers | Phase::AwaitingRetry),
+            (phase, ..) => {
+                matches!(phase, Phase::AwaitingWorkers | Phase::AwaitingLargerWorker | Phase::AwaitingRetry)
+            }
         }) {
             self.place_query(query_id, now);
         }
@@ -156,6 +214,11 @@ impl Scheduler {
 
     /// Fails the queries that have waited long enough for the cluster to have a usable worker.
     pub(super) fn expire_unplaceable(&mut self, now: Duration) {
+        for query in
+            self.queries.values_mut().filter(|query| matches!(query.phase, Phase::AwaitingLargerWorker))
+        {
+            query.restart.capacity_wait_duration += TICK_INTERVAL;
+        }
         self.workerless_duration = match self.get_shape() {
             Some(_) => Duration::ZERO,
             None => self.workerless_duration + TICK_INTERVAL,
@@ -176,10 +239,17 @@ impl Scheduler {
 
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
-        let exceeded_pool_bytes = self.queries[&query_id].restart.exceeded_pool_bytes;
-        let usable = self.membership.list_usable_above(exceeded_pool_bytes);
-        let shape = self.membership.get_shape(&usable);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
+        let capacity = query.restart.required_capacity;
+        if self.membership.has_healthy_worker(capacity) {
+            query.restart.capacity_wait_duration = Duration::ZERO;
+        } else if capacity != Capacity::default() && query.may_wait_for(capacity, &self.membership) {
+            let placement = query.placement.take();
+            self.set_phase(query_id, Phase::AwaitingLargerWorker);
+            return self.release_slots(placement);
+        }
+        let usable = self.membership.list_usable_with(capacity);
+        let shape = self.membership.get_shape(&usable);
         let is_delayed = query.is_retry_delayed(now);
         let is_rejoin_expected = query.restart.pending.as_ref().is_some_and(|restart| {
             now < restart.failed_at + REJOIN_WAIT_TIMEOUT && usable.len() * 2 < restart.failed_width
@@ -211,17 +281,26 @@ impl Scheduler {
     }
 
     /// Keeps a query that does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
-    /// Returns false, and does nothing, if it is a group or no worker would remain. So after `true` its next placement
-    /// has only larger workers, which bounds a query's placements and retries.
+    /// The result is that of [`Self::require_capacity`].
     pub(super) fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
         let pool_bytes =
-            self.membership.find_minimum(workers, |worker| worker.pool_bytes).unwrap_or(u64::MAX);
+            self.membership.find_minimum(workers, |worker| worker.pool_bytes + 1).unwrap_or(u64::MAX);
+        self.require_capacity(query_id, Capacity { pool_bytes, spill_quota_bytes: 0 })
+    }
+
+    /// Keeps a query off the workers that lack `capacity`. Returns false, and does nothing, if it is a group or has no
+    /// such worker to use or wait for. So after `true` it is placed only on larger workers, unless its wait for them
+    /// expires, which bounds a query's placements and retries.
+    pub(super) fn require_capacity(&mut self, query_id: QueryId, capacity: Capacity) -> bool {
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        let pool_bytes = pool_bytes.max(query.restart.exceeded_pool_bytes);
-        if query.is_group() || self.membership.list_larger(pool_bytes).is_empty() {
+        let capacity = capacity.compute_union(query.restart.required_capacity);
+        if query.is_group()
+            || !(self.membership.has_healthy_worker(capacity)
+                || query.may_wait_for(capacity, &self.membership))
+        {
             return false;
         }
-        query.restart.exceeded_pool_bytes = pool_bytes;
+        query.restart.required_capacity = capacity;
         query.merging.max_member_count = 1;
         true
     }
@@ -329,6 +408,7 @@ impl Scheduler {
     pub(super) fn describe_wait(&self, query: &Query) -> Option<String> {
         Some(match &query.phase {
             Phase::AwaitingWorkers => "waiting for a usable worker".into(),
+            Phase::AwaitingLargerWorker => "waiting for a worker with enough memory and spill space".into(),
             Phase::Planning { .. } => "planning".into(),
             Phase::Queued { .. } => match self.queue.find_reached_limit(&query.submission.user_name) {
                 Some(limit) => format!("the user has reached max-running-queries-per-user = {limit}"),

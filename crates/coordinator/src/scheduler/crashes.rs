@@ -5,9 +5,11 @@
 //! failed for that crash.
 //!
 //! A query with [`SUSPECT_CRASH_COUNT`] charges is a *suspect*. Each worker lets one suspect compute at a time, with
-//! the earliest deadline, until refunds clear it. A suspect fails at a crash only if no other was active.
+//! the earliest deadline, until refunds clear it. A suspect fails at a crash only if no other was active
+//! that has not been cleared since.
 //! If queries that have never been suspects were active, it first takes as many more crashes as make those suspects.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
@@ -37,8 +39,8 @@ pub(super) struct CrashRecord {
     was_cleared: bool,
     /// The consecutive crashes for which only queries of [`Suspicion::Unknown`] kept this suspect from failing.
     excused_count: u32,
-    /// When another suspect, and a query of [`Suspicion::Unknown`], was last active on one of the query's workers.
-    suspect_active_at: Option<Duration>,
+    /// When each other suspect, and any query of [`Suspicion::Unknown`], was last active on one of the query's workers.
+    suspect_active_times: BTreeMap<ExecutionId, Duration>,
     unknown_active_at: Option<Duration>,
 }
 
@@ -74,7 +76,7 @@ impl CrashRecord {
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now < time + CRASH_WINDOW);
         if self.get_count() <= SUSPECT_CRASH_COUNT
             || !self.is_attempt_suspect
-            || is_recent(self.suspect_active_at)
+            || is_recent(self.suspect_active_times.values().copied().max())
         {
             self.excused_count = 0;
             return false;
@@ -149,6 +151,7 @@ impl Scheduler {
     pub(super) fn record_broken_isolation(
         &mut self,
         execution_id: ExecutionId,
+        other_id: ExecutionId,
         suspicion: Suspicion,
         now: Duration,
     ) {
@@ -156,9 +159,9 @@ impl Scheduler {
         let query = self.query_ids.get(&execution_id).and_then(|query_id| self.queries.get_mut(query_id));
         let Some(record) = query.map(|query| &mut query.restart.crashes) else { return };
         match suspicion {
-            Suspicion::Suspect => record.suspect_active_at = Some(now),
+            Suspicion::Suspect => _ = record.suspect_active_times.insert(other_id, now),
             Suspicion::Unknown => record.unknown_active_at = Some(now),
-            Suspicion::Cleared => {}
+            Suspicion::Cleared => _ = record.suspect_active_times.remove(&other_id),
         }
     }
 

@@ -19,6 +19,8 @@ const UNRESPONSIVE_TICK_COUNT: u64 = 4;
 const SLOW_LINK_FACTOR: u64 = 3;
 /// After this many consecutive processes of a worker have crashed early, the next one is excluded at first.
 const CRASH_LOOP_LENGTH: u32 = 3;
+/// A spill quota is larger than another from this multiple on. Default quotas differ slightly with the free space.
+const SPILL_QUOTA_FACTOR: u64 = 2;
 /// How long a lost worker stays listed.
 const LOST_RETENTION: Duration = Duration::from_secs(600);
 
@@ -57,6 +59,26 @@ pub struct WorkerInfo {
     pub spill_bytes: u64,
 }
 
+/// What a worker can give one query, or what a query requires of each of its workers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Capacity {
+    pub pool_bytes: u64,
+    pub spill_quota_bytes: u64,
+}
+
+impl Capacity {
+    pub fn compute_union(self, other: Self) -> Self {
+        Self {
+            pool_bytes: self.pool_bytes.max(other.pool_bytes),
+            spill_quota_bytes: self.spill_quota_bytes.max(other.spill_quota_bytes),
+        }
+    }
+
+    fn covers(self, required: Self) -> bool {
+        self.compute_union(required) == self
+    }
+}
+
 struct Member {
     registration: Registration,
     /// The earliest tick whose heartbeat may be unanswered.
@@ -72,12 +94,27 @@ struct Member {
 
 struct LostWorker {
     info: WorkerInfo,
+    /// `None` once a new process has replaced it.
+    capacity: Option<Capacity>,
     /// When it leaves the list.
     expiry_time: Duration,
     speed: SpeedMonitor,
     uptime: Duration,
     /// The consecutive crashes, this loss included. It is 0 after a drain, and once the process has a successor.
     crash_count: u32,
+}
+
+/// Returns the candidate that the new process `peer` replaces: the one that was last lost at its address, or else at its
+/// IP address, since the port is usually ephemeral.
+fn find_predecessor<'a>(
+    lost: &'a mut BTreeMap<WorkerId, LostWorker>,
+    peer: &Peer,
+    is_candidate: impl Fn(&LostWorker) -> bool,
+) -> Option<&'a mut LostWorker> {
+    let address = peer.exchange_address;
+    let candidates =
+        lost.values_mut().filter(|lost| is_candidate(lost) && lost.info.address.ip() == address.ip());
+    candidates.max_by_key(|lost| (lost.info.address == address, lost.expiry_time))
 }
 
 impl Member {
@@ -88,6 +125,11 @@ impl Member {
 
     fn count_unanswered_ticks(&self, tick: u64) -> u64 {
         self.get_heartbeat_age(tick).min(tick - self.progress_tick)
+    }
+
+    fn get_capacity(&self) -> Capacity {
+        let Registration { pool_bytes, status, .. } = self.registration;
+        Capacity { pool_bytes, spill_quota_bytes: status.query_spill_quota_bytes }
     }
 
     fn is_healthy(&self) -> bool {
@@ -144,7 +186,14 @@ impl Membership {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
         let (speed, predecessor_crash_count) = match self.lost.remove(&registration.peer.worker_id) {
             Some(lost) => (lost.speed, lost.crash_count.saturating_sub(1)),
-            None => (SpeedMonitor::default(), self.inherit_crashes(&registration.peer, now)),
+            None => {
+                if let Some(predecessor) =
+                    find_predecessor(&mut self.lost, &registration.peer, |lost| lost.capacity.is_some())
+                {
+                    predecessor.capacity = None;
+                }
+                (SpeedMonitor::default(), self.inherit_crashes(&registration.peer, now))
+            }
         };
         self.connections.insert(registration.peer.worker_id, connection);
         self.members.insert(
@@ -161,17 +210,10 @@ impl Membership {
         );
     }
 
-    /// Returns the crash count of the process that the new process `peer` replaces: the one that was last lost at its
-    /// address, or else at its IP address, since the port is usually ephemeral.
+    /// Returns the crash count of the process that the new process `peer` replaces.
     fn inherit_crashes(&mut self, peer: &Peer, now: Duration) -> u32 {
         let address = peer.exchange_address;
-        let candidates = self
-            .lost
-            .values_mut()
-            .filter(|lost| lost.crash_count > 0 && lost.info.address.ip() == address.ip());
-        let Some(predecessor) =
-            candidates.max_by_key(|lost| (lost.info.address == address, lost.expiry_time))
-        else {
+        let Some(predecessor) = find_predecessor(&mut self.lost, peer, |lost| lost.crash_count > 0) else {
             return 0;
         };
         if predecessor.crash_count >= CRASH_LOOP_LENGTH {
@@ -196,9 +238,10 @@ impl Membership {
         } else {
             1
         };
+        let (capacity, expiry_time) = (Some(member.get_capacity()), now + LOST_RETENTION);
         self.lost.insert(
             info.worker_id,
-            LostWorker { info, expiry_time: now + LOST_RETENTION, speed: member.speed, uptime, crash_count },
+            LostWorker { info, capacity, expiry_time, speed: member.speed, uptime, crash_count },
         );
         Some((member.registration.peer, was_healthy))
     }
@@ -326,6 +369,10 @@ impl Membership {
         self.tick < self.suspicion_end_tick
     }
 
+    pub fn count_threads(&self) -> usize {
+        self.members.values().map(|member| member.registration.thread_count as usize).sum()
+    }
+
     pub fn has_stalled_worker(&self) -> bool {
         self.members.values().any(|member| member.registration.status.is_storage_stalled)
     }
@@ -340,7 +387,7 @@ impl Membership {
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
         let lost = self.lost.values().map(|lost| lost.info.clone());
-        let reliable = self.list_reliable();
+        let reliable = self.list_reliable(Capacity::default());
         let build_info = |(connection, member): (_, &Member)| {
             member.build_info(reliable.binary_search(connection).is_ok())
         };
@@ -350,13 +397,19 @@ impl Membership {
     /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most,
     /// and so are those past any worker's limit on peers.
     pub fn list_usable(&self) -> Vec<ConnectionId> {
-        self.list_usable_above(0)
+        self.list_usable_with(Capacity::default())
     }
 
-    /// Like [`Self::list_usable`], among the workers whose pool exceeds `pool_bytes` if there are any.
-    pub fn list_usable_above(&self, pool_bytes: u64) -> Vec<ConnectionId> {
-        let larger = self.list_larger(pool_bytes);
-        let reliable = if larger.is_empty() { self.list_reliable() } else { larger };
+    /// Like [`Self::list_usable`], among the workers that have `capacity` if one of those is healthy. If all of
+    /// those are left out for slowness or faults, some are used nevertheless.
+    pub fn list_usable_with(&self, capacity: Capacity) -> Vec<ConnectionId> {
+        let mut reliable = self.list_reliable(Capacity::default());
+        if capacity != Capacity::default() && self.has_healthy_worker(capacity) {
+            reliable.retain(|connection| self.members[connection].get_capacity().covers(capacity));
+            if reliable.is_empty() {
+                reliable = self.list_reliable(capacity);
+            }
+        }
         let is_free = |connection: &ConnectionId| !self.members[connection].registration.status.is_occupied;
         let free = Vec::from_iter(reliable.iter().copied().filter(is_free));
         let mut usable = if free.len() * 2 >= reliable.len() { free } else { reliable };
@@ -369,24 +422,34 @@ impl Membership {
     pub fn has_small_spill_quota(&self, worker: ConnectionId) -> bool {
         let get_quota = |connection| self.members[&connection].registration.status.query_spill_quota_bytes;
         let others = self.list_usable().into_iter().filter(|other| *other != worker);
-        others.map(get_quota).min().is_some_and(|quota| get_quota(worker) < quota / 2)
+        others.map(get_quota).min().is_some_and(|quota| get_quota(worker) < quota / SPILL_QUOTA_FACTOR)
     }
 
-    /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
-    fn list_reliable(&self) -> Vec<ConnectionId> {
-        let healthy = self.members.iter().filter(|(_, member)| member.is_healthy());
+    /// Returns the capacity for a query that has exceeded its spill quota on `worker`.
+    pub fn compute_larger_spill_capacity(&self, worker: ConnectionId) -> Capacity {
+        let quota_bytes = self.members[&worker].get_capacity().spill_quota_bytes;
+        Capacity { pool_bytes: 0, spill_quota_bytes: quota_bytes.saturating_mul(SPILL_QUOTA_FACTOR).max(1) }
+    }
+
+    /// Returns the healthy workers that have `capacity`, less enough of them that no reported fault lies within the rest.
+    fn list_reliable(&self, capacity: Capacity) -> Vec<ConnectionId> {
+        let is_candidate = |member: &Member| member.is_healthy() && member.get_capacity().covers(capacity);
+        let healthy = self.members.iter().filter(|(_, member)| is_candidate(member));
         let excluded = self.faults.list_excluded(healthy.clone().count(), |worker_id| {
-            self.find_connection(worker_id).is_some_and(|connection| self.members[&connection].is_healthy())
+            self.find_connection(worker_id).is_some_and(|connection| is_candidate(&self.members[&connection]))
         });
         let reliable = healthy.filter(|(_, member)| !excluded.contains(&member.registration.peer.worker_id));
         reliable.map(|(connection, _)| *connection).collect()
     }
 
-    /// Returns the reliable workers whose pool exceeds `pool_bytes`, occupied or not.
-    pub fn list_larger(&self, pool_bytes: u64) -> Vec<ConnectionId> {
-        let mut workers = self.list_reliable();
-        workers.retain(|connection| self.members[connection].registration.pool_bytes > pool_bytes);
-        workers
+    pub fn has_healthy_worker(&self, capacity: Capacity) -> bool {
+        self.members.values().any(|member| member.is_healthy() && member.get_capacity().covers(capacity))
+    }
+
+    /// Whether a worker in any state has `capacity`. One that is lost may return, unless it has been replaced.
+    pub fn has_listed_worker(&self, capacity: Capacity) -> bool {
+        let lost = self.lost.values().filter_map(|lost| lost.capacity);
+        self.members.values().map(Member::get_capacity).chain(lost).any(|listed| listed.covers(capacity))
     }
 
     /// Describes `workers` by the smallest of them. Returns `None` if there are none.

@@ -26,6 +26,7 @@ mod faults;
 mod groups;
 mod membership;
 mod merging;
+mod plan_reuse;
 mod priority;
 mod query;
 mod queue;
@@ -77,6 +78,8 @@ pub enum Effect {
 pub enum Directive {
     /// Plan the query, and call [`Scheduler::submit_plan`].
     Plan(ClusterShape),
+    /// The answer to the last [`Directive::Plan`] is no longer needed.
+    CancelPlanning,
     /// Choose the queries that run together next, and call [`Scheduler::submit_merge`].
     Merge(MergeRequest),
     /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each execution lists from the start.
@@ -240,7 +243,14 @@ impl Scheduler {
             WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
             WorkerMessage::Recalled(id) => self.set_granted(id, connection, false, now),
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
-            WorkerMessage::IsolationBroken(id, suspicion) => self.record_broken_isolation(id, suspicion, now),
+            WorkerMessage::IsolationBroken { suspect_id, other_id, suspicion } => {
+                self.record_broken_isolation(suspect_id, other_id, suspicion, now)
+            }
+            WorkerMessage::SuspectResumed(id) => {
+                if let Some((_, Query { phase: Phase::Running(execution), .. })) = self.find_live_query(id) {
+                    execution.last_active_time = now;
+                }
+            }
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
         }
@@ -274,6 +284,7 @@ impl Scheduler {
         self.detect_stragglers();
         self.expire_unplaceable(now);
         self.refund_outlived_crashes(now);
+        self.reuse_previous_plans(now);
         self.expire_restarts(now);
         self.expire_merges(now);
         self.refresh_queued_phases();

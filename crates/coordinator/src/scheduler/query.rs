@@ -64,17 +64,18 @@ impl Plan {
 
     /// Whether the plan fits on the workers of `shape`, and a new one would not use more of them.
     pub fn suits_workers(&self, shape: Option<ClusterShape>) -> bool {
-        let Some(ClusterShape { worker_count, thread_count, pool_bytes, max_thread_count, max_pool_bytes }) =
-            shape
-        else {
-            return false;
-        };
+        let Some(shape @ ClusterShape { worker_count, thread_count, .. }) = shape else { return false };
         let width = self.width as u32;
         (width == worker_count || width < worker_count.min(self.shape.worker_count))
             && thread_count == self.shape.thread_count
-            && pool_bytes >= self.shape.pool_bytes
-            && max_thread_count <= self.shape.max_thread_count
-            && max_pool_bytes <= self.shape.max_pool_bytes
+            && self.fits_workers(shape)
+    }
+
+    /// Whether the plan's bounds on memory hold for each worker of `shape`.
+    pub fn fits_workers(&self, shape: ClusterShape) -> bool {
+        shape.pool_bytes >= self.shape.pool_bytes
+            && shape.max_thread_count <= self.shape.max_thread_count
+            && shape.max_pool_bytes <= self.shape.max_pool_bytes
     }
 }
 
@@ -104,6 +105,7 @@ pub(super) struct Execution {
 
 pub(super) enum Phase {
     AwaitingWorkers,
+    AwaitingLargerWorker,
     Planning { shape: ClusterShape },
     Queued { is_at_user_limit: bool },
     AwaitingRetry,

@@ -39,9 +39,10 @@ struct ClassQueue {
 }
 
 impl ClassQueue {
-    /// Returns the first entry, and the time from which its age counts.
-    fn get_first(&self) -> Option<(Entry, Duration)> {
-        self.entries.first().map(|entry| (*entry, self.last_turn_time.max(entry.rank - entry.delay)))
+    /// Returns the first eligible entry, and the time from which its age counts.
+    fn find_first(&self, is_eligible: impl Fn(QueryId) -> bool) -> Option<(Entry, Duration)> {
+        let entry = self.entries.iter().find(|entry| is_eligible(entry.query_id))?;
+        Some((*entry, self.last_turn_time.max(entry.rank - entry.delay)))
     }
 }
 
@@ -102,21 +103,23 @@ impl FairQueue {
         Ok(())
     }
 
-    /// Takes the next query of `class` if `is_due` accepts its deadline, and returns it with the time from which its
+    /// Takes the next eligible query of `class` if `is_due` accepts its deadline, and returns it with the time from which its
     /// age counts. It counts as running until [`Self::remove`].
     pub fn pop(
         &mut self,
         class: QueryClass,
         now: Duration,
+        is_eligible: impl Fn(QueryId) -> bool,
         is_due: impl FnOnce(Duration) -> bool,
     ) -> Option<(QueryId, Duration)> {
         let limit = self.limits.max_running_queries_per_user.get();
         let users = self.users.values_mut().filter(|user| user.running_count < limit);
-        let candidates = users.filter_map(|user| Some((user.queues[class as usize].get_first()?, user)));
+        let candidates =
+            users.filter_map(|user| Some((user.queues[class as usize].find_first(&is_eligible)?, user)));
         let ((entry, origin), user) = candidates.min_by_key(|((entry, origin), _)| *origin + entry.delay)?;
         is_due(origin + entry.delay).then(|| {
             let queue = &mut user.queues[class as usize];
-            queue.entries.pop_first();
+            queue.entries.remove(&entry);
             queue.last_turn_time = now;
             user.running_count += 1;
             (entry.query_id, origin)

@@ -23,6 +23,7 @@ use plimsoll_store::is_upload_timeout;
 use super::Scheduler;
 use super::crashes::CrashRecord;
 use super::groups::SEPARATION_REASON;
+use super::membership::Capacity;
 use super::priority::PriorityState;
 use super::query::{Phase, Query};
 
@@ -37,7 +38,7 @@ const MAX_MOVE_COUNT: u32 = 3;
 /// The retries of a query that lacked scratch, apart from those for which other queries left no room. Each asks for
 /// the most that any attempt has lacked.
 const MAX_SCRATCH_RETRY_COUNT: u32 = 8;
-/// After the first of these waits, a restart preempts other queries. After the second, it fails.
+/// After the first of these waits, a restart preempts other queries and reuses its previous plan. After the second, it fails.
 /// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
 const OVERDUE_WAIT_DURATION: Duration = Duration::from_secs(15);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(40);
@@ -64,8 +65,10 @@ pub(super) struct RestartState {
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
-    /// The largest pool in which the query is known not to fit.
-    pub exceeded_pool_bytes: u64,
+    /// The query is known not to fit on a worker that has less.
+    pub required_capacity: Capacity,
+    /// How long it has waited for a worker with that capacity, counted in ticks.
+    pub capacity_wait_duration: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,6 +98,11 @@ impl Restart {
 fn is_storage_error(error: &Error) -> bool {
     use ErrorKind::{DataCorrupted, InvalidAuthorization, Io, PermissionDenied, SourceChanged};
     matches!(error.kind, Io | InvalidAuthorization | PermissionDenied | SourceChanged | DataCorrupted)
+}
+
+/// The quota of a result has the same kind of error, but is equal on all workers.
+fn is_spill_quota_error(error: &Error) -> bool {
+    error.kind == ErrorKind::QuotaExceeded && error.message.contains("spill quota")
 }
 
 fn is_denial(kind: ErrorKind) -> bool {
@@ -213,7 +221,9 @@ impl Scheduler {
             // The worker's other queries would otherwise reach their uploads, and time out, one after another.
             // They are not charged, since they may upload nothing.
             let cause = error!(SpillFailure, "the store did not answer a worker's upload for another query");
-            self.restart_queries(&[reporter], RestartKind::Fault, &cause, now);
+            for unit_id in self.find_queries(|query| query.is_running_on(reporter)) {
+                self.restart_members(self.list_members(unit_id), RestartKind::Fault, &cause, now);
+            }
         }
     }
 
@@ -232,11 +242,15 @@ impl Scheduler {
             return;
         }
         // A default quota follows the worker's free space, and the query may fit on the other workers.
-        let is_disk_short =
-            error.kind == ErrorKind::QuotaExceeded && self.membership.has_small_spill_quota(reporter);
+        let is_disk_short = is_spill_quota_error(&error) && self.membership.has_small_spill_quota(reporter);
         let error = if is_disk_short { Error::new(ErrorKind::DiskFull, error.message) } else { error };
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
+        } else if is_spill_quota_error(&error) {
+            if self.require_capacity(query_id, self.membership.compute_larger_spill_capacity(reporter)) {
+                tracing::warn!(%query_id, %error, "retrying a query on the workers with larger spill quotas");
+                return self.requeue_alone(query_id, error.message, now);
+            }
         } else if is_storage_error(&error) {
             if self.record_storage_fault(query_id, reporter, error.kind, now) {
                 self.charge_query(query_id, &error, now);
@@ -282,16 +296,18 @@ impl Scheduler {
 
     /// Lets the workers return that an ending query has left out for a fault of the storage itself, unless another
     /// query has evidence against the worker. If that is such a fault too, the worker returns when that query ends.
+    /// The other members of its last group only have copies of its reports.
     pub(super) fn withdraw_storage_faults(&mut self, query_id: QueryId, error: Option<&Error>) {
-        let restart = &self.queries[&query_id].restart;
+        let Query { restart, former_group_id, .. } = &self.queries[&query_id];
         if !restart.is_storage_suspected() && !error.is_some_and(is_storage_error) {
             return;
         }
         for &worker_id in restart.storage_reporters.keys() {
-            let is_blamed = self.queries.iter().any(|(other_id, Query { restart, .. })| {
+            let is_blamed = self.queries.iter().any(|(other_id, other)| {
                 *other_id != query_id
-                    && restart.storage_reporters.contains_key(&worker_id)
-                    && !restart.is_storage_suspected()
+                    && (former_group_id.is_none() || other.former_group_id != *former_group_id)
+                    && other.restart.storage_reporters.contains_key(&worker_id)
+                    && !other.restart.is_storage_suspected()
             });
             if !is_blamed {
                 self.membership.withdraw_storage_fault(worker_id);
@@ -387,7 +403,7 @@ impl Scheduler {
         }
     }
 
-    /// Restarts the queries that run on all of `workers`, if one of those is now left out.
+    /// Restarts the queries that run on all of `workers`, if their next execution would leave out one of those.
     pub(super) fn restart_queries(
         &mut self,
         workers: &[ConnectionId],
@@ -401,14 +417,12 @@ impl Scheduler {
             let may_move = |member: &QueryId| self.queries[member].restart.move_count < MAX_MOVE_COUNT;
             affected.retain(|unit_id| self.list_members(*unit_id).iter().all(may_move));
         }
-        if affected.is_empty() {
-            return;
-        }
-        let usable = self.membership.list_usable();
-        if workers.iter().any(|worker| usable.binary_search(worker).is_err()) {
-            affected
-                .into_iter()
-                .for_each(|query_id| self.restart_members(self.list_members(query_id), kind, cause, now));
+        affected.retain(|unit_id| {
+            let usable = self.membership.list_usable_with(self.queries[unit_id].restart.required_capacity);
+            workers.iter().any(|worker| usable.binary_search(worker).is_err())
+        });
+        for unit_id in affected {
+            self.restart_members(self.list_members(unit_id), kind, cause, now);
         }
     }
 

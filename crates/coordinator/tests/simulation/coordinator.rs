@@ -209,11 +209,14 @@ impl Coordinator {
                 let plan = self.plan_statements(query_id, &[statement], shape.worker_count);
                 self.scheduler.submit_plan(
                     query_id,
+                    shape,
                     plan,
                     statement.table.map(u64::from).into_iter().collect(),
                     now,
                 );
             }
+            // The plan is still submitted, as it is if it crosses this directive.
+            Directive::CancelPlanning => {}
             Directive::Merge(request) => {
                 let due_index = environment.random.random_range(0..request.options.due_count);
                 let is_chosen = |&index: &usize| index == due_index || environment.random.random_bool(0.8);

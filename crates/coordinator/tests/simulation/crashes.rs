@@ -42,14 +42,14 @@ fn crash_until_failed(
 #[test]
 fn a_query_that_crashes_workers_fails_none_of_its_long_neighbours() {
     for coordinator_count in 1..=3 {
-        for (neighbour_count, cpu_time_ms) in [(2, 300), (12, 300), (3, 11_000), (3, 50_000)] {
+        for (neighbour_count, cpu_time_ms) in [(2, 300), (12, 300), (25, 300), (3, 11_000), (3, 50_000)] {
             let mut world = start_world(coordinator_count, 8);
             submit_queries(&mut world, neighbour_count, "bob", build_long_statement(200));
             world.run_for(Duration::from_secs(3));
             let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
             let is_due = |_, cpu_time| cpu_time >= Duration::from_millis(cpu_time_ms);
             let crash_count = crash_until_failed(&mut world, query_id, is_due);
-            assert!((4..=6).contains(&crash_count), "{crash_count} crashes beside {neighbour_count} queries");
+            assert_eq!(crash_count, 4, "beside {neighbour_count} queries");
             world.run_for(Duration::from_secs(600));
             world.check_final_state();
             check_all_succeeded(&world);

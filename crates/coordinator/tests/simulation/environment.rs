@@ -49,6 +49,8 @@ pub enum Fault {
     },
     /// Closes the control connections of a worker, which keeps running.
     ResetConnections(usize),
+    /// A process that starts meanwhile has half of the pool.
+    HalvePool(usize),
 }
 
 impl Fault {

@@ -14,6 +14,7 @@ mod scenarios;
 mod scheduling;
 mod sharing;
 mod store;
+mod unequal_workers;
 mod worker;
 mod world;
 

@@ -96,12 +96,38 @@ pub fn delay_planning(world: &mut World, is_delayed: bool) {
 }
 
 #[test]
+fn restarts_whose_planning_is_slow_run_their_previous_plans() {
+    for seed in crate::get_seeds().step_by(5) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let worker_count = random.random_range(2..=8);
+        let mut world = World::start(seed, (1, worker_count), parse_limits(&[]), None);
+        for index in 0..random.random_range(1..6) {
+            let table = random.random_bool(0.5).then_some(0);
+            let statement = Statement { seed: random.random(), table, ..build_long_statement(20) };
+            world.submit_query(0, &format!("user{index}"), statement);
+        }
+        world.run_for(Duration::from_secs(3));
+        delay_planning(&mut world, true);
+        let duration = [Duration::from_secs(random.random_range(5..40)), HOUR][random.random_range(0..2)];
+        world.inject_fault(draw_worker_fault(random, worker_count), duration);
+        world.run_for(Duration::from_secs(random.random_range(15..100)));
+        // The plans that are no longer awaited arrive now.
+        delay_planning(&mut world, false);
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
 fn a_restart_that_cannot_start_in_time_fails() {
     let mut world = start_world(1, 4);
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(100))[0];
     world.run_for(Duration::from_secs(3));
     delay_planning(&mut world, true);
-    world.inject_fault(Fault::CrashWorker(1), HOUR);
+    // The previous plan does not fit on the worker that returns.
+    world.inject_fault(Fault::HalvePool(1), HOUR);
+    world.inject_fault(Fault::CrashWorker(1), Duration::from_secs(1));
     world.check_final_state();
     let message = get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure);
     assert!(message.ends_with("the retry has not started within 40s: planning"), "{message}");

@@ -194,3 +194,21 @@ fn short_queries_that_wait_for_memory_do_not_keep_a_small_one_in_the_queue() {
     world.run_for(Duration::from_secs(2));
     assert_eq!(world.records[&query_id].response, Some(Ok(())));
 }
+
+#[test]
+fn a_user_has_four_short_queries_in_progress_for_each_thread() {
+    let mut world = start_world(1, 1);
+    let short = Statement { estimated_cpu_ms: 1, ..WIDE };
+    let burst = submit_queries(
+        &mut world,
+        100,
+        "ann",
+        Statement { computing_duration: Duration::from_secs(2), ..short },
+    );
+    world.run_for(Duration::from_millis(500));
+    let other = submit_queries(&mut world, 1, "bob", short);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!((count_started(&world, &burst), count_started(&world, &other)), (8, 1));
+    world.check_final_state();
+    check_all_succeeded(&world);
+}

@@ -26,6 +26,7 @@ const SLOWDOWN_FACTOR: u32 = 200;
 pub struct Worker {
     index: usize,
     worker_id: WorkerId,
+    pool_bytes: u64,
     state: ControlState,
     /// By coordinator.
     connections: Vec<Option<ConnectionId>>,
@@ -41,10 +42,12 @@ impl Worker {
     pub fn start(index: usize, environment: &mut Environment) -> Self {
         let worker_id = WorkerId(environment.random.random());
         environment.worker_indexes.insert(worker_id, index);
+        let pool_bytes = POOL_BYTES >> u32::from(environment.has_fault(Fault::HalvePool(index)));
         Self {
             index,
             worker_id,
-            state: ControlState::new(POOL_BYTES),
+            pool_bytes,
+            state: ControlState::new(pool_bytes),
             connections: vec![None; environment.accepted.len()],
             was_reset: vec![false; environment.accepted.len()],
             executions: BTreeMap::new(),
@@ -98,7 +101,10 @@ impl Worker {
         }
         self.advance_executions(environment);
         let running_bytes: u64 = self.executions.values().map(|execution| execution.minimum_bytes).sum();
-        assert!(running_bytes <= POOL_BYTES / 16 * 9, "the minimums on a worker total {running_bytes} bytes");
+        assert!(
+            running_bytes <= self.pool_bytes / 16 * 9,
+            "the minimums on a worker total {running_bytes} bytes"
+        );
     }
 
     fn measure_status(&self, environment: &Environment) -> WorkerStatus {
@@ -120,8 +126,8 @@ impl Worker {
             pid: 0,
             cluster_time: self.state.clock.convert_time(environment.now),
             thread_count: 2,
-            memory_cap_bytes: 2 * POOL_BYTES,
-            pool_bytes: POOL_BYTES,
+            memory_cap_bytes: 2 * self.pool_bytes,
+            pool_bytes: self.pool_bytes,
             admission_bytes: self.state.get_admission_bytes(),
             // Executions without this one worker place their splits by affinity.
             max_peer_count: MAX_PEER_COUNT,
@@ -193,7 +199,7 @@ impl Worker {
         let cuts: Vec<_> = environment.faults.keys().filter_map(find_cut).collect();
         for (execution_id, execution) in &mut self.executions {
             let statement = environment.statements[&execution.list_members()[0]];
-            execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(POOL_BYTES);
+            execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(self.pool_bytes);
             if execution.is_suspended && execution.metrics.cpu_microseconds == 0 {
                 continue;
             }

@@ -114,9 +114,14 @@ impl ControlState {
             CoordinatorMessage::SetOccupying(id, value) => {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
             }
-            CoordinatorMessage::ClearSuspicion(id) => self.slots.update_slot(id, |slot| {
-                (slot.request.suspicion, slot.request.is_isolated) = (Suspicion::Cleared, false);
-            }),
+            CoordinatorMessage::ClearSuspicion(id) => {
+                self.slots.update_slot(id, |slot| {
+                    (slot.request.suspicion, slot.request.is_isolated) = (Suspicion::Cleared, false);
+                });
+                // The next suspect's turn is reported first, so that no crash finds the others without a report.
+                self.update_slots();
+                return self.report_broken_isolation(|_, other_id| other_id == id);
+            }
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
@@ -137,15 +142,10 @@ impl ControlState {
     fn report_broken_isolation(&mut self, is_active: impl Fn(ExecutionId, ExecutionId) -> bool) {
         for suspect in self.slots.list_slots().filter(|slot| slot.is_running_suspect()) {
             let suspect_id = suspect.request.execution_id;
-            for suspicion in [Suspicion::Unknown, Suspicion::Suspect] {
-                let mut others =
-                    self.slots.list_slots().filter(|slot| slot.is_running()).map(|slot| slot.request);
-                if others.any(|other| {
-                    other.suspicion == suspicion
-                        && other.execution_id != suspect_id
-                        && is_active(suspect_id, other.execution_id)
-                }) {
-                    let message = WorkerMessage::IsolationBroken(suspect_id, suspicion);
+            for other in self.slots.list_slots().filter(|slot| slot.is_running()) {
+                let (other_id, suspicion) = (other.request.execution_id, other.request.suspicion);
+                if other_id != suspect_id && is_active(suspect_id, other_id) {
+                    let message = WorkerMessage::IsolationBroken { suspect_id, other_id, suspicion };
                     self.effects.push(Effect::Send(suspect.connection, message));
                 }
             }
@@ -213,9 +213,19 @@ impl ControlState {
 
     fn update_slots(&mut self) {
         self.set_status(self.status);
-        self.effects.extend(
-            self.slots
-                .decide_grants(|connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT),
-        );
+        let is_silent = |connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT;
+        for effect in self.slots.decide_grants(is_silent) {
+            if let Effect::Command(id, StageCommand::SetSuspended(false)) = effect {
+                self.report_broken_isolation(|_, other_id| other_id == id);
+                let resumed = self
+                    .slots
+                    .list_slots()
+                    .find(|slot| slot.request.execution_id == id && slot.is_running_suspect());
+                self.effects.extend(
+                    resumed.map(|slot| Effect::Send(slot.connection, WorkerMessage::SuspectResumed(id))),
+                );
+            }
+            self.effects.push(effect);
+        }
     }
 }

@@ -1,0 +1,7 @@
+# A replaced file under a shared pass excluded healthy workers
+
+- **Found by** the core tester (a model).
+- **Symptom.** One member failed with 40001, correctly. The worker that reported it stayed out for 8 s, and four times as long at each recurrence.
+- **Cause.** Every member of the pass got a copy of the report, and each copy counted as another query's evidence against the worker.
+- **Fix.** The members of the failing query's last group do not count.
+- **Test.** `test_damaged_file_of_one_member_excludes_no_worker` in `tests/test_restarts.py`.

@@ -1,0 +1,69 @@
+"""A query runs on the workers that have the memory and the spill space for it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import raises_sqlstate
+
+USABLE_COUNT_SQL = "SELECT count(*) FROM system.workers WHERE state = 'active' AND weight > 0"
+
+
+def test_query_waits_for_the_only_worker_that_it_fits_on(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    table = pa.table({"body": [f"{index:08}" * 125 for index in range(98_000)]})
+    options = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": len(table)}
+    pq.write_table(table, data / "pages.parquet", compression="gzip", **options)
+    with (
+        ThreadPoolExecutor() as executor,
+        Cluster(ClusterConfig(data, 2, 1, 110_000_000), tmp_path) as cluster,
+    ):
+        cluster.config = replace(cluster.config, memory_cap_bytes=1_000_000_000)
+        cluster.wait_for_workers([largest := cluster.add_worker()])
+        largest.pause()
+        lost_sql = "SELECT count(*) FROM system.workers WHERE state = 'lost'"
+        wait_until(lambda: cluster.fetch_value(lost_sql), "the paused worker's lease expires")
+        future = executor.submit(cluster.fetch_value, "SELECT max(length(body)) FROM pages")
+        waiting_sql = "SELECT count(*) FROM system.queries WHERE wait_reason LIKE '%with enough memory%'"
+        wait_until(lambda: future.done() or cluster.fetch_value(waiting_sql), "the query waits")
+        largest.resume()
+        assert future.result() == 1000
+
+
+def test_query_avoids_two_workers_with_too_little_spill_space(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"value": pa.array(range(3_000_000))}), data / "numbers.parquet")
+    with Cluster(ClusterConfig(data, 2, 1), tmp_path) as cluster:
+        cluster.wait_for_workers([cluster.add_worker("--query-spill-quota=1MB") for _ in range(2)])
+        sql = "SELECT count(*) FROM (SELECT DISTINCT repeat(md5(value::text), 10) FROM numbers) AS digests"
+        assert cluster.fetch_value(sql) == 3_000_000
+        assert cluster.fetch_value(USABLE_COUNT_SQL) == 4
+
+
+def test_query_that_exceeds_every_spill_quota_is_retried_at_most_once_for_each_size(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"value": pa.array(range(3_000_000))}), data / "numbers.parquet")
+    with Cluster(ClusterConfig(data, 0, 1), tmp_path) as cluster:
+        quotas = ["1MB", "1MB", "8MB", "9MB"]
+        cluster.wait_for_workers([cluster.add_worker(f"--query-spill-quota={quota}") for quota in quotas])
+        with raises_sqlstate("53400"):
+            cluster.execute("SELECT count(DISTINCT repeat(md5(value::text), 10)) FROM numbers")
+        assert cluster.fetch_value("SELECT attempt_count FROM system.queries") <= 2
+        assert cluster.fetch_value(USABLE_COUNT_SQL) == 4
+
+
+def test_result_quota_is_no_fault_of_a_worker_with_little_spill_space(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"value": pa.array(range(100_000))}), data / "numbers.parquet")
+    config = ClusterConfig(data, 1, 1, coordinator_arguments=["--result-quota=10kB"])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.wait_for_workers([cluster.add_worker("--query-spill-quota=1MB")])
+        # Placement rotates over the workers.
+        for _ in range(2):
+            with raises_sqlstate("53400", "--result-quota"):
+                cluster.execute("SELECT md5(value::text) FROM numbers")
+        assert cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)] * 2

@@ -1,0 +1,44 @@
+"""One user's burst of underestimated queries delays only that user's like queries."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+
+BURST_SIZE = 60
+# It is classed as short, and takes about 0.2 CPU seconds.
+UNDERESTIMATED_SQL = "SELECT count(*) FROM items WHERE md5(repeat(label, 1000)) <> '{}'"
+
+
+@pytest.mark.parametrize(
+    ("user_name", "sql"),
+    [("bob", UNDERESTIMATED_SQL.format("other")), ("ann", "SELECT count(*) FROM items WHERE id % 1 = 0")],
+    ids=["other_user", "other_columns"],
+)
+def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, sql):
+    (data := tmp_path / "data").mkdir()
+    duckdb.execute(
+        f"COPY (SELECT id, md5(id::text) AS label FROM range(3000) t(id)) TO '{data}/items.parquet'"
+    )
+    with ThreadPoolExecutor(BURST_SIZE) as executor, Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster:
+
+        def run_query(user_name, sql):
+            with cluster.connect(user_name) as connection:
+                assert connection.execute(sql).fetchall() == [(3000,)]
+
+        burst = [
+            executor.submit(run_query, "ann", UNDERESTIMATED_SQL.format(index)) for index in range(BURST_SIZE)
+        ]
+        count_sql = "SELECT count(*) FROM system.queries WHERE wait_reason IS DISTINCT FROM 'planning'"
+        wait_until(lambda: cluster.fetch_value(count_sql) == BURST_SIZE, "the burst is planned")
+        run_query(user_name, sql)
+        # Workers order the burst's queries that had started before it, and the few that start with it.
+        overtaking_sql = """SELECT count(*) FROM system.queries burst,
+            (SELECT * FROM system.queries ORDER BY submitted_at DESC LIMIT 1) other
+            WHERE burst.state = 'finished' AND burst.submitted_at + burst.elapsed_ms * INTERVAL '1 ms'
+                BETWEEN other.submitted_at AND other.submitted_at + other.elapsed_ms * INTERVAL '1 ms'"""
+        assert cluster.fetch_value(overtaking_sql) <= 15
+        assert not all(future.done() for future in burst)
