@@ -46,6 +46,17 @@ def test_cancel(cluster, connection, sql):
     assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(2,)]
 
 
+def test_disconnection_is_noticed_behind_a_large_pipeline(cluster):
+    condition = "sql LIKE '%AS pipelined'"
+    with closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(
+            build_message(b"Q", f"SELECT * FROM ({ENDLESS_QUERY}) AS pipelined\0".encode())
+        )
+        wait_for_state(cluster, condition, "running")
+        session.socket.sendall(build_message(b"Q", b"SELECT 1 --" + b"x" * 100_000 + b"\0") * 45)
+    wait_for_state(cluster, condition, "cancelled")
+
+
 def test_statement_timeout(cluster, connection):
     connection.execute("SET statement_timeout = '300ms'")
     with raises_sqlstate("57014", "statement timeout"):

@@ -20,6 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Retransmissions or window probes. A live client answers each probe, but they can be two minutes apart.
 const MIN_UNANSWERED_COUNT: u8 = 3;
+/// The kernel's `TCP_ESTABLISHED`. The states of a closing connection are higher.
+const ESTABLISHED_STATE: u8 = 1;
 
 pub struct PeerMonitor {
     /// The monitor's owner keeps this socket open.
@@ -48,17 +50,28 @@ impl PeerMonitor {
         if poll.is_ready() { poll } else { self.poll_loss(context).map(Err) }
     }
 
+    /// Completes once the client is lost or has closed its end, without reading from the socket.
+    pub async fn wait_for_close(&mut self) {
+        loop {
+            self.checks.tick().await;
+            let info = read_tcp_info(self.descriptor);
+            if info.tcpi_state > ESTABLISHED_STATE || is_peer_lost(&info) {
+                return;
+            }
+        }
+    }
+
     fn poll_loss(&mut self, context: &mut Context) -> Poll<io::Error> {
         loop {
             ready!(self.checks.poll_tick(context));
-            if is_peer_lost(self.descriptor) {
+            if is_peer_lost(&read_tcp_info(self.descriptor)) {
                 return Poll::Ready(io::ErrorKind::TimedOut.into());
             }
         }
     }
 }
 
-fn is_peer_lost(descriptor: RawFd) -> bool {
+fn read_tcp_info(descriptor: RawFd) -> libc::tcp_info {
     // SAFETY: `tcp_info` consists of integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -66,6 +79,10 @@ fn is_peer_lost(descriptor: RawFd) -> bool {
     unsafe {
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
     };
+    info
+}
+
+fn is_peer_lost(info: &libc::tcp_info) -> bool {
     info.tcpi_retransmits.max(info.tcpi_probes) >= MIN_UNANSWERED_COUNT
         && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= ACKNOWLEDGEMENT_TIMEOUT
 }

@@ -144,7 +144,7 @@ impl Reader {
                 return;
             }
         }
-        std::future::pending().await
+        self.monitor.wait_for_close().await;
     }
 
     async fn fill_buffer(&mut self) -> Result<()> {
