@@ -20,3 +20,11 @@ def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
             WHERE element.oid = types.typelem
         ) SELECT oid FROM types ORDER BY 1"""
     assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
+def test_first_bound_of_a_range_join_guards_the_second(empty_cluster):
+    sql = """SELECT count(*) FROM generate_series(1, 200) AS point
+        JOIN (SELECT n, repeat('x', n / 201) || n FROM generate_series(1, 201) AS n) AS ranges (low, high)
+        ON point >= low AND point <= high::int"""
+    assert empty_cluster.fetch_value(sql) == 200
