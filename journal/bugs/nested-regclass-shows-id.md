@@ -7,5 +7,5 @@
   the query itself compares and sorts ids. The planner checks the type in a literal that is cast to `regtype`.
 - **Failed attempt.** A set operation first converted each operand as its first one. The numeric tester (a model) showed that it then compared names with ids.
 - **Deliberate.** In a test for equality, an unknown type equals no other. Clients compare with types such as `json`, which only PostgreSQL has.
-- **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`, and so does one that passes through a function such as `lag`. That needs a type in the planner.
+- **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`, and so does one that passes through a function such as `lag`. That needs a type in the planner. So does the cast of a text column, which fails with 42883.
 - **Tests.** `tests/session/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.

@@ -1,5 +1,6 @@
 """Known issues of the client interfaces. Each test asserts the correct behaviour, and is expected to fail."""
 
+import adbc_driver_postgresql.dbapi as adbc_postgresql
 import psycopg
 import pytest
 from pyarrow import flight
@@ -36,3 +37,15 @@ def test_delivery_from_another_coordinator_is_cancellable(cluster):
         connection.execute(f"CANCEL QUERY '{info.app_metadata.decode()}'")
     with pytest.raises(flight.FlightCancelledError):
         list(reader)
+
+
+@mark_known_issue(AssertionError)
+def test_adbc_lists_schemas_under_any_database_name(cluster):
+    with adbc_postgresql.connect(f"postgresql://analyst@127.0.0.1:{cluster.port}/freight") as client:
+        catalogs = client.adbc_get_objects(depth="db_schemas").read_all().to_pylist()
+    assert any(catalog["catalog_db_schemas"] for catalog in catalogs)
+
+
+@mark_known_issue(psycopg.errors.UndefinedFunction)
+def test_text_column_is_cast_to_regclass(cluster):
+    assert cluster.fetch_value("SELECT relname::regclass FROM pg_class WHERE relname = 'items'") == "items"

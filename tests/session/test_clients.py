@@ -95,6 +95,11 @@ def test_catalog_answers_correlated_subqueries(connection):
         ("pg_size_pretty(123456789::bigint) || pg_size_pretty(-10485248::bigint)", "118 MB-10 MB"),
         ("(SELECT 1 FROM pg_trigger ORDER BY count(*))", 1),
         ("(SELECT 1 FROM pg_trigger GROUP BY ())", 1),
+        ("(WITH a AS (SELECT oid FROM pg_trigger) SELECT count(*) FROM a)", 0),
+        (
+            "(WITH a AS (SELECT oid FROM pg_trigger) SELECT (WITH a AS (SELECT 1 AS n) SELECT n FROM a))",
+            1,
+        ),
         ("1 <> ALL (SELECT oid FROM pg_trigger)", True),
         ("1 = ANY (SELECT oid FROM pg_trigger)", False),
     ],
@@ -220,3 +225,11 @@ def test_adbc_over_the_postgres_protocol(cluster):
     with adbc_postgresql.connect(cluster.get_conninfo()) as client, client.cursor() as cursor:
         cursor.execute("SELECT id, city, shipped_on FROM shipments WHERE id = 1")
         assert cursor.fetchall() == [(1, FIRST_SHIPMENT[1], FIRST_SHIPMENT[3])]
+
+
+def test_adbc_lists_objects_over_the_postgres_protocol(cluster):
+    with adbc_postgresql.connect(f"postgresql://analyst@127.0.0.1:{cluster.port}/plimsoll") as client:
+        [catalog] = client.adbc_get_objects(table_name_filter="numbers").read_all().to_pylist()
+    [table] = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+    assert [column["column_name"] for column in table["table_columns"]] == ["value"]
+    assert table["table_constraints"] == []

@@ -258,6 +258,7 @@ CREATE FUNCTION pg_size_pretty RETURN CASE
     ELSE "$format_size"($1, 562949953421312, ' PB')
 END;
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE FUNCTION pg_my_temp_schema RETURN 0;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
 CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible RETURN true;
 CREATE FUNCTION pg_table_is_visible RETURN (

@@ -1,4 +1,4 @@
-//! Replaces each `SELECT` over a catalog relation that is always empty by one that reads nothing.
+//! Replaces each `SELECT` over a catalog relation that is always empty, or over a CTE of one, by one that reads nothing.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Select,
     SelectItem, SetExpr, TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
 };
+use plimsoll_planner::normalize_name;
 
 use super::{find_named_view, get_base_name, get_column_name};
 
@@ -41,6 +42,15 @@ struct Pruner {
     aggregated_selects: HashSet<*const Select>,
     /// The operands of `ANY` and `ALL`, where a subquery is a set and not a value.
     set_operands: HashSet<*const Expr>,
+    /// Those of the enclosing queries, innermost last.
+    ctes: Vec<Cte>,
+}
+
+struct Cte {
+    name: String,
+    query: *const ast::Query,
+    /// False until its query has been visited, and so wherever it is not visible yet.
+    is_empty: bool,
 }
 
 impl VisitorMut for Pruner {
@@ -58,6 +68,12 @@ impl VisitorMut for Pruner {
             self.aggregated_selects.insert(&**select);
         }
         let mut ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        let build_cte = |cte: &ast::Cte| Cte {
+            name: normalize_name(&cte.alias.name),
+            query: &*cte.query,
+            is_empty: false,
+        };
+        self.ctes.extend(ctes.clone().map(build_cte));
         match ctes.any(|cte| find_named_view(&vec![cte.alias.name.clone()].into()).is_some()) {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
@@ -66,7 +82,7 @@ impl VisitorMut for Pruner {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let is_sorted_by_aggregate = self.aggregated_selects.remove(&std::ptr::from_ref(select));
-        if select.from.iter().any(is_empty_join) {
+        if select.from.iter().any(|from| is_empty_join(from, &self.ctes)) {
             prune_select(select, is_sorted_by_aggregate);
         }
         ControlFlow::Continue(())
@@ -74,8 +90,13 @@ impl VisitorMut for Pruner {
 
     /// The sort keys of a pruned query may name what was removed.
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        self.ctes.truncate(self.ctes.len() - query.with.as_ref().map_or(0, |with| with.cte_tables.len()));
         if is_empty_body(&query.body) {
             query.order_by = None;
+            self.ctes
+                .iter_mut()
+                .filter(|cte| std::ptr::eq(cte.query, query))
+                .for_each(|cte| cte.is_empty = true);
         }
         ControlFlow::Continue(())
     }
@@ -192,26 +213,29 @@ fn is_literal(expr: &Expr, value: Value) -> bool {
     matches!(expr, Expr::Value(literal) if literal.value == value)
 }
 
-fn is_empty_join(from: &TableWithJoins) -> bool {
+fn is_empty_join(from: &TableWithJoins, ctes: &[Cte]) -> bool {
     use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
-    from.joins.iter().fold(is_empty_factor(&from.relation), |is_left_empty, join| match join.join_operator {
-        Join(_) | Inner(_) | CrossJoin(_) => is_left_empty || is_empty_factor(&join.relation),
-        Left(_) | LeftOuter(_) => is_left_empty,
-        _ => false,
+    from.joins.iter().fold(is_empty_factor(&from.relation, ctes), |is_left_empty, join| {
+        match join.join_operator {
+            Join(_) | Inner(_) | CrossJoin(_) => is_left_empty || is_empty_factor(&join.relation, ctes),
+            Left(_) | LeftOuter(_) => is_left_empty,
+            _ => false,
+        }
     })
 }
 
-fn is_empty_factor(factor: &TableFactor) -> bool {
+fn is_empty_factor(factor: &TableFactor, ctes: &[Cte]) -> bool {
     match factor {
         TableFactor::Table { name, args: None, .. } => {
-            find_named_view(name).is_some_and(|view| view.is_empty)
+            let cte = ctes.iter().rfind(|cte| name.0.len() == 1 && cte.name == get_base_name(name));
+            cte.map_or(find_named_view(name).is_some_and(|view| view.is_empty), |cte| cte.is_empty)
         }
         TableFactor::Table { name, args: Some(arguments), .. } if get_base_name(name) == "unnest" => {
             matches!(&arguments.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))]
                 if get_column_name(array).ends_with("options"))
         }
         TableFactor::Derived { subquery, .. } => is_empty_body(&subquery.body),
-        TableFactor::NestedJoin { table_with_joins, .. } => is_empty_join(table_with_joins),
+        TableFactor::NestedJoin { table_with_joins, .. } => is_empty_join(table_with_joins, ctes),
         _ => false,
     }
 }
