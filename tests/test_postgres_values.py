@@ -119,6 +119,13 @@ def test_in_list(assert_same_result, condition):
     assert_same_result(f"SELECT {condition}, count(*) FROM {MIXED_ROW} GROUP BY 1")
 
 
+def test_parameter_that_is_compared_with_a_list_keeps_its_time(empty_cluster):
+    with empty_cluster.connect() as connection:
+        connection.pgconn.prepare(b"", f"SELECT $1 IN (day, at) FROM {MIXED_ROW}".encode())
+        description = connection.pgconn.describe_prepared(b"")
+        assert description.param_type(0) == connection.adapters.types["timestamp"].oid
+
+
 @pytest.mark.parametrize("function", ["var_samp", "var_pop", "stddev_samp", "stddev_pop"])
 @pytest.mark.parametrize("argument", ["n", "n::bigint", "n * 0.01", "(n * 0.01)::numeric(38,9)"])
 def test_variance_of_exact_numbers_is_rounded_as_a_numeric(assert_same_result, function, argument):

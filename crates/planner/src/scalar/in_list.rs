@@ -10,10 +10,13 @@ use datafusion::logical_expr::expr::InList;
 
 use super::common_type::{convert_expr, describe_expr, find_common_type};
 use super::function::build_call;
+use super::parameters::get_placeholder;
 
 /// The columns of `in_list` are references that carry their types.
 pub fn type_in_list(in_list: InList, is_constant: impl Fn(&Expr) -> bool) -> Result<Expr> {
-    if in_list.list.len() < 2 || in_list.list.iter().all(&is_constant) {
+    // A parameter that is being described needs one type, which must not lose the precision of any element.
+    let is_parameter = get_placeholder(&in_list.expr).is_some();
+    if is_parameter || in_list.list.len() < 2 || in_list.list.iter().all(&is_constant) {
         return Ok(Expr::InList(in_list));
     }
     let InList { expr: value, mut list, negated } = in_list;
