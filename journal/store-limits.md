@@ -6,13 +6,18 @@ Each of these was a lead or a pair of contradictory statements. The docs now sta
 coordinator must start on those. Only a witness outside the store could tell the two apart. A running coordinator is one, and reports the loss. Any further object
 in the store could be lost in the same way.
 
-**A claim is lost.** A coordinator that is paused, or cannot write to a full store, looks like a lost one for as long as that lasts. Keeping its claims
+**A claim is lost (C25).** A coordinator that is paused, or cannot write to a full store, looks like a lost one for as long as that lasts. Keeping its claims
 without a bound would keep a lost coordinator's files forever, and would stop a full store from freeing itself. A longer timeout only moves the bound, and
 `--orphan-timeout` sets it. A query's list of files is fixed and checked against the catalog, so the query fails and never returns fewer rows:
 `test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows` in `tests/session/test_reader_claims.py`. On a full store it could not have saved its result either.
+Keeping ended claims on a full store was in fact [a permanent outage](bugs/full-store-keeps-ended-claims.md).
 
-**An outage, or a server that sends nothing.** "An outage ends no query" and "a slow server fails no scan" cannot hold for every duration, since a query must
-restart or fail within 60 s. That promise prevails. The collector ends no query for an outage, and a server that keeps sending fails none.
+**An outage (C22).** "An outage ends no query" cannot hold for every duration. An outage that will end looks like one that will not, and a query that waits
+for the latter hangs, which the stronger promise forbids. So only the duration that a query survives can grow. With 18 queries in progress and MinIO paused or killed for 25 s, the
+only ones that failed had not been planned yet, or were verifying their files. The verification now [outlasts as much as a publication](bugs/verification-in-an-outage.md), 30 s.
+
+**A server that sends nothing (C28).** A server that keeps sending fails no scan, however slow it is (`test_slow_link_fails_no_transfer`). One that is silent looks like a hung one
+for as long as that lasts. Of the 60 s, a restart may need 40, and a hang is noticed within 15, so no longer silence fits.
 
 **An upgrade.** The collector of 73f8706 honours claims and uses the store's clock; only that of 7eb0671 does not
 (`test_previous_collector_keeps_what_a_new_coordinator_reads` in `tests/session/test_store_upgrade.py`). But a stopping coordinator of either release closes its Flight SQL port and its

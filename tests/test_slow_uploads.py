@@ -141,19 +141,26 @@ def test_slow_answers_to_probes_are_no_stall(minio, tmp_path):
         assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
 
 
-def test_cancellation_on_a_slow_link_fails_no_queued_upload(minio, tmp_path):
+@pytest.mark.parametrize(
+    ("row_count", "cancel_bytes"), [(10, 3_200_000), (125_000, 4_200_000)], ids=["small", "large"]
+)
+def test_cancellation_on_a_slow_link_fails_no_queued_upload(minio, tmp_path, row_count, cancel_bytes):
     """The first query's chunk takes 35 s, so the second's upload has had no answer for over 15 s."""
     proxy = SlowLinkProxy(minio.port)
     sql = "CREATE TABLE {} AS SELECT md5(n::text) FROM generate_series(1, {}) n"
-    with start_proxied_worker(minio, proxy, tmp_path) as cluster, ExitStack() as stack:
+    # Under a smaller cap, the second query would wait for memory instead of its turn to upload.
+    with (
+        start_proxied_worker(minio, proxy, tmp_path, memory_cap_bytes=10**9) as cluster,
+        ExitStack() as stack,
+    ):
         first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
         stack.enter_context(run_in_background(first, sql.format("large", 150_000)))
         wait_until(lambda: proxy.request_limit.byte_count > 200_000, "the first upload has started")
-        query_id, future = stack.enter_context(run_in_background(second, sql.format("small", 10)))
+        query_id, future = stack.enter_context(run_in_background(second, sql.format("small", row_count)))
         wait_until(
-            lambda: proxy.request_limit.byte_count > 3_200_000, "the first upload has run for 20 s more"
+            lambda: proxy.request_limit.byte_count > cancel_bytes, "the first upload has run for 20 s more"
         )
         assert not future.done()
         first.cancel_safe()
-        assert future.result(90).statusmessage == "SELECT 10"
+        assert future.result(90).statusmessage == f"SELECT {row_count}"
         assert fetch_status(cluster, query_id, "attempt_count") == 1

@@ -1,5 +1,6 @@
 """One worker's fault in its access to storage reaches no client, and a slow or hung storage is told apart."""
 
+import math
 import os
 import shutil
 import socket
@@ -134,17 +135,27 @@ def test_worker_without_credentials_is_left_out(data, minio, tmp_path):
         check_fault_is_hidden(cluster, data, "no S3 credentials")
 
 
-class ReplacingProxy(Proxy):
-    """Answers the first read of a Parquet file as if the file had been replaced since it was listed."""
+@pytest.mark.parametrize("sql", [WIDE_SQL, f"CREATE TABLE totals AS {WIDE_SQL}"], ids=["result", "table"])
+def test_worker_that_reaches_a_copy_of_the_store_is_left_out(data, tmp_path, sql):
+    require_mount_namespace()
+    with Cluster(ClusterConfig(data=data), tmp_path) as cluster:
+        (tmp_path / "copy").mkdir()
+        shutil.copy2(tmp_path / "store/format", tmp_path / "copy")
+        restart_in_namespace(cluster, cluster.workers[0], f"mount --bind {tmp_path}/copy {tmp_path}/store")
+        check_fault_is_hidden(cluster, data, "the same store", sql)
 
-    has_replaced = False
+
+class ReplacingProxy(Proxy):
+    """Answers `remaining_count` reads of Parquet files as if the file had been replaced."""
+
+    remaining_count = 1
 
     def serve_connection(self, client):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             start_thread(forward_bytes, target, client, self.passes_from_target)
             while data := client.recv(1 << 16):
-                if data.startswith(b"GET ") and b".parquet HTTP/" in data and not self.has_replaced:
-                    self.has_replaced = True
+                if data.startswith(b"GET ") and b".parquet HTTP/" in data and self.remaining_count:
+                    self.remaining_count -= 1
                     client.sendall(b"HTTP/1.1 412 Precondition Failed\r\nContent-Length: 0\r\n\r\n")
                 else:
                     target.sendall(data)
@@ -158,7 +169,21 @@ def test_replaced_file_fails_no_query_of_column_metadata(minio, tmp_path):
         data_url = minio.upload_directory(tmp_path / "data", tmp_path.name)
         with Cluster(ClusterConfig(data_url, 0, environment=environment), tmp_path) as cluster:
             sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'numbers'"
-            assert (cluster.fetch_rows(sql), proxy.has_replaced) == ([("value",)], True)
+            assert (cluster.fetch_rows(sql), proxy.remaining_count) == ([("value",)], 0)
+
+
+@pytest.mark.parametrize("denied_index", [0, 1])
+def test_replaced_file_is_reported_although_one_worker_is_denied(data, minio, tmp_path, denied_index):
+    config = ClusterConfig(minio.upload_directory(data, "data"), 0, environment=minio.client_environment)
+    with ReplacingProxy(minio.port) as proxy, Cluster(config, tmp_path) as cluster:
+        proxy.remaining_count = math.inf
+        environments = [{"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}]
+        environments.insert(denied_index, {"AWS_SECRET_ACCESS_KEY": "incorrect"})
+        for environment in environments:
+            cluster.wait_for_workers([cluster.add_worker(environment=environment)])
+        for _ in range(2):
+            with raises_sqlstate("40001", "was replaced"):
+                cluster.execute(WIDE_SQL)
 
 
 @pytest.mark.parametrize(("location", "reason"), [("data", "was removed"), ("store", "is it mounted")])

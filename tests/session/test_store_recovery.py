@@ -222,6 +222,34 @@ def test_table_that_is_collected_during_its_verification_is_a_serialization_fail
             assert run[1].exception(60).sqlstate == "40001"
 
 
+class OutageProxy(Proxy):
+    """From the first read of a part on, closes each connection at its next request for 15 s."""
+
+    end_time = None
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if self.end_time is None and re.match(rb"GET \S+\.v1\.", data):
+                    self.end_time = time.monotonic() + 15
+                if time.monotonic() < (self.end_time or 0):
+                    client.shutdown(socket.SHUT_RDWR)
+                    return
+                target.sendall(data)
+
+
+@pytest.mark.parametrize("prefix", ["", "CREATE TABLE digests AS "], ids=["result", "table"])
+def test_verification_outlasts_an_outage(minio, tmp_path, prefix):
+    with OutageProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(worker_count=1, store=minio.get_url(tmp_path.name), environment=environment)
+        with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+            sql = f"{prefix}SELECT md5(n::text) FROM generate_series(1, 50000) n"
+            assert connection.execute(sql).rowcount == 50_000
+            assert proxy.end_time
+
+
 def test_distant_coordinator_commits_beside_a_busy_one(minio, tmp_path):
     has_ended, indexes = Event(), count()
     store = Store.create(tmp_path, minio)

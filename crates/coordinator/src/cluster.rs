@@ -19,6 +19,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::execution::MergeablePlan;
+use crate::part_check::deliver_message;
 use crate::registry::Registry;
 use crate::scheduler::{
     Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
@@ -189,7 +190,7 @@ async fn serve_worker(
         // A long message from the worker delays its answers too.
         let message = message.unwrap_or(WorkerMessage::Receiving);
         if let Some(shared) = cluster.upgrade() {
-            shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
+            deliver_message(shared, connection, message);
         }
     });
     let error = closed.run_until_cancelled(exchange).await?;

@@ -3,6 +3,7 @@
 mod cluster;
 mod essential_task;
 mod execution;
+mod part_check;
 mod registry;
 pub mod scheduler;
 

@@ -11,12 +11,13 @@ use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{Error, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
 use crate::document::Document;
 use crate::layout::MANIFEST_PREFIX;
+use crate::part_file::get_part_key;
 
 /// The result stays, even past its retention, while an `Arc<Manifest>` from a [`Store`] exists.
 #[derive(Clone, Debug, PartialEq)]
@@ -181,6 +182,18 @@ impl Store {
                 "the result of query {query_id} was collected, because its coordinator was unresponsive for longer than --orphan-timeout; run it again"
             ),
         }
+    }
+
+    /// Returns an error if the store lacks a `part` that a worker has reported, and `None` if it has it or cannot tell.
+    pub async fn find_missing_part_error(
+        &self,
+        target: ResultTarget,
+        attempt_id: AttemptId,
+        part: &ResultPart,
+    ) -> Option<Error> {
+        let key = get_part_key(target, attempt_id, part.partition, part.sequence);
+        let cause = "a worker has saved it, but it does not exist; does that worker reach the same store?";
+        self.read_metadata(&key).await.ok()?.is_none().then(|| self.build_error(&key, cause))
     }
 
     /// Prevents the query from publishing a result, unless it already has.

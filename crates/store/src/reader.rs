@@ -19,8 +19,10 @@ use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::Location;
 use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::catalog::Definition;
+use crate::layout::FORMAT_KEY;
 use crate::part_file::{get_attempt_prefix, get_part_key, get_part_name};
 use crate::{Manifest, Outcome, Store};
 
@@ -30,6 +32,9 @@ pub(crate) const READ_PERMIT_COUNT: usize = 64;
 /// The permits that the verification of one result uses.
 const VERIFY_PERMIT_COUNT: u32 = READ_PERMIT_COUNT as u32 / 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
+/// A verification outlasts as long an outage as a publication does.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed verification waits for the catalog, which may explain it.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -169,21 +174,23 @@ impl Store {
         });
         // A result that does not fit as a whole is read twice, and leaves the pool to those that do.
         let is_cached = manifest.get_byte_count() <= pool.get_max_bytes() as u64;
-        let verifications =
-            stream::iter(0..manifest.parts.len()).map(|index| reader.verify_part(manifest, index, is_cached));
+        let verifications = stream::iter(0..manifest.parts.len()).map(|index| {
+            let reader = &reader;
+            self.retry_after_outage(move || reader.verify_part(manifest, index, is_cached))
+        });
         verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await?;
         Ok(reader)
     }
 
     /// Verifies every file of a new table, saves its block checksums, and returns its definition.
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
-        let verifications =
-            stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
+        let verifications = stream::iter(0..manifest.parts.len())
+            .map(|index| self.retry_after_outage(move || self.verify_file(manifest, index)));
         let outcome =
             verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await;
         let query_id = manifest.attempt_id.query_id.to_string();
         if outcome.is_err()
-            && let Ok(Ok(catalog)) = tokio::time::timeout(CATALOG_TIMEOUT, self.read_catalog()).await
+            && let Ok(Ok(catalog)) = timeout(CATALOG_TIMEOUT, self.read_catalog()).await
             && catalog.end_versions.contains_key(&query_id)
         {
             bail!(
@@ -202,6 +209,27 @@ impl Store {
             has_checksums: true,
             variable_scales: Default::default(),
         })
+    }
+
+    /// Calls `verify` again after a storage error, if the store answers within [`OUTAGE_TIMEOUT`] of the first call.
+    async fn retry_after_outage<Verification: Future<Output = Result<()>>>(
+        &self,
+        verify: impl Fn() -> Verification,
+    ) -> Result<()> {
+        let deadline = Instant::now() + OUTAGE_TIMEOUT;
+        let wait_for_answer = async {
+            while self.read_metadata(FORMAT_KEY).await.is_err() {
+                sleep(OUTAGE_POLL_INTERVAL).await;
+            }
+        };
+        match verify().await {
+            Err(error)
+                if error.kind == ErrorKind::Io && timeout_at(deadline, wait_for_answer).await.is_ok() =>
+            {
+                verify().await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {

@@ -7,8 +7,8 @@ use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStar
 use plimsoll_protocol::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent,
 };
-use plimsoll_protocol::plan::ScanId;
-use plimsoll_protocol::result::ResultSpec;
+use plimsoll_protocol::plan::{ScanId, StageId};
+use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
 
 use super::query::{Completion, Execution, Phase, Placement, Query};
@@ -43,6 +43,22 @@ impl Scheduler {
     /// Answers [`Directive::StartSplitTimer`].
     pub fn handle_split_timer(&mut self, execution_id: ExecutionId, scan: ScanId, now: Duration) {
         self.drive_stages(execution_id, now, |driver| driver.handle_split_timer(scan));
+    }
+
+    /// Returns where the last `stage` of a running query saves its parts.
+    pub fn find_result_attempt(
+        &mut self,
+        execution_id: ExecutionId,
+        stage: StageId,
+    ) -> Option<(ResultTarget, AttemptId)> {
+        let (unit_id, Query { phase: Phase::Running(execution), .. }) = self.find_live_query(execution_id)?
+        else {
+            return None;
+        };
+        let members = execution.driver.get_members(stage);
+        let query_id = *self.select_members(unit_id, members).first()?;
+        let query = &self.queries[&query_id];
+        Some((query.submission.result.target, AttemptId { query_id, attempt: query.placement_count }))
     }
 
     pub(super) fn tick_executions(&mut self, now: Duration) {

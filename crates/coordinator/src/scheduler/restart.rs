@@ -62,6 +62,8 @@ pub(super) struct RestartState {
     pub crashes: CrashRecord,
     /// The workers that have reported a storage error for the query, and the kind of each one's last.
     storage_reporters: BTreeMap<WorkerId, ErrorKind>,
+    /// The last report that one of the query's files has changed.
+    source_change: Option<Error>,
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
@@ -110,6 +112,11 @@ fn is_denial(kind: ErrorKind) -> bool {
 }
 
 impl RestartState {
+    /// Returns the error that the client gets. If a worker has found a file changed, another's denial is not the cause.
+    fn choose_final_error(&self, last_error: &Error) -> Error {
+        self.source_change.as_ref().filter(|_| is_denial(last_error.kind)).unwrap_or(last_error).clone()
+    }
+
     /// Whether several workers have reported errors that their credentials do not explain.
     fn is_storage_suspected(&self) -> bool {
         self.storage_reporters.values().filter(|kind| !is_denial(**kind)).count() > 1
@@ -252,6 +259,9 @@ impl Scheduler {
                 return self.requeue_alone(query_id, error.message, now);
             }
         } else if is_storage_error(&error) {
+            if error.kind == ErrorKind::SourceChanged {
+                query.restart.source_change = Some(error.clone());
+            }
             if self.record_storage_fault(query_id, reporter, error.kind, now) {
                 self.charge_query(query_id, &error, now);
                 return self.restart_members(vec![query_id], RestartKind::Fault, &error, now);
@@ -361,7 +371,7 @@ impl Scheduler {
                 );
             }
         } else if !self.retry_with_scratch(query_id, &error, now) {
-            self.end_query(query_id, Err(error), now);
+            self.end_query(query_id, Err(self.queries[&query_id].restart.choose_final_error(&error)), now);
         }
     }
 
@@ -397,6 +407,7 @@ impl Scheduler {
         let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
         restart.charge_count += 1;
         if restart.charge_count == MAX_CHARGE_COUNT {
+            let error = restart.choose_final_error(error);
             let message =
                 format!("{error}; the query has failed {MAX_CHARGE_COUNT} times and is not retried");
             self.end_query(query_id, Err(Error::new(error.kind, message)), now);

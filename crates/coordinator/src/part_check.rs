@@ -1,0 +1,45 @@
+//! Finds a worker that saves its parts in another store of the same name, before the query's result is published.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_protocol::control::{ConnectionId, WorkerMessage};
+use plimsoll_protocol::execution::{ExecutionId, StageEvent};
+use plimsoll_protocol::plan::StageId;
+use plimsoll_protocol::result::ResultPart;
+use tokio::time::timeout;
+
+use crate::cluster::Shared;
+
+/// The publication and the verification deal with a store that takes longer.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Passes a worker's `message` to the scheduler. One that reports stored parts becomes a storage error of that worker
+/// if the last of them does not exist.
+pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, message: WorkerMessage) {
+    let deliver = move |shared: &Shared, message| {
+        shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
+    };
+    let Some((execution_id, stage, part)) = find_stored_part(&message) else {
+        return deliver(&shared, message);
+    };
+    tokio::spawn(async move {
+        let check = async {
+            let (target, attempt_id) =
+                shared.update_state(|state, _| state.scheduler.find_result_attempt(execution_id, stage))?;
+            shared.store.find_missing_part_error(target, attempt_id, &part).await
+        };
+        let failure = timeout(CHECK_TIMEOUT, check).await.ok().flatten().map(|error| {
+            WorkerMessage::Event(execution_id, StageEvent::Failed { error, stage: Some(stage), peer: None })
+        });
+        deliver(&shared, failure.unwrap_or(message));
+    });
+}
+
+fn find_stored_part(message: &WorkerMessage) -> Option<(ExecutionId, StageId, ResultPart)> {
+    let WorkerMessage::Event(execution_id, StageEvent::Finished { stage, parts, .. }) = message else {
+        return None;
+    };
+    let part = parts.iter().rfind(|part| part.inline_content.is_none())?;
+    Some((*execution_id, *stage, part.clone()))
+}
