@@ -11,7 +11,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
-- With one worker that has bad credentials, a replaced file often gives 42501 instead of 40001.
 
 ## Intended
 
