@@ -195,6 +195,45 @@ def test_store_is_deleted_or_restored_without_its_former_mount(tmp_path):
             wait_until((store / "probe").exists, "the store has been used")
 
 
+def test_container_that_restarts_before_the_hosts_mount_refuses_to_start(tmp_path):
+    (tmp_path / "bare").mkdir()
+    with start_with_mount(tmp_path, ClusterConfig(store=tmp_path / "mount point/store")) as cluster:
+        [coordinator] = cluster.coordinators
+        coordinator.kill()
+        del coordinator.command[:6]
+        start_in_namespace(coordinator, f'mount --bind {tmp_path}/bare "{tmp_path}/mount point"')
+        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
+        delete_mount_record(coordinator.read_log())
+        coordinator.start()
+        wait_until((tmp_path / "bare/store/format").exists, "a new store is created")
+
+
+@pytest.mark.parametrize("is_linked", [False, True], ids=["mounted", "linked"])
+def test_partitions_mount_is_missed_after_a_restart_although_another_was_retired(tmp_path, is_linked):
+    require_mount_namespace()
+    table, exports = tmp_path / "data/events", tmp_path / "exports"
+    mount_point = tmp_path / "archive" if is_linked else table / "year=2020"
+    for directory in (table / "year=2021", tmp_path / "disk", exports):
+        write_table(directory)
+    mount_point.mkdir()
+    if is_linked:
+        (table / "year=2020").symlink_to(mount_point)
+    config = ClusterConfig(tmp_path / "data", 1, coordinator_arguments=[f"--export-location={exports}"])
+    with Cluster(config, tmp_path) as cluster:
+        script = f"mount --bind {tmp_path}/disk {mount_point}; mount -t tmpfs exports {exports}"
+        for process in cluster.processes:
+            restart_in_namespace(cluster, process, script)
+        assert cluster.fetch_value("SELECT sum(value) FROM events") == 12
+        cluster.execute("COPY (SELECT 1) TO 'first.csv'")
+        assert restart_without_mount(cluster)
+        with pytest.raises(psycopg.errors.IoError) as failure:
+            cluster.execute("COPY (SELECT 1) TO 'second.csv'")
+        delete_mount_record(str(failure.value))
+        cluster.execute("COPY (SELECT 1) TO 'second.csv'")
+        with raises_sqlstate("58030", "is not mounted"):
+            cluster.execute("TABLE events")
+
+
 def test_directory_that_a_sandbox_has_mounted_on_itself_is_not_missed(tmp_path):
     require_mount_namespace()
     with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:

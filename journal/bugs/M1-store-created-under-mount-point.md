@@ -12,7 +12,18 @@
   users without any worker.
 - **No fix is possible** for the first start on a machine, or in a container that keeps no directory, if `/etc/fstab` lacks the mount. The process then has the options, the files and
   the mount table of the first start of a new store, which must succeed before any worker exists: `tests/known_bugs/M1_first_start_before_the_mount.py`.
-- **Cost.** One small file for each store, if a location is on another file system than `/`. To use the local directory in place of a mount, an operator deletes that file.
+- **Cost.** One small file for each store and each mount but `/`. To use the local directory in place of a mount, an operator deletes that file.
 - **Tests.** In `tests/test_mounts.py`: `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`, which has a real mount where M1's script had a rename,
   `test_coordinator_creates_no_store_under_a_configured_mount_point`, `test_link_in_data_to_a_detached_mount_is_a_storage_error` and
   `test_files_under_a_bare_mount_point_permit_no_export_or_query`.
+
+## Gaps in that fix
+
+The store tester (a model) found three. The first has `test_container_that_restarts_before_the_hosts_mount_refuses_to_start`, and the others
+`test_partitions_mount_is_missed_after_a_restart_although_another_was_retired`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A container created an empty store | Its bind mount of the host's bare mount point replaced the record | A mount with another root directory counts as missing if it is empty, or would get a new store |
+| After a restart, a query omitted a partition that has a mount of its own | Only a table's root was recorded | So is each listed directory that is a link, or has the name of a mount point |
+| Retiring one mount ended the protection of all | They shared one file | Each has its own |

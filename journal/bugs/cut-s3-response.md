@@ -6,3 +6,6 @@
 - **Fix.** The HTTP client reads those bodies itself. An error keeps its status, and a `POST` is retried.
 - **Test.** `test_response_that_is_cut_short_is_retried` in `tests/session/test_store_recovery.py`.
   At first it failed in about half of all runs, because only a background request produced the error body. It now asks for a missing result.
+
+A tester (a model) later saw the same error for `catalog_head`. The client resumes a cut `GET` only if the object is unchanged, so the store now starts such a read again,
+for up to 3 s. The test is `test_cut_read_of_an_object_that_is_then_overwritten_starts_again`.

@@ -93,6 +93,7 @@ def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk, used_blo
     with cluster.connect() as connection:
         connection.execute(f"BEGIN; CREATE TABLE uncommitted AS {LARGE_SQL.format(2)}")
         wait_until(lambda: store.is_claimed("uncommitted"), "the table is claimed")
+        wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
         cluster.coordinators[0].kill()
         for index in used_block_indexes:
             store.filesystem.delete_file(f"reserve/{index}")
@@ -114,6 +115,16 @@ def test_dropped_table_is_deleted_after_other_writes_have_used_the_reserve(clust
     cluster.execute("DROP TABLE large")
     cluster.coordinators[0].kill()
     store.filesystem.delete_dir("reserve")
+    restart_on_full_disk(cluster, disk)
+    wait_until_usable(cluster, disk, 10 << 20)
+
+
+def test_lost_result_is_collected_after_other_writes_have_used_the_reserve(cluster, store, disk):
+    wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
+    cluster.coordinators[0].kill()
+    store.write_object(f"results/{1:032x}.1/0000-000000.v1.arrows", bytes(20 << 20))
+    for index in range(3):
+        store.filesystem.delete_file(f"reserve/{index}")
     restart_on_full_disk(cluster, disk)
     wait_until_usable(cluster, disk, 10 << 20)
 

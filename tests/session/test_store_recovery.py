@@ -392,6 +392,9 @@ class CuttingProxy(Proxy):
 
     pattern = None
 
+    def cut_response(self, content):
+        return content[:-20]
+
     def serve_connection(self, client):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
 
@@ -404,10 +407,30 @@ class CuttingProxy(Proxy):
             while content := target.recv(1 << 16):
                 if self.pattern and self.pattern in content:
                     self.pattern = None
-                    client.sendall(content[:-20])
+                    client.sendall(self.cut_response(content))
                     break
                 client.sendall(content)
             client.shutdown(socket.SHUT_RDWR)
+
+
+class OverwritingProxy(CuttingProxy):
+    """The object of the cut response appears to have been overwritten when the rest is requested."""
+
+    def cut_response(self, content):
+        return re.sub(rb'(?i)(etag: ")', rb"\g<1>0", content[:-20])
+
+
+def test_cut_read_of_an_object_that_is_then_overwritten_starts_again(minio, tmp_path):
+    with OverwritingProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=minio.get_url(tmp_path.name), environment=environment, worker_count=0)
+        with Cluster(config, tmp_path) as cluster:
+            cluster.execute("CREATE VIEW earlier AS SELECT 1")
+            # A read of the collector may take a cut, so there are several.
+            for index in range(5):
+                proxy.pattern = b"plimsoll head"
+                cluster.execute(f"CREATE VIEW view_{index} AS SELECT 1")
+                assert proxy.pattern is None
 
 
 def test_response_that_is_cut_short_is_retried(minio, tmp_path):

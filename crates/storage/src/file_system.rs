@@ -14,6 +14,7 @@ use std::sync::Arc;
 use plimsoll_protocol::{Error, Result, bail, error};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::mounts::has_mount_point_name;
 use crate::{
     Entries, FILE_SCHEME, FileEntry, Preview, check_mount, is_local, limit_request, name_file,
     run_file_access,
@@ -100,7 +101,8 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
         }
         return Ok(None);
     };
-    if path.is_symlink() {
+    let is_link = path.is_symlink();
+    if is_link {
         let target = path.canonicalize().map_err(convert_io_error)?;
         if path.ancestors().skip(1).any(|ancestor| ancestor.canonicalize().is_ok_and(|other| other == target))
         {
@@ -112,7 +114,7 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
         let Some(entry) = allow_missing(entry)? else { return Ok(None) };
         entries.is_atomic &= add_entry(&mut entries, &entry, examines_links)?;
     }
-    if entries.files.is_empty() && entries.directories.is_empty() {
+    if entries.files.is_empty() && entries.directories.is_empty() || is_link || has_mount_point_name(path) {
         check_mount(path)?;
     }
     let Some(after) = allow_missing(fs::metadata(path))? else { return Ok(None) };

@@ -1,7 +1,7 @@
 //! The mounts on which this machine's coordinators have found the files of one store's cluster, kept across restarts.
 //!
-//! The store cannot hold this, since it may be on such a mount. Each line of the file is `INODE MOUNT_POINT`, and
-//! supersedes the earlier lines of that mount point. Lines are only appended, so processes can share the file.
+//! The store cannot hold this, since it may be on such a mount. Each mount has a file with the line
+//! `INODE MOUNT_POINT`, so an operator can delete one and keep the others.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) static MOUNT_RECORD: OnceLock<MountRecord> = OnceLock::new();
 
 pub(crate) struct MountRecord {
-    pub path: PathBuf,
+    directory: PathBuf,
     /// The inode number of each mount's root directory, by mount point.
     root_inodes: Mutex<BTreeMap<PathBuf, u64>>,
     has_unsaved_entry: AtomicBool,
@@ -41,25 +41,39 @@ impl MountRecord {
         // Machines with different mounts can share a home directory.
         let machine_id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
         let name = format!(".mounts/{:016x}", xxh3_64(format!("{machine_id}{store_url}").as_bytes()));
-        let path = find_state_directory()?.join(name);
-        let record = Self { path, root_inodes: Mutex::default(), has_unsaved_entry: false.into() };
+        let directory = find_state_directory()?.join(name);
+        let record = Self { directory, root_inodes: Mutex::default(), has_unsaved_entry: false.into() };
         record.reload_entries();
         Some(record)
     }
 
-    /// Adopts the file's content, which an operator may have deleted.
+    /// Adopts the directory's content, from which an operator may have deleted a file.
     pub fn reload_entries(&self) {
-        let text = match fs::read_to_string(&self.path) {
-            _ if self.has_unsaved_entry.load(Relaxed) => return,
-            Ok(text) => text,
-            Err(source) if source.kind() == io::ErrorKind::NotFound => String::new(),
-            Err(source) => return tracing::warn!("cannot read {}: {source}", self.path.display()),
-        };
-        let mut root_inodes = self.root_inodes.lock();
-        root_inodes.clear();
-        for (inode, mount_point) in text.lines().filter_map(|line| line.split_once(' ')) {
-            root_inodes.extend(inode.parse().ok().map(|inode| (mount_point.into(), inode)));
+        if self.has_unsaved_entry.load(Relaxed) {
+            return;
         }
+        let read_entry = |entry: fs::DirEntry| {
+            let line = fs::read_to_string(entry.path()).ok()?;
+            let (inode, mount_point) = line.strip_suffix('\n')?.split_once(' ')?;
+            (entry.path() == self.get_entry_path(mount_point.as_ref()))
+                .then_some((mount_point.into(), inode.parse().ok()?))
+        };
+        let root_inodes = match self.directory.read_dir() {
+            Ok(entries) => entries.flatten().filter_map(read_entry).collect(),
+            Err(source) if source.kind() == io::ErrorKind::NotFound => BTreeMap::new(),
+            Err(source) => return tracing::warn!("cannot read {}: {source}", self.directory.display()),
+        };
+        *self.root_inodes.lock() = root_inodes;
+    }
+
+    pub fn get_entry_path(&self, mount_point: &Path) -> PathBuf {
+        // This drops a trailing slash.
+        let mount_point = mount_point.components().as_path();
+        self.directory.join(format!("{:016x}", xxh3_64(mount_point.as_os_str().as_encoded_bytes())))
+    }
+
+    pub fn list_mount_points(&self) -> Vec<PathBuf> {
+        self.root_inodes.lock().keys().cloned().collect()
     }
 
     pub fn get_root_inode(&self, mount_point: &Path) -> Option<u64> {
@@ -70,23 +84,27 @@ impl MountRecord {
         if self.get_root_inode(mount_point) == Some(inode) {
             return;
         }
-        if let Err(source) = self.append_line(&format!("{inode} {}\n", mount_point.display())) {
+        if let Err(source) = self.write_entry(mount_point, inode) {
             self.has_unsaved_entry.store(true, Relaxed);
             tracing::warn!(
                 "cannot record the mount at {} in {}, so its absence may go unnoticed after a restart: {source}",
                 mount_point.display(),
-                self.path.display()
+                self.directory.display()
             );
         }
         self.root_inodes.lock().insert(mount_point.into(), inode);
     }
 
-    fn append_line(&self, line: &str) -> io::Result<()> {
-        let directory = self.path.parent().expect("the path has a file name");
-        fs::create_dir_all(directory)?;
-        let mut file = File::options().append(true).create(true).open(&self.path)?;
-        file.write_all(line.as_bytes())?;
+    /// Concurrent writers of an entry write the same line, so the file is never truncated first.
+    fn write_entry(&self, mount_point: &Path, inode: u64) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.get_entry_path(mount_point))?;
+        file.write_all(format!("{inode:020} {}\n", mount_point.display()).as_bytes())?;
         file.sync_all()?;
-        File::open(directory)?.sync_all()
+        self.directory.ancestors().take(3).try_for_each(|directory| File::open(directory)?.sync_all())
     }
 }

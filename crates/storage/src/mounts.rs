@@ -5,6 +5,9 @@
 //!
 //! - The [`MountRecord`] shows that the cluster's files were on a mount there, and it is not that mount's root directory.
 //! - It holds no visible file, although this process has seen a mount there or `/etc/fstab` configures one.
+//!
+//! A container still has its bind mount if the host's is missing. So a recorded mount whose root directory has changed is
+//! detached too, if it holds no visible file or the store would be created in it.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -27,6 +30,24 @@ pub(crate) const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 static KNOWN_MOUNT_POINTS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+/// The last component of each known or recorded mount point.
+static MOUNT_POINT_NAMES: Mutex<BTreeSet<OsString>> = Mutex::new(BTreeSet::new());
+
+fn add_mount_point_names<'a>(mount_points: impl IntoIterator<Item = &'a PathBuf>) {
+    MOUNT_POINT_NAMES
+        .lock()
+        .extend(mount_points.into_iter().filter_map(|path| Some(path.file_name()?.into())));
+}
+
+fn add_known_mount_points(mount_points: BTreeSet<PathBuf>) {
+    add_mount_point_names(&mount_points);
+    KNOWN_MOUNT_POINTS.lock().extend(mount_points);
+}
+
+/// Returns false only if `path`, which is no symbolic link, is neither a known nor a recorded mount point.
+pub(crate) fn has_mount_point_name(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| MOUNT_POINT_NAMES.lock().contains(name))
+}
 
 /// Returns the paths in the field at `field_index` of each line of a mount table.
 fn parse_mount_points(table: &[u8], field_index: usize) -> BTreeSet<PathBuf> {
@@ -63,11 +84,15 @@ fn read_mount_points(table_path: &str, field_index: usize) -> std::io::Result<BT
 pub async fn load_mount_points(store_url: &str) {
     let current = read_mount_points(MOUNT_TABLE_PATH, 4).unwrap_or_default();
     let configured = read_mount_points("/etc/fstab", 1).unwrap_or_default();
-    KNOWN_MOUNT_POINTS.lock().extend(current.union(&configured).cloned());
+    add_known_mount_points(&current | &configured);
     join_all((&configured - &current).into_iter().map(add_link_target)).await;
     let store_url = store_url.to_owned();
-    let load_record =
-        move || MountRecord::load_for_store(&store_url).map(|record| _ = MOUNT_RECORD.set(record));
+    let load_record = move || {
+        let record = MountRecord::load_for_store(&store_url)?;
+        add_mount_point_names(&record.list_mount_points());
+        MOUNT_RECORD.get_or_init(|| record);
+        Some(())
+    };
     let name = "the state directory";
     if limit_request(name, run_file_access(name, load_record)).await != Ok(Ok(Some(()))) {
         tracing::warn!(
@@ -78,10 +103,8 @@ pub async fn load_mount_points(store_url: &str) {
 
 async fn add_link_target(path: PathBuf) {
     let url = format!("{FILE_SCHEME}{}", path.display());
-    let add_target = move || {
-        let target = resolve_links(&path, MAX_LINK_COUNT);
-        KNOWN_MOUNT_POINTS.lock().extend(target);
-    };
+    let add_target =
+        move || add_known_mount_points(BTreeSet::from_iter(resolve_links(&path, MAX_LINK_COUNT)));
     _ = tokio::time::timeout(RESOLUTION_TIMEOUT, run_file_access(&url, add_target)).await;
 }
 
@@ -99,18 +122,22 @@ fn has_visible_file(directory: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> bo
 /// Fails if `path` is at or below a detached directory, and otherwise records its mount. It may block on the file
 /// system of `path`.
 pub fn check_mount(path: &Path) -> Result<()> {
-    check_ancestors(path, &|_| false)
+    check_ancestors(path, &|_| false, false)
 }
 
 /// Like [`check_mount`], for a store that has yet to be created. Its entries that start with one of `own_names` are
 /// left from such a race.
 pub fn check_new_store_mount(path: &Path, own_names: &[&str]) -> Result<()> {
     let store = path.canonicalize().unwrap_or_else(|_| path.into());
-    check_ancestors(path, &|entry| {
-        entry
-            .strip_prefix(&store)
-            .is_ok_and(|key| own_names.iter().any(|name| key.to_string_lossy().starts_with(name)))
-    })
+    check_ancestors(
+        path,
+        &|entry| {
+            entry
+                .strip_prefix(&store)
+                .is_ok_and(|key| own_names.iter().any(|name| key.to_string_lossy().starts_with(name)))
+        },
+        true,
+    )
 }
 
 /// Records that the directories above `path` have taken the place of the mounts that were there.
@@ -125,7 +152,7 @@ fn read_inode(path: &Path) -> Option<u64> {
     path.metadata().ok().map(|metadata| metadata.ino())
 }
 
-fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<()> {
+fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool, is_new_store: bool) -> Result<()> {
     let Some(path) = resolve_links(path, MAX_LINK_COUNT) else { return Ok(()) };
     let known = {
         let mount_points = KNOWN_MOUNT_POINTS.lock();
@@ -138,7 +165,25 @@ fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<(
     let mount_point = path.ancestors().find(|ancestor| mount_points.contains(*ancestor));
     let unmounted = Vec::from_iter(path.ancestors().take_while(|&ancestor| Some(ancestor) != mount_point));
     if let Some(record) = MOUNT_RECORD.get() {
-        check_recorded_mounts(record, &unmounted)?;
+        // A sandbox mounts a directory on itself, so one with the recorded inode number has lost nothing.
+        let is_detached = |&directory: &&Path| {
+            record.get_root_inode(directory).is_some_and(|inode| read_inode(directory) != Some(inode))
+                && (Some(directory) != mount_point
+                    || is_new_store
+                    || !has_visible_file(directory, is_excluded))
+        };
+        let find_detached = || unmounted.iter().copied().chain(mount_point).find(is_detached);
+        if let Some(directory) = find_detached().and_then(|_| {
+            record.reload_entries();
+            find_detached()
+        }) {
+            bail!(
+                Io,
+                "the file system that was at {} is not mounted; mount it, or delete {} to use the present directory",
+                directory.display(),
+                record.get_entry_path(directory).display()
+            );
+        }
     }
     if let Some(directory) = known.filter(|directory| unmounted.contains(directory))
         && !has_visible_file(directory, is_excluded)
@@ -155,28 +200,8 @@ fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<(
     {
         record.set_root_inode(mount_point, inode);
     }
-    KNOWN_MOUNT_POINTS.lock().extend(mount_points);
+    add_known_mount_points(mount_points);
     Ok(())
-}
-
-/// Fails if `record` has a mount at one of the `unmounted` directories. A sandbox mounts a directory on itself, so one
-/// with the recorded inode number has lost nothing.
-fn check_recorded_mounts(record: &MountRecord, unmounted: &[&Path]) -> Result<()> {
-    let is_detached = |directory| {
-        record.get_root_inode(directory).is_some_and(|inode| read_inode(directory) != Some(inode))
-    };
-    if unmounted.iter().any(|directory| is_detached(directory)) {
-        record.reload_entries();
-    }
-    match unmounted.iter().find(|directory| is_detached(directory)) {
-        Some(directory) => bail!(
-            Io,
-            "the file system at {} is not mounted; mount it, or delete {} to use the local directory",
-            directory.display(),
-            record.path.display()
-        ),
-        None => Ok(()),
-    }
 }
 
 #[cfg(test)]

@@ -81,7 +81,7 @@ struct Pass {
     previous_ages: HashMap<String, Duration>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
-    /// The same for claims, and for the files of a dropped or uncommitted table. It also counts while the store is
+    /// The same for claims, and for the files that nothing needs. It also counts while the store is
     /// full, since those files would free it.
     dropped_elapsed: Duration,
 }
@@ -209,7 +209,7 @@ impl Collector {
     }
 
     fn is_orphan(&mut self, pass: &Pass, query_id: String) -> bool {
-        !pass.is_needed(&query_id) && self.is_abandoned(pass, query_id)
+        !pass.is_needed(&query_id) && self.advance_age(pass, query_id, pass.dropped_elapsed)
     }
 
     async fn collect_activity(&mut self, pass: &mut Pass) -> Result<Vec<QueryRecord>> {
@@ -393,7 +393,10 @@ impl Collector {
                 Some(Some(outcome)) => outcome,
                 // A query that has published cannot do so again, so it needs no tombstone.
                 Some(None) if self.expired.contains_key(&attempt_id) => Outcome::Aborted,
-                Some(None) if self.is_orphan(pass, query_id.to_string()) => {
+                Some(None)
+                    if self.is_orphan(pass, query_id.to_string())
+                        && store.ensure_writable(ReserveUser::Orphan).await.is_ok() =>
+                {
                     store.write_tombstone(query_id).await?
                 }
                 _ => continue,
@@ -413,11 +416,9 @@ impl Collector {
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
             let has_files = attempts.iter().any(|attempt_id| attempt_id.query_id.to_string() == query_id);
-            let name = format!("pending {query_id}");
-            let is_orphan = !pass.is_needed(&query_id)
-                && self.advance_age(pass, name.clone(), pass.dropped_elapsed)
-                && (has_files || self.candidate_ages[&name] >= EMPTY_TABLE_TIMEOUT);
-            let user = if has_files { ReserveUser::DropTable } else { ReserveUser::Collector };
+            let is_orphan = self.is_orphan(pass, query_id.clone())
+                && (has_files || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
+            let user = if has_files { ReserveUser::Orphan } else { ReserveUser::Collector };
             if (outcome == Some(Outcome::Aborted) || is_orphan)
                 && self.store.ensure_writable(user).await.is_ok()
             {

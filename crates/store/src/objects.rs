@@ -30,6 +30,9 @@ use crate::reserve::is_store_full;
 use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read whose response has failed starts again only within this time.
+const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
+const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 /// How many small objects one operation requests at once.
 pub(crate) const READ_CONCURRENCY: usize = 128;
 /// The most keys that S3 deletes in one request.
@@ -151,10 +154,18 @@ impl Store {
     }
 
     pub(crate) async fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
+        let deadline = Instant::now() + REREAD_TIMEOUT;
         self.run_request(key, async {
-            match self.objects.get(&Path::from(key)).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                response => response?.bytes().await.map(Some),
+            loop {
+                let content = match self.objects.get(&Path::from(key)).await {
+                    Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                    response => response?.bytes().await,
+                };
+                // The client resumes a response that was cut, unless the object has been overwritten meanwhile.
+                if content.is_ok() || self.directory.is_some() || Instant::now() >= deadline {
+                    return content.map(Some);
+                }
+                tokio::time::sleep(REREAD_INTERVAL).await;
             }
         })
         .await

@@ -10,8 +10,7 @@ use crate::objects::Marker;
 
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCK_COUNT: usize = 6;
-/// Other writes use up what a collector releases, so the remaining blocks are kept for the commits
-/// that free a table's files.
+/// Other writes use up what a probe releases, so the remaining blocks are kept for the writes that free files.
 const COLLECTOR_BLOCK_COUNT: usize = 3;
 /// ENOSPC and EDQUOT, and their equivalents on S3 servers. `object_store` has no variant for them.
 const FULL_STORE_MESSAGES: [&str; 4] =
@@ -22,6 +21,8 @@ pub(crate) enum ReserveUser {
     /// May delete no block.
     Probe,
     Collector,
+    /// The write that lets a collector delete the files of an abandoned query. One block stays for `DROP TABLE`.
+    Orphan,
     DropTable,
 }
 
@@ -39,6 +40,7 @@ impl Store {
         let block_count = match user {
             ReserveUser::Probe => 0,
             ReserveUser::Collector => COLLECTOR_BLOCK_COUNT,
+            ReserveUser::Orphan => BLOCK_COUNT - 1,
             ReserveUser::DropTable => BLOCK_COUNT,
         };
         let mut keys = (0..block_count).rev().map(get_block_key);
