@@ -150,6 +150,13 @@ def test_batches_whose_arrays_just_exceed_half_a_page(tables, tmp_path):
     assert [result.outcome for result in report.results] == [Outcome.CORRECT]
 
 
+def test_direct_tables_are_freed_before_their_reservation(tables, tmp_path):
+    """The audit sees the reverse order only if another thread allocates meanwhile: in one of four runs."""
+    report = check_cluster([513301] * PLANS_PER_CLUSTER, tables, tmp_path, budget_bytes=400_000_000)
+    assert report.list_failures() == []
+    assert {result.outcome for result in report.results} == {Outcome.CORRECT}
+
+
 # These plans never fit on their clusters.
 REFUSED_SEEDS = {13}
 

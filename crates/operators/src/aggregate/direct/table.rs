@@ -96,8 +96,9 @@ impl RemovedGroups {
 
 /// The groups of one layout and its extensions.
 struct Generation {
-    layout: Arc<Layout>,
+    /// They are dropped before `layout`, whose reservation covers their directories.
     shards: Vec<Mutex<Shard>>,
+    layout: Arc<Layout>,
     /// The rows that were offered, and those of them that found no segment.
     row_count: AtomicUsize,
     missed_row_count: AtomicUsize,
