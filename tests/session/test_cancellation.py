@@ -1,6 +1,7 @@
 """Every way of stopping a statement reports it, and releases what the statement held."""
 
 import select
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -55,6 +56,18 @@ def test_disconnection_is_noticed_behind_a_large_pipeline(cluster):
         wait_for_state(cluster, condition, "running")
         session.socket.sendall(build_message(b"Q", b"SELECT 1 --" + b"x" * 100_000 + b"\0") * 45)
     wait_for_state(cluster, condition, "cancelled")
+
+
+def test_disconnection_discards_the_buffered_requests(cluster):
+    cluster.execute("CREATE VIEW superseded AS SELECT 1")
+    statements = [f"CREATE TABLE successor AS {ENDLESS_QUERY}", "DROP VIEW superseded"]
+    with closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(b"".join(build_message(b"Q", f"{sql}\0".encode()) for sql in statements))
+        wait_for_state(cluster, "sql LIKE 'CREATE TABLE successor%'", "running")
+        session.socket.shutdown(socket.SHUT_WR)
+        session.stream.read()
+    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql = 'DROP VIEW superseded'") == []
+    cluster.execute("DROP VIEW superseded")
 
 
 def test_statement_timeout(cluster, connection):

@@ -127,6 +127,12 @@ def test_syntax_error_is_recorded_unless_it_may_contain_a_password(cluster, stor
     assert failures == [("SELEC user_name", "42601")]
 
 
+def test_long_error_is_truncated(cluster):
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.execute(f"SELECT {'x' * 500_000}")
+    assert cluster.fetch_value("SELECT length(error) FROM system.queries") == 8192
+
+
 def test_lost_delivery_replaces_a_restored_record(cluster, store):
     client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
     info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))

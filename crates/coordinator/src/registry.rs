@@ -17,6 +17,8 @@ use crate::scheduler::TimelineEvent;
 pub const MAX_ENDED_COUNT: usize = 1000;
 /// Longer statements are listed truncated.
 const MAX_SQL_BYTES: usize = 64 << 10;
+/// An error can quote a token or a value of any length.
+const MAX_ERROR_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -86,7 +88,10 @@ impl QueryInfo {
             Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
             Some(_) => QueryState::Failed,
         };
-        self.record.error = error;
+        self.record.error = error.map(|Error { kind, message }| Error {
+            kind,
+            message: message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into(),
+        });
         self.record.statistics.wait_reason = None;
         if self.state == QueryState::Finished {
             self.record.statistics.progress = 1.0;

@@ -103,6 +103,10 @@ impl Connection {
     async fn serve_requests(&mut self) -> Result<()> {
         self.send_ready().await?;
         loop {
+            // A buffered request may depend on the statement that the disconnection has cancelled.
+            if self.phase == Phase::Idle && self.reader.is_disconnected {
+                return Ok(());
+            }
             let is_idle = self.phase == Phase::Idle
                 && self.portals.is_empty()
                 && self.session.get_transaction_status() == TransactionStatus::Idle;

@@ -41,6 +41,7 @@ pub fn split_socket(
         skipped_bytes: 0,
         message_charge: account.create_charge(),
         pipeline_charge: account.create_charge(),
+        is_disconnected: false,
     };
     let monitor = PeerMonitor::new(descriptor);
     (reader, Writer { output, monitor, buffer: BytesMut::new(), charge: account.create_charge() })
@@ -62,6 +63,8 @@ pub struct Reader {
     message_charge: Charge,
     /// For later messages, which arrived while a statement ran.
     pipeline_charge: Charge,
+    /// Whether [`Self::wait_for_disconnection`] has completed, and so may have cancelled a statement.
+    pub is_disconnected: bool,
 }
 
 /// A message that was discarded for lack of memory.
@@ -137,6 +140,11 @@ impl Reader {
 
     /// Buffers what the client sends meanwhile, up to one message limit.
     pub async fn wait_for_disconnection(&mut self) {
+        self.buffer_until_close().await;
+        self.is_disconnected = true;
+    }
+
+    async fn buffer_until_close(&mut self) {
         while self.buffer.len() < self.limit_bytes
             && self.pipeline_charge.resize(self.buffer.capacity()).is_ok()
         {
