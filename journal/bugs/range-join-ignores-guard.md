@@ -1,9 +1,10 @@
-# A range join evaluated its operands on rows that an earlier condition excludes
+# A range join evaluates its operands on rows that an earlier condition excludes (open)
 
 - **Found by** the core tester (a model).
-- **Symptom.** `ON p.country LIKE z.pattern AND p.postcode::int BETWEEN z.low AND z.high` failed with 22P02 once there were enough zones for the rewrite to a hash join.
-- **Cause.** The rewrite computes a cell for every row of each input. Only the earlier conditions on that input guarded it.
-- **Fix.** It does not apply if an operand is partial and another condition on both inputs precedes it.
-- **Cost.** Such a join compares all pairs. Writing the range first keeps the hash join.
-- **Open.** One bound does not guard the other. Declining there too would make every `x BETWEEN low::int AND high::int` quadratic.
-- **Tests.** `test_range_join_stays_behind_a_condition_on_both_tables` in `tests/test_scopes_and_guards.py`, and `tests/known_bugs/test_syntax_issues.py` for the rest.
+- **Symptom.** `ON p.country LIKE z.pattern AND p.postcode::int BETWEEN z.low AND z.high` fails with 22P02 once there are enough zones for the rewrite to a hash join.
+  One bound does not guard the other either.
+- **Cause.** The rewrite computes a cell for every row of each input. Only the earlier conditions on that input guard it.
+- **Failed attempt.** The rewrite did not apply if an operand was partial and another condition on both inputs preceded it. The SQL tester (a model) showed that the usual
+  `a.id <> b.id` of a self-join then made a join of 100,000 rows quadratic, which is worse than an error with a workaround. It was undone.
+- **Not tried.** A cell that is NULL where its operand fails would silently drop the rows for which SQL requires the error. Those rows would need a second join that compares all pairs.
+- **Tests.** `tests/known_bugs/test_syntax_issues.py`, which is expected to fail, and `test_range_join_with_a_cast_after_another_condition_has_a_key` in `tests/test_scopes_and_guards.py`.

@@ -28,3 +28,12 @@ def test_first_bound_of_a_range_join_guards_the_second(empty_cluster):
         JOIN (SELECT n, repeat('x', n / 201) || n FROM generate_series(1, 201) AS n) AS ranges (low, high)
         ON point >= low AND point <= high::int"""
     assert empty_cluster.fetch_value(sql) == 200
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
+def test_range_join_stays_behind_a_condition_on_both_tables(empty_cluster):
+    sql = """SELECT count(*)
+        FROM (SELECT n % 2, repeat('x', n % 2) || n FROM generate_series(1, 200) n) p (k, s)
+        JOIN (SELECT n / 1000 + 1, n, n + 1 FROM generate_series(1, 200) n) z (k, low, high)
+        ON p.k <> z.k AND p.s::int BETWEEN z.low AND z.high"""
+    assert empty_cluster.fetch_rows(sql) == [(200,)]

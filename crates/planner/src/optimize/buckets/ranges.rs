@@ -13,7 +13,6 @@ use crate::expression::{
     build_bigint, build_comparison, build_named_call, get_call, reads_any, reads_only, rename_columns,
     split_key,
 };
-use crate::guard::is_partial;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
@@ -90,24 +89,14 @@ impl Rewriter<'_> {
         }
         // The inequalities whose smaller operand reads the input at `index`, and whose larger one reads the other.
         let list_inequalities = |index: usize| {
-            let inequalities = conditions.iter().enumerate();
-            let inequalities =
-                inequalities.filter_map(|(position, condition)| Some((position, get_inequality(condition)?)));
-            inequalities.filter(move |(_, (low, high))| {
+            let inequalities = conditions.iter().filter_map(get_inequality);
+            inequalities.filter(move |(low, high)| {
                 reads_input(low, &inputs[index]) && reads_input(high, &inputs[1 - index])
             })
         };
-        // Cells are computed for every row, so a partial operand would lose a guard that reads both inputs.
-        let is_guarded = |position: usize, partner: usize| {
-            let reads_both =
-                |condition| inputs.iter().all(|input| reads_any(condition, &input.collect_columns()));
-            is_partial(&conditions[position], self.types)
-                && (0..position).any(|earlier| earlier != partner && reads_both(&conditions[earlier]))
-        };
-        let mut candidates = list_inequalities(0).flat_map(|(first, (left_low, right_high))| {
+        let mut candidates = list_inequalities(0).flat_map(|(left_low, right_high)| {
             list_inequalities(1)
-                .filter(move |&(second, _)| !is_guarded(first, second) && !is_guarded(second, first))
-                .map(move |(_, (right_low, left_high))| [[left_low, left_high], [right_low, right_high]])
+                .map(move |(right_low, left_high)| [[left_low, left_high], [right_low, right_high]])
         });
         let ranges = candidates.find(|ranges| {
             let data_type = ranges[0][0].get_type(self.types);
