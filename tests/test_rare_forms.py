@@ -45,6 +45,7 @@ def test_result_equals_postgres(empty_cluster, postgres, sql):
         ("position('b' IN s)", "position('b' IN s)"),
         ("a <> ALL (ARRAY[1, 3])", "a, a = ANY (ARRAY[1, 3])"),
         ("1 <> ALL (ARRAY[a, b])", "a, b, 1 = ANY (ARRAY[a, b])"),
+        ("a > ALL (ARRAY[b, 1]::int[])", "a, b"),
         ("a < ANY ('{1,2}')", "a, a < 2"),
         ("p IS UNKNOWN", "p, p IS NULL"),
         ("p IS NOT UNKNOWN", "p, p IS NOT NULL"),

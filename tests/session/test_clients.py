@@ -123,6 +123,8 @@ def test_catalog_expression(connection, expression, expected):
         "VALUES ('text'::regtype) UNION SELECT 'int2'::regtype ORDER BY 1",
         "SELECT (SELECT id + 0 FROM (SELECT 5 AS id) AS b) FROM (SELECT 'text'::regtype AS id) AS a",
         "SELECT 'varchar(10)'::regtype, 'pg_catalog.int4'::regtype, '23'::regtype, to_regtype('missing')",
+        "SELECT typname FROM pg_type WHERE oid::regtype IN (" + "'bool', " * 200 + "'int') ORDER BY 1",
+        "SELECT 'pg_catalog.date'::regtype, 'PG_CATALOG.timestamptz'::regtype",
         "SELECT 'float(10)'::regtype, 'float(30)'::regtype, 'char'::regtype",
         "SELECT 'text'::regtype, * FROM generate_series(1, 1) AS n UNION SELECT 'text'::regtype, 1",
         "SELECT oid::regtype, oid::regtype::text FROM pg_type WHERE typname = 'int4'",

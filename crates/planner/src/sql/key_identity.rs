@@ -61,7 +61,9 @@ fn rewrite_expr(expr: &mut Expr) {
 /// unmarked one. A constant stays, because it may have no type yet.
 fn mark_operand(operand: &mut Expr) {
     match operand {
-        Expr::Nested(inner) => mark_operand(inner),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, data_type: ast::DataType::Array(_), .. } => {
+            mark_operand(inner)
+        }
         Expr::Tuple(fields) | Expr::Array(ast::Array { elem: fields, .. }) => {
             fields.iter_mut().for_each(mark_operand)
         }

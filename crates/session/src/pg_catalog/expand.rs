@@ -13,7 +13,9 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::object_ids::{convert_compared_names, convert_id_to_name, convert_output_ids, find_shown_type};
+use super::object_ids::{
+    convert_compared_names, convert_id_to_name, convert_listed_names, convert_output_ids, find_shown_type,
+};
 use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::USER_SCHEMA;
 use crate::binding::{build_cast, get_parameter_number, get_string_literal};
@@ -103,7 +105,6 @@ impl VisitorMut for Expander {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        self.comparison_depth += usize::from(is_equality_test(expr));
         match expr {
             Expr::Cast { expr: operand, data_type, .. }
                 if matches!(
@@ -119,9 +120,7 @@ impl VisitorMut for Expander {
             Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } => {
                 convert_compared_names(vec![left, right])
             }
-            Expr::InList { expr: value, list, .. } => {
-                convert_compared_names([&mut **value].into_iter().chain(list).collect())
-            }
+            Expr::InList { .. } => convert_to_flow(convert_listed_names(expr))?,
             Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
                 if ["concat", "concat_ws", "format"].contains(&get_base_name(name).as_str()) =>
             {
@@ -133,6 +132,7 @@ impl VisitorMut for Expander {
             }
             _ => {}
         }
+        self.comparison_depth += usize::from(is_equality_test(expr));
         ControlFlow::Continue(())
     }
 
@@ -249,7 +249,9 @@ impl Expander {
             )));
         }
         let parse_type = || {
-            let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+            let name = text.trim().to_lowercase();
+            let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+            let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).ok()?;
             parser.parse_data_type().ok().filter(|_| parser.consume_token(&Token::EOF))
         };
         let Some(data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {

@@ -12,9 +12,6 @@ use super::id_columns::{Column, Columns, Scope, list_expanded_relations, mark_id
 use crate::binding::get_string_literal;
 use crate::parser::parse_tree;
 
-/// Each lookup is a join, so the names in a longer list are compared as they are written.
-const MAX_COMPARED_NAMES: usize = 16;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct IdType {
     name: &'static str,
@@ -196,9 +193,6 @@ pub fn find_shown_type(expr: &Expr) -> Option<IdType> {
 /// If one of the `operands` of a test for equality shows a name, gives the others their canonical names.
 pub fn convert_compared_names(operands: Vec<&mut Expr>) {
     let Some(id_type) = operands.iter().find_map(|operand| find_shown_type(operand)) else { return };
-    if operands.len() > MAX_COMPARED_NAMES {
-        return;
-    }
     for operand in operands {
         let (id, text) = match &*operand {
             literal if get_string_literal(literal).is_some() => {
@@ -211,4 +205,29 @@ pub fn convert_compared_names(operands: Vec<&mut Expr>) {
         // An unknown name stays as it is, and equals no canonical one.
         *operand = build_call("coalesce", [id_type.build_name(id)].into_iter().chain(text));
     }
+}
+
+/// Like [`convert_compared_names`], for an IN list. Each lookup is a join, so a list of names becomes one subquery.
+pub fn convert_listed_names(test: &mut Expr) -> Result<()> {
+    let Expr::InList { expr: value, list, negated } = test else { return Ok(()) };
+    let Some(IdType { name, output_function }) =
+        find_shown_type(value).filter(|_| list.iter().all(|element| get_string_literal(element).is_some()))
+    else {
+        convert_compared_names([&mut **value].into_iter().chain(list).collect());
+        return Ok(());
+    };
+    let mut subquery = parse_tree(&format!(
+        "WITH names (name) AS (VALUES ('')) SELECT coalesce({output_function}(to_{name}(name)), name) FROM names"
+    ))?;
+    if let Some(with) = &mut subquery.with
+        && let SetExpr::Values(values) = &mut *with.cte_tables[0].query.body
+    {
+        let mut row = values.rows.remove(0);
+        for element in list.drain(..) {
+            row.content = vec![element];
+            values.rows.push(row.clone());
+        }
+    }
+    *test = Expr::InSubquery { expr: value.clone(), subquery, negated: *negated };
+    Ok(())
 }
