@@ -9,3 +9,6 @@
 - **Cost.** On a store that is full for twice the orphan timeout, one coordinator can collect the files of another's query or open transaction, which then fails with 40001.
 - **Tests.** `test_claim_that_cannot_be_withdrawn_keeps_no_dropped_table`, `test_lost_result_is_collected_after_other_writes_have_used_the_reserve` and
   `test_table_of_a_lost_coordinator_is_collected` in `tests/session/test_full_store.py`.
+
+**A regression**, found by the store tester (a model). Tiny uncommitted tables used up the reserve, so that `DROP TABLE` failed. The collector now takes more than
+its half only for files that exceed the whole reserve. The test is `test_small_orphans_leave_half_of_the_reserve_for_drop_table`.

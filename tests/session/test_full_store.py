@@ -129,6 +129,20 @@ def test_lost_result_is_collected_after_other_writes_have_used_the_reserve(clust
     wait_until_usable(cluster, disk, 10 << 20)
 
 
+def test_small_orphans_leave_half_of_the_reserve_for_drop_table(cluster, store, disk):
+    wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
+    with closing(cluster.connect()) as connection:
+        connection.execute("BEGIN; CREATE TABLE uncommitted AS SELECT 1")
+        cluster.coordinators[0].kill()
+    store.write_object(f"results/{1:032x}.1/0000-000000.v1.arrows", bytes(1 << 16))
+    for index in range(3):
+        store.filesystem.delete_file(f"reserve/{index}")
+    restart_on_full_disk(cluster, disk)
+    # Their collection is due after two orphan timeouts.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: len(store.list_keys("reserve")) != 3, "the reserve changes", 12)
+
+
 def test_claim_that_cannot_be_withdrawn_keeps_no_dropped_table(cluster, store, disk):
     cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
     sql = "SELECT count(*) FROM large a, large b WHERE md5(a.md5 || b.md5) = ''"

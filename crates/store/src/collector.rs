@@ -388,14 +388,15 @@ impl Collector {
         // The reads finish first, because a deletion would let their deadlines pass.
         let outcomes: Vec<_> = reads.buffer_unordered(READ_CONCURRENCY).collect().await;
         for (attempt_id, outcome) in outcomes {
-            let query_id = attempt_id.query_id;
+            let (query_id, prefix) =
+                (attempt_id.query_id, get_attempt_prefix(ResultTarget::Client, attempt_id));
             let outcome = match skip_unreadable(outcome)? {
                 Some(Some(outcome)) => outcome,
                 // A query that has published cannot do so again, so it needs no tombstone.
                 Some(None) if self.expired.contains_key(&attempt_id) => Outcome::Aborted,
                 Some(None)
                     if self.is_orphan(pass, query_id.to_string())
-                        && store.ensure_writable(ReserveUser::Orphan).await.is_ok() =>
+                        && store.make_room_for_orphan(std::slice::from_ref(&prefix)).await.is_ok() =>
                 {
                     store.write_tombstone(query_id).await?
                 }
@@ -405,7 +406,7 @@ impl Collector {
                 self.expired.remove(&attempt_id);
                 self.published.insert(attempt_id);
             } else {
-                store.delete_directory(&get_attempt_prefix(ResultTarget::Client, attempt_id)).await?;
+                store.delete_directory(&prefix).await?;
             }
         }
         Ok(())
@@ -415,12 +416,14 @@ impl Collector {
         let attempts = self.store.list_attempts(ResultTarget::Table).await?;
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
-            let has_files = attempts.iter().any(|attempt_id| attempt_id.query_id.to_string() == query_id);
+            let own_attempts =
+                attempts.iter().filter(|attempt_id| attempt_id.query_id.to_string() == query_id);
+            let prefixes =
+                Vec::from_iter(own_attempts.map(|&id| get_attempt_prefix(ResultTarget::Table, id)));
             let is_orphan = self.is_orphan(pass, query_id.clone())
-                && (has_files || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
-            let user = if has_files { ReserveUser::Orphan } else { ReserveUser::Collector };
+                && (!prefixes.is_empty() || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
             if (outcome == Some(Outcome::Aborted) || is_orphan)
-                && self.store.ensure_writable(user).await.is_ok()
+                && self.store.make_room_for_orphan(&prefixes).await.is_ok()
             {
                 self.end_pending_query(&query_id).await?;
             }

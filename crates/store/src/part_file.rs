@@ -106,7 +106,7 @@ pub(crate) struct PartFile {
 }
 
 enum OpenFile {
-    Part(DirectoryFile),
+    Part(Box<DirectoryFile>),
     Staging(File),
 }
 
@@ -155,7 +155,7 @@ impl PartFile {
         let file = match self.file.take() {
             Some(file) => file,
             None if store.directory.is_some() => {
-                OpenFile::Part(DirectoryFile::new(store.clone(), key.clone()))
+                OpenFile::Part(Box::new(DirectoryFile::new(store.clone(), key.clone())))
             }
             None => {
                 let creation =

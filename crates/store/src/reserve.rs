@@ -21,7 +21,7 @@ pub(crate) enum ReserveUser {
     /// May delete no block.
     Probe,
     Collector,
-    /// The write that lets a collector delete the files of an abandoned query. One block stays for `DROP TABLE`.
+    /// A collector's write that frees more than the whole reserve. One block stays for `DROP TABLE`.
     Orphan,
     DropTable,
 }
@@ -49,6 +49,23 @@ impl Store {
                 Err(error) if is_store_full(&error) && self.delete_first(&mut keys).await == Ok(true) => {}
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// Like [`Self::ensure_writable`], for the write that lets a collector delete the directories at `prefixes`.
+    pub(crate) async fn make_room_for_orphan(&self, prefixes: &[String]) -> Result<()> {
+        match self.ensure_writable(ReserveUser::Collector).await {
+            Err(error) if is_store_full(&error) => {
+                let mut byte_count = 0;
+                for prefix in prefixes {
+                    byte_count += self.measure_directory(prefix).await?;
+                }
+                match byte_count > (BLOCK_COUNT * BLOCK_BYTES) as u64 {
+                    true => self.ensure_writable(ReserveUser::Orphan).await,
+                    false => Err(error),
+                }
+            }
+            outcome => outcome,
         }
     }
 
