@@ -20,7 +20,7 @@ INTERNALS = re.compile(
         ("rank(now()) OVER ()", "rank(timestamp with time zone)"),
         ("first_value() OVER ()", "first_value()"),
         ("nth_value(current_date) OVER ()", "nth_value(date)"),
-        ("generate_series(1.5, 2.5)", "generate_series(numeric, numeric)"),
+        ("generate_series(1.5, 2.5::real)", "generate_series(numeric, real)"),
     ],
 )
 def test_wrong_arguments_name_the_signature(empty_cluster, call, signature):

@@ -4,9 +4,10 @@
 
 from datetime import date
 
+import pyarrow.parquet as pq
 import pytest
 
-from harness.session import raises_sqlstate
+from harness.session import fetch_with_id, raises_sqlstate
 
 INTERVALS = """(VALUES (1, INTERVAL '1 month'), (2, '1 month'), (2, '1 year 2 days'), (2, NULL),
     (3, '36 hours'), (3, '50 hours 0.000001 seconds'), (3, '-1 month 3 days'), (4, NULL),
@@ -48,6 +49,10 @@ def assert_same_result(empty_cluster, postgres):
         "SELECT * FROM generate_series(-2, '4', 3) AS a, generate_series(1::smallint, 2) AS b ORDER BY 1, 2",
         "SELECT * FROM generate_series(1, 1::bigint) AS a, generate_series(2147483648, 2147483647, -2) AS b",
         "SELECT * FROM generate_series(1, NULL)",
+        "SELECT * FROM generate_series(0.0, 1, 0.1)",
+        "SELECT * FROM generate_series(0.50, '-1', -0.25)",
+        "SELECT * FROM generate_series(0.5, 0.9)",
+        "SELECT * FROM generate_series(0.5, NULL)",
     ],
 )
 def test_series(assert_same_result, sql):
@@ -169,9 +174,9 @@ def test_relative_time_needs_no_cast(assert_same_result, condition):
 @pytest.mark.parametrize(
     ("style", "texts"),
     [
-        ("'ISO, YMD'", ["01/02/03", "99-1-8 10:00+03", "99-Jan-08", "8 Jan 1999", "2026-03-01", "20260301"]),
+        ("'ISO, YMD'", ["01/02/03", "99-1-8 10:00+03", "99-Jan-08", "8 Jan 1999", "20260301", "231221"]),
         ("ISO, European", ["01/02/03", "13.02.2024 10:00", "08-Jan-99", "Jan 8, 1999", "2026-03-01"]),
-        ("dmy; SET DateStyle = iso", ["31/12/2024"]),
+        ("dmy; SET DateStyle = iso", ["31/12/2024", "991221 10:00"]),
         ("dmy; SET DateStyle = 'US'", ["12/31/2024"]),
     ],
 )
@@ -254,3 +259,26 @@ def test_fraction_in_an_interval(assert_same_result, template):
 )
 def test_float_in_exponent_form(assert_same_result, value):
     assert_same_result(f"SELECT {value}, ({value})::text FROM generate_series(0, 4000) AS n ORDER BY n")
+
+
+def test_column_of_nulls_is_stored_as_text(empty_cluster, assert_same_result):
+    sql = "SELECT n, NULL AS remark, 'a' AS label FROM generate_series(1, 3) AS n ORDER BY n DESC"
+    assert_same_result("SELECT * FROM remarks ORDER BY n", f"CREATE TABLE remarks AS {sql}")
+    with empty_cluster.connect() as connection:
+        query_id, expected_rows = fetch_with_id(
+            connection, sql.replace("generate_series(1, 3) AS n", "remarks")
+        )
+        for name, source in [("query", sql), ("saved", f"SELECT * FROM query_result('{query_id}')")]:
+            connection.execute(f"COPY ({source}) TO '{name}.parquet'")
+            table = pq.read_table(empty_cluster.state_directory / f"store/exports/{name}.parquet")
+            assert [tuple(row.values()) for row in table.to_pylist()] == expected_rows
+            assert table.schema.field("remark").type == "string"
+
+
+def test_unquoted_array_element_has_escapes(assert_same_result):
+    # node-postgres writes an array of buffers like the first.
+    assert_same_result(
+        r"""SELECT '\x01'::bytea = ANY(%s), x, x = ANY(%s)
+        FROM (VALUES ('a,b'), ('c '), ('c'), ('NULL'), ('d e')) AS v (x)""",
+        parameters=[r"{\\x02,\\x01}", r"{a\,b, c\  ,\NULL, d e }"],
+    )

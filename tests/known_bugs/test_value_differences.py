@@ -24,3 +24,15 @@ def test_value_matches_postgres(empty_cluster, postgres, sql):
 @pytest.mark.xfail(raises=psycopg.errors.InvalidDatetimeFormat, strict=True, reason="a known issue")
 def test_text_value_can_be_a_relative_date(empty_cluster):
     assert empty_cluster.fetch_value("SELECT x::date = current_date FROM (VALUES ('today')) AS v (x)")
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InvalidParameterValue, strict=True, reason="a known issue")
+def test_rare_zone_abbreviation(empty_cluster, postgres):
+    sql = "SELECT timestamptz '2026-01-05 12:00Z' AT TIME ZONE 'IST'"
+    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(raises=psycopg.errors.UndefinedTable, strict=True, reason="a known issue")
+def test_keywords_are_listed_as_for_jdbc(empty_cluster):
+    sql = "SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{a}'::text[])"
+    assert "limit" in empty_cluster.fetch_value(sql).split(",")

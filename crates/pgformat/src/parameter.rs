@@ -134,12 +134,7 @@ fn check_scalar_values(array: &dyn Array) -> Result<()> {
 
 /// Returns the array element at the start of `text`, and what follows it.
 fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
-    let Some(quoted) = text.strip_prefix('"') else {
-        let (word, rest) = text.split_at(text.find(',').unwrap_or(text.len()));
-        let word = Some(word.trim_ascii())
-            .filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
-        return Some(((!word.eq_ignore_ascii_case("null")).then(|| word.to_owned()), rest));
-    };
+    let Some(quoted) = text.strip_prefix('"') else { return parse_unquoted_element(text) };
     let (mut value, mut characters) = (String::new(), quoted.chars());
     loop {
         match characters.next()? {
@@ -148,6 +143,26 @@ fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
             character => value.push(character),
         }
     }
+}
+
+/// Trailing spaces do not count, and `NULL` is no value, unless they have an escape.
+fn parse_unquoted_element(text: &str) -> Option<(Option<String>, &str)> {
+    let (mut value, mut characters, mut escaped_length) = (String::new(), text.chars(), 0);
+    while !characters.as_str().starts_with(',')
+        && let Some(character) = characters.next()
+    {
+        match character {
+            '{' | '}' | '"' => return None,
+            '\\' => {
+                value.push(characters.next()?);
+                escaped_length = value.len();
+            }
+            _ => value.push(character),
+        }
+    }
+    value.truncate(value.trim_ascii_end().len().max(escaped_length));
+    let is_null = escaped_length == 0 && value.eq_ignore_ascii_case("null");
+    (!value.is_empty()).then(|| ((!is_null).then_some(value), characters.as_str()))
 }
 
 fn take_bytes<const N: usize>(content: &mut &[u8]) -> Option<[u8; N]> {

@@ -42,7 +42,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
-    list_variable_scales, restore_variable_scales,
+    list_variable_scales, restore_variable_scales, type_null_columns,
 };
 pub use sql::{
     MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan, derive_type_name,

@@ -131,7 +131,7 @@ impl Execution<'_> {
             return Ok("CREATE TABLE AS".into());
         }
         let service = &self.session.service;
-        let plan = self.plan_logically(query).await?;
+        let plan = self.prepare_for_parquet(self.plan_logically(query).await?).await?;
         let schema = self.describe_plan(&plan).await?;
         check_parquet_types(&schema)?;
         let spec = ResultSpec {

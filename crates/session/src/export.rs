@@ -1,12 +1,14 @@
 //! Writes rows as one file, through the coordinator and in bounded memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
-use plimsoll_planner::list_variable_scales;
+use plimsoll_planner::{convert_error, list_variable_scales, run_planning_task, type_null_columns};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_scan::VARIABLE_SCALE_PREFIX;
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
@@ -34,7 +36,21 @@ pub fn check_parquet_types(schema: &Schema) -> Result<()> {
     }
 }
 
+/// Like [`type_null_columns`], for the schema of a saved result.
+fn type_null_fields(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        DataType::Null => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
+        _ => field.clone(),
+    });
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
 impl Execution<'_> {
+    pub async fn prepare_for_parquet(&self, plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+        run_planning_task(&self.resolver.state, move |_, _| type_null_columns(plan).map_err(convert_error))
+            .await
+    }
+
     /// A `format` of `None` is Parquet. Returns the command tag.
     pub async fn copy_to_file(
         &self,
@@ -53,6 +69,7 @@ impl Execution<'_> {
         let (rows, variable_scales) = if let Some(query_id) = query.whole_result_id {
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
+            let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
             check_schema(&schema)?;
             self.handle.begin_span(SpanKind::Verification);
             let variable_scales = manifest.variable_scales.clone();
@@ -61,6 +78,7 @@ impl Execution<'_> {
             (rows, variable_scales)
         } else {
             let plan = self.resolver.plan_query(query).await?;
+            let plan = if format.is_none() { self.prepare_for_parquet(plan).await? } else { plan };
             check_schema(&*self.describe_plan(&plan).await?)?;
             let rows = self.fetch_rows(&plan).await?;
             let names = Vec::from_iter(rows.schema.fields().iter().map(|field| field.name().clone()));

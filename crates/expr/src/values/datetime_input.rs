@@ -183,6 +183,7 @@ impl<'a> Fields<'a> {
         let parse = |digits: &str| digits.parse::<i64>().unwrap_or(i64::MAX);
         let (year_digits, month, day) = match (self.named_month, self.numbers.as_slice()) {
             (None, &[year, month, day]) if year.len() > 2 => (year, parse(month), day),
+            (None, &[digits]) if digits.len() == 6 => (&digits[..2], parse(&digits[2..4]), &digits[4..]),
             (None, &[month, day, year]) => (year, parse(month), day),
             (Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
             (Some(month), &[day, year]) => (year, month, day),

@@ -86,6 +86,15 @@ pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Res
     build_projection(exprs, plan).map(Arc::new)
 }
 
+/// Returns `plan` with the type `text` for each column that has only untyped NULLs, as a stored table needs.
+pub fn type_null_columns(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    let types = Vec::from_iter(plan.schema().fields().iter().map(|field| match field.data_type() {
+        DataType::Null => DataType::Utf8View,
+        other => other.clone(),
+    }));
+    convert_columns(plan, &types)
+}
+
 /// Converts the operands of the set operation `construct`, which have equal numbers of columns.
 pub fn unify_plans(plans: [LogicalPlan; 2], construct: &str) -> Result<[LogicalPlan; 2]> {
     let find_type =

@@ -26,7 +26,7 @@ mod variable_scale;
 
 use std::sync::Arc;
 
-pub use common_type::{build_values, unify_default, unify_plans};
+pub use common_type::{build_values, type_null_columns, unify_default, unify_plans};
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;

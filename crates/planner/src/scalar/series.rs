@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, TimestampMicrosecondArray};
+use arrow::array::{Decimal128Array, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::catalog::{MemTable, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
@@ -28,7 +28,7 @@ use super::resolve::resolve_constant;
 use super::{convert_argument, get_time_zone, wrap_error};
 
 const NAME: &str = "generate_series";
-const MAX_TIMESTAMP_COUNT: usize = 1 << 20;
+const MAX_VALUE_COUNT: usize = 1 << 20;
 
 /// Returns a scan of the rows that `function` gives for `arguments`.
 pub fn scan_table_function(
@@ -87,7 +87,7 @@ fn type_series_arguments(arguments: &mut [Expr]) -> Result<()> {
             (bound_type, DataType::Interval(IntervalUnit::MonthDayNano))
         }
         _ => {
-            let Ok(common_type) = find_common_type(&typed, NAME) else { return Ok(()) };
+            let Ok(common_type) = find_common_type(&candidates, NAME) else { return Ok(()) };
             (common_type.clone(), common_type)
         }
     };
@@ -122,9 +122,15 @@ impl TableFunctionImpl for SeriesFunction {
         }
         let bound_type = match &types[..] {
             [start, end, Interval(_) | Null] => get_common_type(start, end),
+            // The default step is an integer.
+            [_, _] | [_, _, _] => types
+                .iter()
+                .try_fold(Int16, |left, right| get_common_type(&left, right))
+                .filter(DataType::is_decimal),
             _ => None,
         };
         let batch = match bound_type {
+            Some(data_type @ Decimal128(..)) => build_decimal_series(&values, data_type),
             Some(data_type @ Timestamp(_, None)) => build_series(&values, data_type, "UTC"),
             Some(Date32 | Timestamp(..)) => build_series(
                 &values,
@@ -153,13 +159,44 @@ fn build_series(
     let timestamps = match (convert_bound(values[0])?, convert_bound(values[1])?, values[2]) {
         (Scalar::Integer(start), Scalar::Integer(end), &ScalarValue::IntervalMonthDayNano(Some(step))) => {
             let timestamps = generate_timestamps([start as i64, end as i64], step, Zone::parse(time_zone)?)?;
-            timestamps.take(MAX_TIMESTAMP_COUNT + 1).collect()
+            timestamps.take(MAX_VALUE_COUNT + 1).collect()
         }
         _ => Vec::new(),
     };
-    if timestamps.len() > MAX_TIMESTAMP_COUNT {
-        bail!(LimitExceeded, "{NAME} exceeds the limit of {MAX_TIMESTAMP_COUNT} values");
-    }
+    check_value_count(timestamps.len())?;
     let array = TimestampMicrosecondArray::from(timestamps).with_data_type(data_type);
     Ok(RecordBatch::try_from_iter([("value", Arc::new(array) as _)])?)
+}
+
+/// `values` are the start, the end and, unless it is 1, the step.
+fn build_decimal_series(
+    values: &[&ScalarValue],
+    data_type: DataType,
+) -> plimsoll_protocol::Result<RecordBatch> {
+    let binder = Binder::new(&[], "UTC");
+    let convert = |value| evaluate_constant(&binder.cast(convert_argument::<usize>(value)?, &data_type)?);
+    let step = values.get(2).copied().unwrap_or(&ScalarValue::Int64(Some(1)));
+    let decimals = match [convert(values[0])?, convert(values[1])?, convert(step)?] {
+        [Scalar::Integer(_), Scalar::Integer(_), Scalar::Integer(0)] => {
+            bail!(InvalidArgument, "step size cannot equal zero")
+        }
+        [Scalar::Integer(start), Scalar::Integer(end), Scalar::Integer(step)] => {
+            let decimals = std::iter::successors(Some(start), |decimal| decimal.checked_add(step));
+            decimals
+                .take_while(|decimal| decimal.cmp(&end) != step.cmp(&0))
+                .take(MAX_VALUE_COUNT + 1)
+                .collect()
+        }
+        _ => Vec::new(),
+    };
+    check_value_count(decimals.len())?;
+    let array = Decimal128Array::from(decimals).with_data_type(data_type);
+    Ok(RecordBatch::try_from_iter([("value", Arc::new(array) as _)])?)
+}
+
+fn check_value_count(value_count: usize) -> plimsoll_protocol::Result<()> {
+    if value_count > MAX_VALUE_COUNT {
+        bail!(LimitExceeded, "{NAME} exceeds the limit of {MAX_VALUE_COUNT} values");
+    }
+    Ok(())
 }
