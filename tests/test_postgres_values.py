@@ -140,6 +140,7 @@ def test_variance_of_exact_numbers_is_rounded_as_a_numeric(assert_same_result, f
         (f"{function}({argument}) OVER (PARTITION BY key)", ""),
     ]:
         outputs = "round({0})::float8, round({0}, 2)::float8, round({0} * 100)::float8, {0}::int"
+        outputs += ", to_char({0}, '99990.99'), to_char(-{0}, 'FMS9999')"
         assert_same_result(f"SELECT key, {outputs.format(f'({value})')} FROM {pairs} p {clause} ORDER BY 1")
         source = f"(SELECT key, {value} AS x FROM {pairs} p {clause}) AS s"
         assert_same_result(f"SELECT key, {outputs.format('x')} FROM {source} ORDER BY 1")
@@ -193,16 +194,42 @@ def test_date_style_sets_the_field_order(assert_same_result, style, texts):
         )
 
 
-def test_view_never_reads_a_date_in_another_order(empty_cluster):
+@pytest.mark.parametrize(
+    "source",
+    [
+        "days WHERE day = '03/01/2024'",
+        "days WHERE day = ANY ('{03/01/2024}')",
+        "days WHERE day IN ('03/01/2024', day + 1) AND day BETWEEN '03/01/2024' AND '03/01/2024'",
+        "days WHERE '03/01/2024' IN (SELECT day) AND day IN (SELECT '03/01/2024'::date)",
+        "days WHERE '03/01/2024' IN (SELECT day)",
+        "days JOIN (SELECT 1) AS other ON day = '03/01/2024'",
+        "days ORDER BY day <> '03/01/2024' LIMIT 1",
+        "(SELECT '03/01/2024' UNION SELECT NULL::date) AS days (day) WHERE day IS NOT NULL",
+        "generate_series(date '03/01/2024', date '03/01/2024', '1 day') AS day",
+    ],
+)
+def test_view_never_reads_a_date_in_another_order(empty_cluster, source):
+    days = "days (day) AS (VALUES (date '2024-03-01'), ('2024-01-03'))"
+    sql = f"CREATE OR REPLACE VIEW holidays AS WITH {days} SELECT day::date FROM {source}"
     with empty_cluster.connect() as connection:
-        connection.execute("CREATE VIEW ambiguous AS SELECT date '01/02/2024'")
-        with raises_sqlstate("22008"):
-            connection.execute("CREATE VIEW refused AS SELECT 1 WHERE current_date > '13/02/2024'")
-        connection.execute("SET DateStyle = 'ISO, DMY'; CREATE VIEW iso AS SELECT date '2024-01-02'")
-        assert connection.execute("TABLE iso").fetchall() == [(date(2024, 1, 2),)]
-        for sql in ["TABLE ambiguous", "CREATE VIEW refused AS SELECT '01/02/2024'::date"]:
-            with raises_sqlstate("0A000"):
-                connection.execute(sql)
+        connection.execute(f"{sql}; SET DateStyle = 'ISO, DMY'")
+        rows = connection.execute("SELECT day, day = '01/03/2024' FROM holidays").fetchall()
+        assert rows == [(date(2024, 3, 1), True)]
+        with raises_sqlstate("0A000"):
+            connection.execute(sql)
+
+
+def test_text_in_a_view_follows_the_date_style_of_its_reader(assert_same_result):
+    setup_sql = """CREATE VIEW versions AS SELECT x, x::date AS day, now() > '12/31/2020' AS is_recent
+            FROM (VALUES ('1.2.3')) AS v (x) WHERE x = '1.2.3';
+        SET DateStyle = 'ISO, DMY';
+        CREATE VIEW nested AS SELECT *, date '2024-01-02', '10-11-12' AS code FROM versions"""
+    assert_same_result("TABLE nested", setup_sql)
+
+
+def test_view_with_an_invalid_date_is_refused(empty_cluster):
+    with raises_sqlstate("22008"):
+        empty_cluster.execute("CREATE VIEW refused AS SELECT 1 WHERE current_date > '13/02/2024'")
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])

@@ -25,7 +25,7 @@ mod types;
 mod values;
 
 pub use bind::{
-    Binder, DateInput, Forms, LARGE_NUMBER, ScaleOperand, VariableScale, build_equality_key,
+    Binder, DateInput, Forms, LARGE_NUMBER, LiteralSource, ScaleOperand, VariableScale, build_equality_key,
     list_function_names,
 };
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};

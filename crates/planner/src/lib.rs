@@ -35,14 +35,14 @@ pub use error::convert_error;
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
-pub use plimsoll_expr::FieldOrder;
+pub use plimsoll_expr::{FieldOrder, LiteralSource};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
-    list_variable_scales, restore_variable_scales, type_null_columns,
+    list_variable_scales, resolve_calls, restore_variable_scales, type_null_columns,
 };
 pub use sql::{
     MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan, derive_type_name,

@@ -307,19 +307,6 @@ impl<'a> Binder<'a> {
             }
         } else if let Some((_, value)) = self.context.evaluate_function(expr)? {
             *expr = Expr::value(value);
-        } else if self.context.mode == BindingMode::View {
-            self.check_view_literal(expr)?;
-        }
-        Ok(())
-    }
-
-    /// A view is planned with its reader's settings, and must not then read a date in another order than its creator did.
-    fn check_view_literal(&self, expr: &Expr) -> Result<()> {
-        if let Expr::Value(literal) | Expr::TypedString(ast::TypedString { value: literal, .. }) = expr
-            && let Some(text) = literal.value.clone().into_string()
-            && self.context.settings.get_field_order().reorder_fields(&text) != text
-        {
-            bail!(Unsupported, "'{text}' in a view needs DateStyle MDY; write a date there as YYYY-MM-DD");
         }
         Ok(())
     }

@@ -21,9 +21,10 @@ use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    ListingObserver, ParquetTable, SessionTimes, compute_result_schema, convert_error, create_logical_plan,
-    get_planning_budget, get_result_schema, get_time_zone, observe_listing, run_planning_task,
-    set_forced_distribution, set_forced_filters, set_forced_routing,
+    FieldOrder, ListingObserver, LiteralSource, ParquetTable, SessionTimes, compute_result_schema,
+    convert_error, create_logical_plan, get_planning_budget, get_result_schema, get_time_zone,
+    observe_listing, resolve_calls, run_planning_task, set_forced_distribution, set_forced_filters,
+    set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
@@ -81,6 +82,7 @@ impl<'a> Resolver<'a> {
             transaction_start: session.get_transaction_start().unwrap_or(statement_start),
             statement_start,
             field_order: session.get_settings().get_field_order(),
+            literal_source: LiteralSource::Statement,
         }));
         let described_relations = Mutex::new(vec![RelationPattern::Any]);
         Ok(Self {
@@ -119,7 +121,7 @@ impl<'a> Resolver<'a> {
     /// A resolver plans one query, since its system tables hold only the rows that this query needs.
     pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         self.described_relations.lock().await.clone_from(&query.described_relations);
-        let plan = self.plan_at_depth(query, 0).await;
+        let plan = self.plan_at_depth(&self.state, query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
     }
@@ -150,7 +152,8 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
-        self.plan_bound_view(self.bind_sql(sql, &[], BindingMode::View).await?, column_names, depth).await
+        let query = self.bind_sql(sql, &[], BindingMode::View).await?;
+        self.plan_bound_view(query, column_names, depth, LiteralSource::NewView).await
     }
 
     /// A view that is invalid under today's default names of outputs gets those of 7eb0671, which may have stored it.
@@ -161,14 +164,15 @@ impl<'a> Resolver<'a> {
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
         use ErrorKind::{AmbiguousColumn, DuplicateColumn, UndefinedColumn};
-        match self.plan_view(sql, column_names, depth).await {
+        let plan_view = |query| self.plan_bound_view(query, column_names, depth, LiteralSource::StoredView);
+        match plan_view(self.bind_sql(sql, &[], BindingMode::View).await?).await {
             Err(error) if matches!(error.kind, AmbiguousColumn | DuplicateColumn | UndefinedColumn) => {
                 let query = self.bind_sql(sql, &[], BindingMode::ReleasedView).await?;
                 // If a view that it reads has failed, each level would double the attempts.
                 if !query.references.iter().all(|reference| self.is_open(reference)) {
                     return Err(error);
                 }
-                self.plan_bound_view(query, column_names, depth).await.or(Err(error))
+                plan_view(query).await.or(Err(error))
             }
             result => result,
         }
@@ -185,20 +189,35 @@ impl<'a> Resolver<'a> {
         query: BoundQuery,
         column_names: &[String],
         depth: usize,
+        literal_source: LiteralSource,
     ) -> Result<Arc<LogicalPlan>> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let plan = self.plan_at_depth(query, depth).await?;
+        let view_state = self.build_view_state(literal_source);
+        let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| self.state.clone()));
+        let mut plan = self.plan_at_depth(&state, query, depth).await?;
         let column_names = column_names.to_vec();
-        run_planning_task(&self.state, move |state, _| {
+        run_planning_task(&state, move |state, _| {
             let names = get_column_names(&*compute_result_schema(state, &plan)?, &column_names)?;
+            if has_own_state {
+                plan = Arc::new(resolve_calls(state, Arc::unwrap_or_clone(plan)).map_err(convert_error)?);
+            }
             let columns = plan.schema().columns().into_iter().zip(names);
             let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
             let builder = LogicalPlanBuilder::from(plan).project(renamed);
             builder.and_then(LogicalPlanBuilder::build).map(Arc::new).map_err(convert_error)
         })
         .await
+    }
+
+    /// Returns the state for a view's own text, unless its literals mean the same as in the statement.
+    fn build_view_state(&self, literal_source: LiteralSource) -> Option<Arc<SessionState>> {
+        let times = self.state.config().get_extension::<SessionTimes>();
+        let times = *times.filter(|times| times.field_order != FieldOrder::default())?;
+        let mut state = SessionState::clone(&self.state);
+        state.config_mut().set_extension(Arc::new(SessionTimes { literal_source, ..times }));
+        Some(Arc::new(state))
     }
 
     async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
@@ -260,7 +279,12 @@ impl<'a> Resolver<'a> {
         Ok(Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None)))
     }
 
-    fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<Arc<LogicalPlan>>> {
+    fn plan_at_depth<'b>(
+        &'b self,
+        state: &'b Arc<SessionState>,
+        query: BoundQuery,
+        depth: usize,
+    ) -> BoxFuture<'b, Result<Arc<LogicalPlan>>> {
         async move {
             let opening = try_join_all(
                 query
@@ -269,7 +293,7 @@ impl<'a> Resolver<'a> {
                     .map(|reference| self.register_relation(reference, &query.statement, depth)),
             );
             if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
-            create_logical_plan(&self.state, query.statement).await
+            create_logical_plan(state, query.statement).await
         }
         .boxed()
     }

@@ -27,7 +27,7 @@ impl Binder<'_> {
             Expr::Literal(Scalar::Null, _) => Ok(Expr::Literal(Scalar::Null, target.clone())),
             Expr::Literal(scalar, Utf8) if target == &Utf8View => Ok(Expr::Literal(scalar, Utf8View)),
             Expr::Literal(Scalar::Text(text), Utf8) => {
-                let call = self.cast(self.resolve_relative_time::<C>(&text, target)?, target)?;
+                let call = self.cast_quoted_literal::<C>(&text, target)?;
                 Ok(Expr::Literal(evaluate_constant(&call)?, target.clone()))
             }
             Expr::Literal(..) => {

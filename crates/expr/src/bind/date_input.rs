@@ -1,8 +1,8 @@
 //! The input of dates and times that depends on the session: `today`, `now`, and the order of `01/02/03`.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar};
+use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, build_named_call, build_text_literal};
 use crate::projection::evaluate_constant;
@@ -11,20 +11,46 @@ use crate::values::datetime_input::FieldOrder;
 
 const RELATIVE_DAYS: [(&str, i128); 3] = [("yesterday", -1), ("today", 0), ("tomorrow", 1)];
 
+/// A view is planned for each reader, so its quoted dates always have the default field order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum LiteralSource {
+    #[default]
+    Statement,
+    StoredView,
+    /// A date that the session's order would read differently is refused.
+    NewView,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct DateInput {
     pub field_order: FieldOrder,
+    pub literal_source: LiteralSource,
     /// The value of `now()`. Without it, the words for relative times are invalid.
     pub now: Option<i64>,
 }
 
 impl Binder<'_> {
-    /// Returns an expression for the quoted literal `text`, whose cast to `target` does not depend on the clock.
-    pub(super) fn resolve_relative_time<C: ColumnReference>(
+    /// Returns a constant expression for the quoted literal `text` as `target`.
+    pub(super) fn cast_quoted_literal<C: ColumnReference>(
         &self,
         text: &str,
         target: &DataType,
     ) -> Result<Expr<C>> {
+        let DateInput { field_order, literal_source, .. } = self.date_input;
+        if literal_source == LiteralSource::NewView
+            && matches!(target, Date32 | Timestamp(..))
+            && field_order.reorder_fields(text) != text
+        {
+            bail!(Unsupported, "the date '{text}' in a view needs DateStyle MDY; write it as YYYY-MM-DD");
+        }
+        let field_order =
+            if literal_source == LiteralSource::Statement { field_order } else { FieldOrder::default() };
+        let binder = Binder { date_input: DateInput { field_order, ..self.date_input }, ..*self };
+        binder.cast(self.resolve_relative_time(text, target)?, target)
+    }
+
+    /// Returns an expression for the quoted literal `text`, whose cast to `target` does not depend on the clock.
+    fn resolve_relative_time<C: ColumnReference>(&self, text: &str, target: &DataType) -> Result<Expr<C>> {
         let (Some(now), Date32 | Timestamp(..) | Time64(_)) = (self.date_input.now, target) else {
             return Ok(build_text_literal(text));
         };

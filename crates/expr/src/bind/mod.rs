@@ -14,7 +14,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
-pub use self::date_input::DateInput;
+pub use self::date_input::{DateInput, LiteralSource};
 pub use self::variable_scale::{ScaleOperand, VariableScale};
 pub use self::wide::Forms;
 use crate::functions::fields::get_field_scale;

@@ -188,6 +188,12 @@ impl Binder<'_> {
             ("cast", [source, _]) if fixed.get_type(self.input_types) == Utf8View => {
                 return Ok(source.to_text(self.input_types).unwrap_or(fixed).into());
             }
+            ("to_char", [Forms { fixed: source, wide: Some(wide), .. }, template])
+                if source.get_type(self.input_types).is_floating() =>
+            {
+                let operands = vec![wide.expr.clone(), self.cast(template.fixed.clone(), &Utf8View)?];
+                return Ok(build_named_call("wide_to_char", operands, Utf8View).into());
+            }
             ("cast", [Forms { fixed: source, wide: Some(wide), .. }, _]) => {
                 return self.cast_wide(wide, &source.get_type(self.input_types), fixed).map(Forms::from);
             }

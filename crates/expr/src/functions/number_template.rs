@@ -6,6 +6,7 @@ use super::Type::{Numeric, OnlyFloat, Text};
 use super::{Overload, define_text};
 use crate::row::Row;
 use crate::text_writer::TextWriter;
+use crate::values::wide_decimal::WideDecimal;
 
 const MAX_TEMPLATE_BYTES: usize = 256;
 
@@ -21,6 +22,11 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_text("to_char real", &[OnlyFloat, Text], |row, output| write_float(row, f32::DIGITS, output))
         .mark_partial(),
 ];
+
+pub(super) fn write_wide_decimal(value: WideDecimal, template: &str, output: &mut TextWriter) -> Result<()> {
+    let template = Template::parse(template)?;
+    template.write(&value.round(template.fraction_count as i32).to_string(), output)
+}
 
 /// The template loses its fraction digits after the `digit_count` that the value's type holds.
 fn write_float(row: &Row, digit_count: u32, output: &mut TextWriter) -> Result<()> {

@@ -9,7 +9,8 @@ use num_traits::{Signed, ToPrimitive, Zero};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Boolean, Bytes, FirstArgument as Any, Numeric};
+use super::Type::{Boolean, Bytes, FirstArgument as Any, Numeric, Text};
+use super::number_template::write_wide_decimal;
 use super::{Overload, define_boolean, define_decimal, define_float, define_text, define_vectorized};
 use crate::kernels::arithmetic::check_float;
 use crate::row::Row;
@@ -102,6 +103,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .mark_overflowing(),
     define_text("wide_to_text", &[Bytes], |row, output| write!(output, "{}", read_operand(row, 0)?))
         .mark_overflowing(),
+    define_text("wide_to_char", &[Bytes, Text], |row, output| {
+        write_wide_decimal(read_operand(row, 0)?, row.get_text(1), output)
+    })
+    .mark_partial_in(&[1]),
     define_float("wide_to_float", &[Bytes], |row| {
         let value = read_operand(row, 0)?;
         let float = value.to_string().parse().expect("a decimal's text is that of a float");

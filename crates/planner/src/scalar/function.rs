@@ -137,7 +137,7 @@ impl SqlFunction {
         argument_types: &[DataType],
     ) -> Result<Expr> {
         let bind_with_order = |field_order| {
-            let date_input = Some(DateInput { field_order, now: Some(0) });
+            let date_input = Some(DateInput { field_order, now: Some(0), ..DateInput::default() });
             Self { date_input, ..self.clone() }.bind_template(literals, argument_types)
         };
         self.bind_template(literals, argument_types).or_else(|error| {

@@ -37,7 +37,7 @@ pub use lower::{convert_argument, lower_expr};
 pub use operators::build_cast as build_logical_cast;
 pub use parameters::infer_parameter_types;
 pub use plimsoll_expr::get_engine_type;
-pub use resolve::{SessionTimes, get_time_zone, resolve_types};
+pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use series::scan_table_function;
 pub use syntax::{build_call, list_arguments, rewrite_statement};
 pub use variable_scale::{

@@ -15,8 +15,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF, Subquery, lit};
-use plimsoll_expr::{DateInput, FieldOrder, get_common_type, get_engine_type, get_type_name};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, Subquery, lit};
+use plimsoll_expr::{DateInput, FieldOrder, LiteralSource, get_common_type, get_engine_type, get_type_name};
 use plimsoll_protocol::error;
 
 use super::common_type::{convert_columns, convert_expr, describe_column, describe_expr, find_common_type};
@@ -26,16 +26,22 @@ use super::wrap_error;
 use crate::projection::recompute_schema;
 
 /// What a statement's dates and times depend on, besides the time zone. It is an extension of a state's configuration.
+#[derive(Clone, Copy)]
 pub struct SessionTimes {
     pub transaction_start: SystemTime,
     pub statement_start: SystemTime,
     pub field_order: FieldOrder,
+    pub literal_source: LiteralSource,
 }
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    super::coercion::coerce_plan(resolve_calls(state, plan)?)
+}
+
+/// Applies the settings of `state` to the calls in `plan`. Those that already have settings keep them.
+pub fn resolve_calls(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let resolver = Resolver::new(state);
-    let resolve_node = |node| resolver.resolve_expressions(node).map(Transformed::yes);
-    super::coercion::coerce_plan(plan.transform_up_with_subqueries(resolve_node).data()?)
+    plan.transform_up_with_subqueries(|node| resolver.resolve_expressions(node).map(Transformed::yes)).data()
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
@@ -81,26 +87,42 @@ impl Resolver {
             let name = names.save(&expr);
             let resolved = expr.transform_down_up(
                 |expr| Ok(Transformed::yes(self.apply_session(convert_operator(expr)))),
-                |expr| self.resolve_subquery_comparison(expr, &schema).map(Transformed::yes),
+                |expr| {
+                    let expr = self.resolve_subquery_comparison(expr, &schema)?;
+                    self.check_new_literals(&expr, &schema).map(|()| Transformed::yes(expr))
+                },
             )?;
             Ok(resolved.update_data(|expr| name.restore(expr)))
         };
         recompute_schema(node.map_expressions(resolve_expr).data()?)
     }
 
+    /// Reads the quoted operands of `expr` if it is in a new view, which is stored without being run.
+    fn check_new_literals(&self, expr: &Expr, schema: &DFSchema) -> Result<()> {
+        match expr {
+            _ if self.times.literal_source != LiteralSource::NewView => Ok(()),
+            Expr::ScalarFunction(_) => expr.get_type(schema).map(drop),
+            Expr::InSubquery(InSubquery { expr: value, .. })
+            | Expr::SetComparison(SetComparison { expr: value, .. }) => value.get_type(schema).map(drop),
+            _ => Ok(()),
+        }
+    }
+
     fn apply_session(&self, mut expr: Expr) -> Expr {
         if let Expr::ScalarFunction(ScalarFunction { func: function, args: arguments }) = &mut expr
             && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
         {
-            let SessionTimes { transaction_start, statement_start, field_order } = *self.times;
+            let SessionTimes { transaction_start, statement_start, field_order, literal_source } =
+                *self.times;
             match (current.name.as_str(), &arguments[..]) {
                 ("now", []) => return build_timestamp_literal(transaction_start),
                 ("statement now", []) => return build_timestamp_literal(statement_start),
+                _ if current.date_input.is_some() => return expr,
                 _ => {}
             }
             let now = Some(convert_to_microseconds(transaction_start));
             let (name, time_zone) = (current.name.clone(), self.time_zone.clone());
-            let date_input = Some(DateInput { field_order, now });
+            let date_input = Some(DateInput { field_order, literal_source, now });
             *function = ScalarUDF::from(SqlFunction { name, time_zone, date_input }).into();
         }
         expr
