@@ -18,7 +18,7 @@ fit, but ordinary uses of the result then fail. For 5 million integers below a m
 That is how [V21's first attempt](V21-numeric-intermediates.md) failed for `power`.
 
 **Fix.** The type stays. The float is the one nearest to the exact result, now also for a standard deviation, so its shortest digits are the result wherever that
-is short, as a tie is. Rounding and exact casts read those digits, as they do a power's. The column is marked by a `VariableScale`, so that holds through subqueries and tables too.
+is short, as a tie is. Rounding, exact casts and `to_char`, which the SQL tester (a model) found missing, read those digits, as they do a power's. The column is marked by a `VariableScale`, so that holds through subqueries and tables too.
 
 **Cost.** For 5 million rows on two workers of a loaded machine, `round(n / s, 2)` with a standard deviation `s` took 1.6 s instead of 0.1 s, and `stddev` as a window function 1.6 s instead of 0.6 s.
 
