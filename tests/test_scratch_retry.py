@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.logs import list_retries
+from harness.logs import list_process_failures, list_retries
 from harness.process import wait_until
 from harness.session import raises_sqlstate, run_in_background
 from memory_fuzz.runner import AUDIT_ARGUMENT
@@ -343,3 +343,13 @@ def test_a_query_is_retried_if_another_fills_the_spill_index(tables, tmp_path):
         assert future.result() == 67
         [line] = list_retries(cluster)
         assert "too many operators spill at once" in line
+
+
+def test_a_table_writer_that_is_dropped_after_an_error_keeps_that_error(tables, tmp_path):
+    """After a row group the encoder has bytes to flush, which may overflow the buffer of its part."""
+    with Cluster(ClusterConfig(tables, 1, 1), tmp_path) as cluster:
+        for index in range(40):
+            columns = f"repeat(label, {30 + index}) AS text, 1 / (id - 45000) AS quotient, id"
+            with raises_sqlstate("22012"):
+                cluster.execute(f"CREATE TABLE failing AS SELECT {columns} FROM items")
+        assert list_process_failures(cluster) == []

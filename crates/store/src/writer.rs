@@ -270,6 +270,8 @@ impl SharedState {
 /// The attempt cannot be published without this partition, and its coordinator may be lost.
 impl Drop for SharedState {
     fn drop(&mut self) {
+        // A Parquet encoder flushes when it is dropped, which must not wait for the store on a runtime's thread.
+        self.destination.cancellation.cancel();
         if self.is_finished.load(Relaxed) || !self.is_stored(self.written_bytes.load(Relaxed)) {
             return;
         }
