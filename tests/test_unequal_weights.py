@@ -101,6 +101,23 @@ def test_answer_is_exact_with_unequal_weights(cluster, connection, tables, name,
     assert_same_rows(rows, expected_rows, ordered=name.startswith("sort"))
 
 
+@pytest.mark.parametrize("worker_count", [1, 2, 5])
+def test_answers_are_exact_on_fewer_workers_than_planned(tables, tmp_path, worker_count):
+    """A retry whose planning is slow runs its previous plan in this way."""
+    reference = use_postgres_dialect(connect_duckdb(tables))
+    config = ClusterConfig(data=tables, worker_count=worker_count, thread_count=1)
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("SET force_planned_workers = 18; SET force_runtime_filters = always")
+        for distribution, routing in [("hash", "direct"), ("hash", "relay"), ("broadcast", "relay")]:
+            connection.execute(f"SET force_distribution = {distribution}; SET force_routing = {routing}")
+            for name, sql in QUERIES.items():
+                rows, expected_rows = connection.execute(sql).fetchall(), reference.execute(sql).fetchall()
+                assert_same_rows(rows, expected_rows, ordered=name.startswith("sort"))
+        # Only a plan for several workers has an exchange.
+        assert "Receive" in str(connection.execute(f"EXPLAIN ANALYZE {QUERIES['aggregation']}").fetchall())
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
+
+
 def pause_worker(worker):
     worker.pause()
     time.sleep(PAUSE_SECONDS)

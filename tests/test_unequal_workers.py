@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
@@ -34,14 +35,15 @@ def test_query_waits_for_the_only_worker_that_it_fits_on(tmp_path):
         assert future.result() == 1000
 
 
-def test_query_avoids_two_workers_with_too_little_spill_space(tmp_path):
+@pytest.mark.parametrize("quotas", [["1MB", "1MB"], ["2MB", "8MB"]], ids=["equal", "unequal"])
+def test_query_avoids_two_workers_with_too_little_spill_space(tmp_path, quotas):
     (data := tmp_path / "data").mkdir()
     pq.write_table(pa.table({"value": pa.array(range(3_000_000))}), data / "numbers.parquet")
-    with Cluster(ClusterConfig(data, 2, 1), tmp_path) as cluster:
-        cluster.wait_for_workers([cluster.add_worker("--query-spill-quota=1MB") for _ in range(2)])
+    with Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster:
+        cluster.wait_for_workers([cluster.add_worker(f"--query-spill-quota={quota}") for quota in quotas])
         sql = "SELECT count(*) FROM (SELECT DISTINCT repeat(md5(value::text), 10) FROM numbers) AS digests"
         assert cluster.fetch_value(sql) == 3_000_000
-        assert cluster.fetch_value(USABLE_COUNT_SQL) == 4
+        assert cluster.fetch_value(USABLE_COUNT_SQL) == 3
 
 
 def test_query_that_exceeds_every_spill_quota_is_retried_at_most_once_for_each_size(tmp_path):

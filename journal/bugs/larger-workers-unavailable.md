@@ -11,7 +11,10 @@
 
 **Cost.** The error comes 20 s later if the larger worker does not return. A runaway on a mixed cluster has one attempt for each doubling of the quota.
 
-**Failed attempt.** Waiting for any listed worker delayed the error after a worker was replaced by a smaller one. A lost worker no longer counts once it has a successor.
+**Failed attempts.** The older rule, that a single small quota is a full disk, was kept at first. Two small workers were then excluded in turn, and the query failed
+with 53100 (found by the scheduler tester, a model). That rule is deleted, so a worker that starts on a full disk costs each query that spills on it an attempt.
+
+Waiting for any listed worker delayed the error after a worker was replaced by a smaller one. A lost worker no longer counts once it has a successor.
 
 **Tests.** `tests/test_unequal_workers.py` and `simulation/unequal_workers.rs`. The expected failure had required a wait of over 60 s, which the promise of 60 s rules out.
 `test_several_small_spill_quotas_are_no_fault` had required the 53400. Its successors still require that no worker is excluded.

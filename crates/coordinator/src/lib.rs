@@ -11,4 +11,6 @@ pub use cluster::{Cluster, ClusterConfig};
 pub use essential_task::spawn_essential_task;
 pub use execution::{ExecutablePlan, MergeablePlan, MergedPlan, QueryOutcome};
 pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
-pub use scheduler::{QueryStatistics, QueueLimits, SharingMode, Submission, WorkerInfo, WorkerState};
+pub use scheduler::{
+    QueryStatistics, QueueLimits, SharingMode, Submission, WorkerInfo, WorkerState, limit_plan_width,
+};

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
-use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission};
+use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
     format_plan, get_planning_budget, get_result_schema, plan_local_query, plan_query, run_planning_task,
 };
+use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::SpanKind;
@@ -224,9 +225,15 @@ impl Execution<'_> {
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
-        let replan = |shape| async move {
+        let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
+        let replan = |shape: ClusterShape| async move {
+            let planned_shape =
+                ClusterShape { worker_count: shape.worker_count.max(min_worker_count), ..shape };
             let (mut planned, budget) =
-                (plan_query(state, plan.clone(), &shape).await?, get_planning_budget(state));
+                (plan_query(state, plan.clone(), &planned_shape).await?, get_planning_budget(state));
+            if planned_shape != shape {
+                limit_plan_width(&mut planned.plan, shape.worker_count);
+            }
             planned.schema = attach_variable_scales(&planned.schema, plan);
             Ok(build_executable_plan(
                 planned,

@@ -58,6 +58,7 @@ const DEFINITIONS: &[Definition] = &[
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
     define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
     define("force_group_size", "0", Kind::Count, false),
+    define("force_planned_workers", "0", Kind::Count, false),
     define("force_routing", "off", Kind::Choice(&["off", "direct", "relay"]), false),
     define("force_runtime_filters", "off", Kind::Choice(&["off", "always", "never"]), false),
     define("idle_in_transaction_session_timeout", "0", Kind::Fixed(&["0"]), false),
@@ -177,6 +178,11 @@ impl Settings {
             Some(member_count @ 1..) => SharingMode::Forced(member_count),
             _ => SharingMode::On,
         }
+    }
+
+    /// Returns the fewest workers that a query is planned for, however many it then runs on.
+    pub fn get_min_planned_worker_count(&self) -> u32 {
+        self.values.get("force_planned_workers").and_then(|value| value.parse().ok()).unwrap_or(0)
     }
 
     pub fn are_warnings_enabled(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A query's way from submission to the start of an execution.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,9 +23,6 @@ use super::{Directive, Effect, Scheduler};
 const MAX_REQUESTING_COUNT: usize = 4;
 /// How long a short query's request keeps later ones in the fair queue. Those may fit in the reserve for small queries.
 const MAX_SHORT_BLOCKING_DURATION: Duration = Duration::from_millis(500);
-/// A user's short queries wait in the fair queue while the user has this many cheap ones in progress for each thread of
-/// the cluster. Workers do not know users, so another user's query would wait for all of a burst that had reached them.
-const MAX_CHEAP_COUNT_PER_THREAD: usize = 4;
 /// How long a query waits for the cluster to have a usable worker.
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same, while a worker only waits for its storage. A stall is reported after at most 15 s.
@@ -55,44 +52,16 @@ impl Query {
             && self.get_priority().is_some_and(|own| own.class == priority.class && own <= priority)
     }
 
-    fn is_request_stalled(&self, now: Duration) -> bool {
+    pub(super) fn is_request_stalled(&self, now: Duration) -> bool {
         self.placement
             .as_ref()
             .is_some_and(|placement| now >= placement.requested_at + MAX_SHORT_BLOCKING_DURATION)
-    }
-
-    /// Whether the query is short or medium, and uses a CPU, waits for one, or is about to start.
-    fn is_cheap_and_active(&self, now: Duration) -> bool {
-        self.get_priority().is_some_and(|priority| priority.class != QueryClass::Long)
-            && match &self.phase {
-                Phase::Requesting { .. } => !self.is_request_stalled(now),
-                Phase::Running(execution) => {
-                    now < execution.last_active_time + MIN_REPORTED_WAIT
-                        || execution.metrics.iter().any(|metrics| metrics.tasks.has_queued)
-                }
-                _ => false,
-            }
     }
 
     fn may_wait_for(&self, capacity: Capacity, membership: &Membership) -> bool {
         self.restart.capacity_wait_duration < LARGER_WORKER_WAIT_TIMEOUT
             && membership.has_listed_worker(capacity)
     }
-}
-
-/// Returns the clients of the active cheap queries of each user who has reached [`MAX_CHEAP_COUNT_PER_THREAD`]. A client
-/// is here a user's queries on the same columns, so a query on other columns does not wait for its user's burst.
-fn list_burst_clients(
-    queries: &BTreeMap<QueryId, Query>,
-    membership: &Membership,
-    now: Duration,
-) -> BTreeSet<u64> {
-    let mut client_ids = BTreeMap::<_, Vec<_>>::new();
-    for query in queries.values().filter(|query| query.is_cheap_and_active(now)) {
-        client_ids.entry(&query.submission.user_name).or_default().extend(query.client_ids.map(|[_, id]| id));
-    }
-    let max_count = MAX_CHEAP_COUNT_PER_THREAD * membership.count_threads();
-    client_ids.into_values().filter(|ids| ids.len() >= max_count).flatten().collect()
 }
 
 impl Scheduler {
@@ -160,7 +129,9 @@ impl Scheduler {
 
     /// Takes the next query of `class` from the fair queue, if it may ask for its slots.
     fn pop_queued(&mut self, class: QueryClass, now: Duration) -> Option<(QueryId, Duration)> {
-        let burst_client_ids = LazyCell::new(|| list_burst_clients(&self.queries, &self.membership, now));
+        let burst_client_ids = LazyCell::new(|| {
+            self.burst_limit.list_held_clients(self.queries.values(), self.membership.count_threads(), now)
+        });
         let is_eligible = |query_id| {
             class != QueryClass::Short
                 || self.queries[&query_id]

@@ -250,6 +250,10 @@ impl Membership {
         self.members.get(&connection).is_some_and(|member| member.registration.status.is_draining)
     }
 
+    pub fn is_stalled(&self, connection: ConnectionId) -> bool {
+        self.members[&connection].registration.status.is_storage_stalled
+    }
+
     pub fn has_member(&self, connection: ConnectionId) -> bool {
         self.members.contains_key(&connection)
     }
@@ -415,14 +419,6 @@ impl Membership {
         let mut usable = if free.len() * 2 >= reliable.len() { free } else { reliable };
         usable.truncate(self.find_minimum(&usable, |worker| worker.max_peer_count + 1).unwrap_or(0) as usize);
         usable
-    }
-
-    /// Whether one query may spill less than half as much on `worker` as on every other usable one. Several small quotas
-    /// are a property of the cluster, and not a fault.
-    pub fn has_small_spill_quota(&self, worker: ConnectionId) -> bool {
-        let get_quota = |connection| self.members[&connection].registration.status.query_spill_quota_bytes;
-        let others = self.list_usable().into_iter().filter(|other| *other != worker);
-        others.map(get_quota).min().is_some_and(|quota| get_quota(worker) < quota / SPILL_QUOTA_FACTOR)
     }
 
     /// Returns the capacity for a query that has exceeded its spill quota on `worker`.

@@ -20,6 +20,7 @@
 
 mod admission;
 mod affinity;
+mod bursts;
 mod crashes;
 mod execution;
 mod faults;
@@ -44,9 +45,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
+use bursts::BurstLimit;
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
 pub use merging::{MergeChoice, MergeRequest, SharingMode};
+pub use plan_reuse::limit_plan_width;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage, WorkerStatus,
@@ -108,6 +111,7 @@ pub struct Scheduler {
     failure_streak: Option<Range<Duration>>,
     clock: ClusterClock,
     client_activity: ClientActivity,
+    burst_limit: BurstLimit,
     /// How often a query has become available for merging.
     arrival_count: u64,
     merge_count: u64,
@@ -129,6 +133,7 @@ impl Scheduler {
             failure_streak: None,
             clock: ClusterClock::default(),
             client_activity: ClientActivity::default(),
+            burst_limit: BurstLimit::default(),
             arrival_count: 0,
             merge_count: 0,
             effects: Vec::new(),
@@ -280,6 +285,7 @@ impl Scheduler {
             self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
         }
         self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
+        self.burst_limit.expire_exemptions(now);
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
@@ -353,6 +359,7 @@ impl Scheduler {
         let mut statistics = self.queries[&query_id].build_statistics(now);
         if outcome.is_ok() {
             statistics.progress = 1.0;
+            self.burst_limit.record_completion(&self.queries[&query_id], now);
         }
         self.remove_query(query_id, outcome, statistics);
     }

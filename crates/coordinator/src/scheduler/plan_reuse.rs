@@ -38,12 +38,17 @@ impl Plan {
     fn adapt_to_workers(&self, shape: ClusterShape) -> Option<Self> {
         self.fits_workers(shape).then(|| {
             let mut plan = QueryPlan::clone(&self.decoded);
-            for stage in &mut plan.stages {
-                stage.width = stage.width.min(shape.worker_count);
-                limit_shard_counts(&mut stage.root, shape.worker_count);
-            }
+            limit_plan_width(&mut plan, shape.worker_count);
             Self::new(Arc::new(plan), shape, self.sharing_keys.clone())
         })
+    }
+}
+
+/// Makes `plan` run on at most `worker_count` workers.
+pub fn limit_plan_width(plan: &mut QueryPlan, worker_count: u32) {
+    for stage in &mut plan.stages {
+        stage.width = stage.width.min(worker_count);
+        limit_shard_counts(&mut stage.root, worker_count);
     }
 }
 

@@ -42,6 +42,8 @@ const MAX_SCRATCH_RETRY_COUNT: u32 = 8;
 /// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
 const OVERDUE_WAIT_DURATION: Duration = Duration::from_secs(15);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(40);
+/// A stall is charged to the queries that have used no CPU for this long.
+const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 /// The delay before the first retry after a storage error. It doubles with each charge.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Queries that need several workers fail once connections between responsive workers have failed for the first of these
@@ -248,15 +250,18 @@ impl Scheduler {
         {
             return;
         }
-        // A default quota follows the worker's free space, and the query may fit on the other workers.
-        let is_disk_short = is_spill_quota_error(&error) && self.membership.has_small_spill_quota(reporter);
-        let error = if is_disk_short { Error::new(ErrorKind::DiskFull, error.message) } else { error };
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
+            // A stalled worker gives up all its queries, although the hung storage may be that of only one.
+            if self.membership.is_stalled(reporter)
+                && matches!(&query.phase, Phase::Running(execution) if now < execution.last_active_time + MIN_BLOCKED_DURATION)
+            {
+                return self.restart_members(self.list_members(query_id), RestartKind::Fault, &error, now);
+            }
         } else if is_spill_quota_error(&error) {
             if self.require_capacity(query_id, self.membership.compute_larger_spill_capacity(reporter)) {
-                tracing::warn!(%query_id, %error, "retrying a query on the workers with larger spill quotas");
-                return self.requeue_alone(query_id, error.message, now);
+                // A default quota follows the worker's free space, so a full disk may be the cause.
+                return self.restart_query(query_id, RestartKind::Fault, error, now);
             }
         } else if is_storage_error(&error) {
             if error.kind == ErrorKind::SourceChanged {
@@ -304,12 +309,12 @@ impl Scheduler {
             && !self.membership.list_usable().contains(&reporter)
     }
 
-    /// Lets the workers return that an ending query has left out for a fault of the storage itself, unless another
-    /// query has evidence against the worker. If that is such a fault too, the worker returns when that query ends.
-    /// The other members of its last group only have copies of its reports.
+    /// Lets the workers return that an ending query has left out, if it has not succeeded without them or the storage
+    /// itself is suspected. A worker stays out while another query has evidence against it. The other members of this
+    /// query's last group only have copies of its reports.
     pub(super) fn withdraw_storage_faults(&mut self, query_id: QueryId, error: Option<&Error>) {
         let Query { restart, former_group_id, .. } = &self.queries[&query_id];
-        if !restart.is_storage_suspected() && !error.is_some_and(is_storage_error) {
+        if !restart.is_storage_suspected() && error.is_none() {
             return;
         }
         for &worker_id in restart.storage_reporters.keys() {

@@ -374,3 +374,37 @@ fn members_that_one_worker_denies_access_restart_before_queued_queries() {
     world.run_for(Duration::from_secs(50));
     assert!(members.iter().all(|query_id| world.records[query_id].response == Some(Ok(()))));
 }
+
+#[test]
+fn stalls_are_charged_only_to_a_query_that_was_not_computing() {
+    let mut world = start_world(1, 4);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+    for _ in 0..6 {
+        world.run_for(Duration::from_secs(2));
+        let worker = world.records[&query_id].starts.last().unwrap().1[0];
+        world.inject_fault(Fault::StallDisk(worker), Duration::from_secs(12));
+        world.run_for(Duration::from_secs(12));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+    for _ in 0..4 {
+        (0..4).for_each(|worker| world.inject_fault(Fault::StallDisk(worker), Duration::from_secs(18)));
+        world.run_for(Duration::from_secs(19));
+    }
+    assert!(get_error_message(&world.records[&query_id], ErrorKind::SpillFailure).contains("failed 4 times"));
+}
+
+#[test]
+fn a_cancelled_query_withdraws_its_storage_report() {
+    let mut world = start_world(1, 4);
+    world.inject_fault(Fault::FailStorage { worker: 1, is_denied: false }, HOUR);
+    let query_id = submit_queries(&mut world, 1, "ann", WIDE)[0];
+    while count_excluded(&world) == 0 {
+        world.step();
+    }
+    let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
+    coordinator.abandon_query(query_id, now, &mut world.records);
+    assert_eq!(count_excluded(&world), 0);
+}
