@@ -146,6 +146,13 @@ def test_variance_of_exact_numbers_is_rounded_as_a_numeric(assert_same_result, f
         assert_same_result(f"SELECT key, {outputs.format('x')} FROM {source} ORDER BY 1")
 
 
+def test_quotient_by_a_deviation_is_rounded_as_a_numeric(assert_same_result):
+    assert_same_result(
+        """SELECT floor(3.3 / stddev_pop(x))::int, floor(3.3 / stddev_pop(x)::float8)::int
+        FROM (VALUES (0.0), (2.2)) AS v (x)"""
+    )
+
+
 def test_variance_of_floats_is_rounded_as_a_float(assert_same_result):
     assert_same_result(
         """SELECT round(x) FROM (SELECT var_samp(n) FROM generate_series(1, 2) AS n

@@ -22,6 +22,9 @@ is short, as a tie is. Rounding, exact casts and `to_char`, which the SQL tester
 
 **Cost.** For 5 million rows on two workers of a loaded machine, `round(n / s, 2)` with a standard deviation `s` took 1.6 s instead of 0.1 s, and `stddev` as a window function 1.6 s instead of 0.6 s.
 
+The SQL tester (a model) reported that as a regression: `floor(v / s)` of 3 million rows takes 3.5 s instead of 0.1 s. It stays, because the float division is wrong at
+boundaries: 3.3 over a deviation of 1.1 has the floor 2. `stddev(v)::float8` takes 0.1 s. Using floats away from a boundary needs an error bound for each operation, and was not tried.
+
 **Open.** The type, the text, the last digits, which PostgreSQL rounds at the scale of a quotient, and a tie after a `UNION`, another aggregate or a column of arithmetic on the result.
 
 ## `sum(real)`
