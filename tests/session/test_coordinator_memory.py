@@ -59,8 +59,7 @@ def test_readers_of_a_large_history_stay_within_the_budget(cluster, resources):
             assert not any(
                 executor.map(lambda session, request: session.exchange_messages(request), sessions, requests)
             )
-    # The history itself, its unsaved segments and the program are outside the budget.
-    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES + (400 << 20)
+    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES
 
 
 def test_large_history_is_read_on_the_workers(cluster):

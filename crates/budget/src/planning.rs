@@ -62,6 +62,18 @@ struct Usage {
     last_plan: Option<PlanUsage>,
 }
 
+/// glibc keeps freed pages that lie below a live block, and a statement on another arena cannot reuse them.
+#[cfg(target_env = "gnu")]
+impl Drop for Usage {
+    fn drop(&mut self) {
+        const MIN_TRIMMED_BYTES: usize = 32 << 20;
+        if self.peak_heap_bytes >= MIN_TRIMMED_BYTES {
+            // SAFETY: the call has no precondition, and releases only free pages.
+            PLANNING_THREADS.spawn_blocking(|| unsafe { libc::malloc_trim(0) });
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct PlanUsage {
     /// What the plan added to the statement's heap in the end, and at most while it was made.

@@ -41,6 +41,8 @@ pub struct LocalExecutor {
     executor: Executor,
     pool: Arc<MemoryPool>,
     permits: Semaphore,
+    /// Compiling a plan copies its constants outside the pool, so plans with many run one at a time.
+    large_plan_permits: Semaphore,
 }
 
 impl LocalExecutor {
@@ -63,7 +65,12 @@ impl LocalExecutor {
             storage,
             store,
         });
-        Ok(Self { executor, pool, permits: Semaphore::new(MAX_RUNNING_COUNT) })
+        Ok(Self {
+            executor,
+            pool,
+            permits: Semaphore::new(MAX_RUNNING_COUNT),
+            large_plan_permits: Semaphore::new(1),
+        })
     }
 
     /// Returns `None` if the query needs the cluster.
@@ -78,6 +85,10 @@ impl LocalExecutor {
         {
             return Ok(None);
         }
+        let _large_plan_permit = match plan.fixed_memory_bytes as usize > POOL_BYTES / MAX_RUNNING_COUNT {
+            true => Some(self.large_plan_permits.acquire().await),
+            false => None,
+        };
         let _permit = self.permits.acquire().await;
         let attempt_id = AttemptId { query_id: QueryId(0), attempt: 0 };
         let parts = match tokio::time::timeout(TIMEOUT, self.run_stages(attempt_id, plan)).await {
