@@ -191,10 +191,19 @@ def test_parameter_values_do_not_change_the_described_columns(cluster):
         ("SELECT 0.75 UNION VALUES (%s)", None),
         ("SELECT * FROM unnest(ARRAY[%s])", None),
         ("SELECT price FROM (SELECT 0.75 AS price WHERE %s > 1) t", 2),
+        ("SELECT price, price * %s FROM (SELECT 0.75 AS price) t", 2),
     ],
 )
 def test_scale_is_described_unless_a_parameter_may_decide_it(connection, sql, expected_scale):
     assert connection.execute(sql, [Decimal("1.1")]).description[0].scale == expected_scale
+
+
+@pytest.mark.parametrize(
+    ("items", "expected_scales"), [("a, b * %s, *", [2, None, 2, 1]), ("a, *, b * %s", [2, None, None, None])]
+)
+def test_scales_beside_a_parameter_and_a_wildcard(connection, items, expected_scales):
+    cursor = connection.execute(f"SELECT {items} FROM (SELECT 0.75 AS a, 0.5 AS b) t", [Decimal("1.1")])
+    assert [column.scale for column in cursor.description] == expected_scales
 
 
 def test_described_scale_cannot_change_in_a_statement_with_parameters(cluster):

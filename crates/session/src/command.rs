@@ -6,6 +6,8 @@ use plimsoll_pgformat::RowFormat;
 use plimsoll_protocol::execution::{QueryId, UserPriority};
 use plimsoll_store::Role;
 
+use crate::ParameterizedColumns;
+
 #[derive(Clone, Debug)]
 pub struct Statement {
     pub sql: Arc<str>,
@@ -69,7 +71,7 @@ pub enum Command {
 pub struct Query {
     pub(crate) sql: Arc<str>,
     pub(crate) parameter_count: usize,
-    pub(crate) has_output_parameter: bool,
+    pub(crate) parameterized_columns: ParameterizedColumns,
 }
 
 #[derive(Clone, Debug)]

@@ -51,6 +51,7 @@ pub use self::delivery_status::SendingGuard;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::namespace::{CATALOG_NAME, USER_SCHEMA};
+pub use self::parameter_types::ParameterizedColumns;
 pub use self::parser::spelling::mask_misread_text;
 pub use self::relations::{RelationInfo, RelationPattern};
 pub use self::rows::RowStream;

@@ -1,10 +1,11 @@
 //! The types of parameters that a client leaves to the server. Drivers encode each value for the type reported.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeFrom};
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableFactor, Visit, Visitor};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
@@ -13,18 +14,45 @@ use crate::binding::{BindingMode, count_parameters};
 use crate::resolver::{Purpose, Resolver};
 use crate::{Session, Statement};
 
-impl Statement {
-    /// Returns whether the value of a parameter may decide the precision and scale of a column.
-    pub fn has_output_parameter(&self) -> bool {
-        self.command.get_query().is_some_and(|query| query.has_output_parameter)
+/// The columns of a result whose precision and scale may depend on the value of a parameter.
+#[derive(Clone, Debug, Default)]
+pub struct ParameterizedColumns {
+    indexes: Arc<[usize]>,
+    /// From this index on, all columns count.
+    open_range: Option<RangeFrom<usize>>,
+}
+
+impl ParameterizedColumns {
+    pub(crate) fn analyze_query(mut tree: Box<ast::Query>) -> Self {
+        let items = match &mut *tree.body {
+            SetExpr::Select(select) => std::mem::take(&mut select.projection),
+            _ => Vec::new(),
+        };
+        if tree.visit(&mut OutputParameterFinder).is_break() {
+            return Self { open_range: Some(0..), ..Self::default() };
+        }
+        let indexes: Arc<[_]> =
+            (0..items.len()).filter(|&index| count_parameters(&items[index]) > 0).collect();
+        // The index of an item is that of its column only up to the first wildcard.
+        let is_wildcard =
+            |item: &_| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+        let wildcard_index = items.iter().position(is_wildcard).filter(|index| indexes.last() >= Some(index));
+        Self { indexes, open_range: wildcard_index.map(|index| index..) }
+    }
+
+    pub fn contains_index(&self, index: usize) -> bool {
+        self.indexes.binary_search(&index).is_ok()
+            || self.open_range.as_ref().is_some_and(|range| range.contains(&index))
     }
 }
 
-/// Returns whether a parameter is in a select list, in `VALUES` or in a table function, at any depth.
-pub fn has_output_parameter(tree: &ast::Query) -> bool {
-    tree.visit(&mut OutputParameterFinder).is_break()
+impl Statement {
+    pub fn get_parameterized_columns(&self) -> ParameterizedColumns {
+        self.command.get_query().map(|query| query.parameterized_columns.clone()).unwrap_or_default()
+    }
 }
 
+/// Stops at a parameter in a select list, in `VALUES` or in a table function, at any depth.
 struct OutputParameterFinder;
 
 fn find_parameter(node: &impl Visit) -> ControlFlow<()> {

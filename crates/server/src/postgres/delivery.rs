@@ -72,22 +72,23 @@ impl Connection {
             (Description::Always, None) => return self.writer.queue_message(NoData::new()),
             (_, Some(schema)) => schema,
         };
-        let fields = schema.fields().iter().zip(expand_formats(codes, schema.fields().len())?).map(
-            |(field, format)| {
-                let (value_type, modifier) =
-                    (get_postgres_type(field.data_type()), columns.get_modifier(field));
-                let name = field.name().replace('\0', " ");
-                FieldDescription::new(
-                    name,
-                    0,
-                    0,
-                    value_type.oid(),
-                    get_type_size(&value_type),
-                    modifier,
-                    format as i16,
-                )
-            },
-        );
+        let fields =
+            schema.fields().iter().zip(expand_formats(codes, schema.fields().len())?).enumerate().map(
+                |(index, (field, format))| {
+                    let (value_type, modifier) =
+                        (get_postgres_type(field.data_type()), columns.get_modifier(index, field));
+                    let name = field.name().replace('\0', " ");
+                    FieldDescription::new(
+                        name,
+                        0,
+                        0,
+                        value_type.oid(),
+                        get_type_size(&value_type),
+                        modifier,
+                        format as i16,
+                    )
+                },
+            );
         self.writer.queue_message(RowDescription::new(fields.collect()))
     }
 

@@ -7,6 +7,7 @@ use arrow::datatypes::{Field, Schema};
 use parking_lot::Mutex;
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_session::ParameterizedColumns;
 
 use super::delivery::Description;
 
@@ -18,17 +19,21 @@ pub struct DescribedColumns {
     /// Shared by a statement and its portals: JDBC reuses the description of one portal for the later ones.
     statement_hash: Arc<Mutex<Option<u64>>>,
     portal_hash: Option<u64>,
-    /// Whether the precision and scale of a column can depend on the value of a parameter. They are then not sent.
-    omits_modifiers: bool,
+    /// Their precision and scale are not sent.
+    parameterized_columns: ParameterizedColumns,
 }
 
 impl DescribedColumns {
-    pub fn new(omits_modifiers: bool) -> Self {
-        Self { omits_modifiers, ..Self::default() }
+    pub fn new(parameterized_columns: ParameterizedColumns) -> Self {
+        Self { parameterized_columns, ..Self::default() }
     }
 
-    pub fn get_modifier(&self, field: &Field) -> i32 {
-        if self.omits_modifiers { -1 } else { get_type_modifier(field.data_type()) }
+    pub fn get_modifier(&self, index: usize, field: &Field) -> i32 {
+        if self.parameterized_columns.contains_index(index) {
+            -1
+        } else {
+            get_type_modifier(field.data_type())
+        }
     }
 
     /// Returns the state of a new portal of this statement.
@@ -39,8 +44,8 @@ impl DescribedColumns {
     /// Records `schema` if the client is told of it. Otherwise fails if the client was told of other columns.
     pub fn record_or_verify(&mut self, description: Description, schema: Option<&Schema>) -> Result<()> {
         let mut hasher = DefaultHasher::new();
-        for field in schema.iter().flat_map(|schema| schema.fields()) {
-            let modifier = self.get_modifier(field);
+        for (index, field) in schema.iter().flat_map(|schema| schema.fields()).enumerate() {
+            let modifier = self.get_modifier(index, field);
             (field.name(), get_postgres_type(field.data_type()).oid(), modifier).hash(&mut hasher);
         }
         let hash = hasher.finish();

@@ -92,8 +92,7 @@ impl Connection {
         }
         let statement = statements.pop().map(Arc::new);
         let parameter_count = statement.as_ref().map_or(0, |statement| statement.count_parameters());
-        let has_output_parameter =
-            statement.as_ref().is_some_and(|statement| statement.has_output_parameter());
+        let parameterized_columns = statement.as_deref().map(Statement::get_parameterized_columns);
         let mut parameter_types: Vec<_> =
             parse.type_oids.iter().map(|&oid| Type::from_oid(oid).unwrap_or(Type::UNKNOWN)).collect();
         parameter_types.resize(parameter_count.max(parameter_types.len()), Type::UNKNOWN);
@@ -114,7 +113,7 @@ impl Connection {
             PreparedStatement {
                 statement,
                 parameter_types,
-                described_columns: DescribedColumns::new(has_output_parameter),
+                described_columns: DescribedColumns::new(parameterized_columns.unwrap_or_default()),
                 byte_count,
                 charge: Arc::new(charge),
             },

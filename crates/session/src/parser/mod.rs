@@ -17,7 +17,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 use self::tokens::Tokens;
 use crate::binding::count_parameters;
 use crate::command::{Command, Query, Statement};
-use crate::parameter_types::has_output_parameter;
+use crate::parameter_types::ParameterizedColumns;
 use crate::settings::parse_boolean;
 use crate::{Identity, Session};
 
@@ -77,8 +77,11 @@ fn parse_query(sql: &str) -> Result<Query> {
     }
     let tree = parse_tree(sql)?;
     let parameter_count = count_parameters(&*tree);
-    let has_output_parameter = parameter_count > 0 && has_output_parameter(&tree);
-    Ok(Query { sql: sql.into(), parameter_count, has_output_parameter })
+    let parameterized_columns = match parameter_count {
+        0 => ParameterizedColumns::default(),
+        _ => ParameterizedColumns::analyze_query(tree),
+    };
+    Ok(Query { sql: sql.into(), parameter_count, parameterized_columns })
 }
 
 fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result<()> {
