@@ -1,5 +1,6 @@
 """An upload through a proxy that buffers it may be slow, but may not hang."""
 
+import math
 import re
 import socket
 import threading
@@ -93,6 +94,16 @@ def test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation(mini
         retry_sql = f"SELECT retry_reason FROM system.queries WHERE query_id = '{query_id}'"
         wait_until(lambda: cluster.fetch_value(retry_sql), "the second query is retried", 120)
         assert time.monotonic() - start_time < 60
+
+
+def test_cancelled_querys_lost_upload_fails_no_later_one(minio, tmp_path):
+    proxy, sql = UploadProxy(minio.port, 1 << 20), "CREATE TABLE digests AS " + DIGESTS_SQL.format(300)
+    with start_proxied_worker(minio, proxy, tmp_path) as cluster, cluster.connect() as connection:
+        with run_in_background(connection, sql):
+            assert proxy.has_hung.wait(30)
+        proxy.min_hung_bytes = math.inf
+        connection.execute(sql)
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
 
 
 def test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute(minio, tmp_path):

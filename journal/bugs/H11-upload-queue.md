@@ -32,3 +32,6 @@ worker's queries restart at once. The test is `test_upload_that_times_out_restar
 **The deadline was removed.** A cancelled upload now finishes the chunk in flight on a task of its own, and keeps its turn until the answer or the timeout. The
 waiting uploads therefore see what they would have seen without the cancellation. The task deletes a part that it has created too late. The cost is that the next
 upload waits for up to 5 MiB that nobody needs. The script became `test_cancellation_on_a_slow_link_fails_no_queued_upload[large]`.
+
+**A regression of that**, found by the store tester (a model). One lost request of a cancelled query delayed and then failed the next upload. The chunk now runs on only
+while an upload has waited for over 15 s, and is otherwise abandoned after 3 s. The test is `test_cancelled_querys_lost_upload_fails_no_later_one`.

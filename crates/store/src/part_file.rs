@@ -24,7 +24,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// Only the leading partitions store a part inline, which bounds a manifest's size.
 const INLINE_PARTITION_COUNT: u32 = 32;
 /// A cancelled writer waits this long for its request, which could otherwise take effect after its parts are deleted.
-const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn build_cancellation_error() -> Error {
     error!(Cancelled, "the query attempt was cancelled")

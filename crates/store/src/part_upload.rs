@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
@@ -12,14 +14,17 @@ use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_storage::Location;
+use plimsoll_storage::access::AccessTracker;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::part_file::Destination;
+use crate::part_file::{CANCELLATION_TIMEOUT, Destination};
 use crate::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
 const CHUNK_BYTES: u64 = 5 << 20;
+/// After a longer wait, an upload's own timeout of up to 42 s would end over a minute after the store began to hang.
+const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
 
 /// A part of the HTTP client's error for a timeout. `object_store` has no variant for it.
 const TIMEOUT_MESSAGE: &str = "no answer within";
@@ -32,10 +37,13 @@ pub fn is_upload_timeout(error: &Error) -> bool {
 }
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
-///
-/// It holds the store's latest failure and its time. The uploads that were waiting then fail with it, since each would
-/// otherwise wait for its own timeout in turn.
-pub(crate) type UploadQueue = Mutex<Option<(Instant, Error)>>;
+#[derive(Default)]
+pub(crate) struct UploadQueue {
+    /// The store's latest failure and its time. The uploads that were waiting then fail with it, since each would
+    /// otherwise wait for its own timeout in turn.
+    last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    waits: AccessTracker,
+}
 
 pub(crate) struct StagedPart<'a> {
     pub destination: &'a Destination,
@@ -56,8 +64,8 @@ struct Upload {
 }
 
 impl Upload {
-    /// It must run to its end even if the query is cancelled: only its answer or its timeout tells the waiting uploads
-    /// whether the link is slow or the store hangs.
+    /// If the query is cancelled, this goes on while another upload has waited for over [`MAX_SHORT_WAIT`]. Only the
+    /// answer or the timeout tells that one whether the link is slow or the store hangs.
     async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
         let Self { destination, location, multipart, probes, last_failure } = &mut self;
         let request = async {
@@ -72,9 +80,17 @@ impl Upload {
                 None => Ok(()),
             }
         };
+        let abandonment = async {
+            destination.cancellation.cancelled().await;
+            sleep(CANCELLATION_TIMEOUT).await;
+            while destination.store.upload_queue.waits.get_stall_duration() > MAX_SHORT_WAIT {
+                sleep(CANCELLATION_TIMEOUT).await;
+            }
+        };
         let outcome = tokio::select! {
             biased;
             outcome = request => outcome,
+            () = abandonment => Ok(()),
             source = probes => Err(source),
         };
         if let Err(source) = outcome {
@@ -98,7 +114,9 @@ impl Upload {
 impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
         let (store, start_time) = (&self.destination.store, Instant::now());
-        let last_failure = store.upload_queue.clone().lock_owned().await;
+        let wait = store.upload_queue.waits.start_access();
+        let last_failure = store.upload_queue.last_failure.clone().lock_owned().await;
+        drop(wait);
         self.destination.check_cancellation()?;
         if let Some((_, error)) = last_failure.as_ref().filter(|(time, _)| *time > start_time) {
             return Err(error.clone());
