@@ -8,6 +8,8 @@
 
 **Fix.** A stored view that fails for a repeated, ambiguous or missing column is planned again with the names of 7eb0671. 73f8706 could not serve such a view, so nobody has seen other names.
 
+The same retry serves a view of 73f8706 with `oid, oid::regclass`, which [the fix of nested ids](nested-regclass-shows-id.md) had broken. The tester of that fix (a model) found it.
+
 **No fix is possible for the rest.** 73f8706 has served the other views under the new names, and the catalog does not record which release their users have seen. `CREATE OR REPLACE VIEW` with aliases repairs such a view.
 
 **Tests.** `test_view_that_needs_the_names_of_7eb0671_has_them` in `tests/session/test_store_upgrade.py`, and `tests/known_bugs/P13_upgrade_renames_view_columns.py`, which is expected to fail.

@@ -68,6 +68,8 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
             "SELECT \"case\", date FROM (SELECT CASE WHEN true THEN 1 END::int, DATE '2020-01-01'::text) t",
             ["case", "date"],
         ),
+        ("SELECT oid, oid::regclass FROM pg_class", ["oid", "max"]),
+        ("SELECT atttypid, atttypid::regtype FROM pg_attribute", ["atttypid", "case"]),
         # 73f8706 has served this view, under its own names.
         ("SELECT CASE WHEN true THEN 1 END::int, 2::bigint", ["int4", "int8"]),
     ],

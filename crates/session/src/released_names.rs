@@ -1,5 +1,6 @@
 //! Release 7eb0671 gave a cast the name of a cast, typed literal or CASE inside it, and a CASE the name of such an ELSE.
-//! A view that it stored may be valid only under those names.
+//! It and 73f8706 named a cast of a column to `regclass` or `regtype` after its expansion. A view that they stored may be
+//! valid only under those names.
 
 use std::ops::ControlFlow;
 
@@ -31,7 +32,11 @@ impl VisitorMut for Namer {
 fn derive_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => derive_name(inner),
-        Expr::Cast { expr, data_type, .. } => derive_name(expr).or_else(|| Some(derive_type_name(data_type))),
+        Expr::Cast { expr, data_type, .. } => match (derive_type_name(data_type).as_str(), &**expr) {
+            ("regclass", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => Some("max".into()),
+            ("regtype", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => Some("case".into()),
+            (type_name, _) => derive_name(expr).or_else(|| Some(type_name.into())),
+        },
         Expr::Case { else_result, .. } => {
             else_result.as_deref().and_then(derive_name).or(Some("case".into()))
         }
