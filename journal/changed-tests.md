@@ -79,3 +79,14 @@ Reviewed from 73f8706 to 3497725 by the memory fixer (a model), before it change
 | `test_memory_audit.py`, the others | Only additions. One was an expected failure that was not strict | As strict. That one is a regular test now |
 | `memory_fuzz/runner.py` | A refusal was any error of class 53 or 54. It must now be of one of four kinds, and recur on the idle cluster. Panics, coordinators' exits and failed passes count | Stricter. The tolerance, the 2 s, the 120 s and the first worker's size are the same |
 | `memory_fuzz/__main__.py` | It also fails on too many refusals | Stricter |
+
+## From 3497725 to 32040ee
+
+Three testers (models) read these, and wrote none of them. The rest in their areas were as strict or stricter, among them the fault check, which lost its exemption for a frozen store.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_several_small_spill_quotas_are_no_fault` | Deleted. `test_unequal_workers.py` permits two attempts where it had one | It required the 53400 that is now [fixed](bugs/larger-workers-unavailable.md) by a retry |
+| `test_operations.py` | It waits for the last log line | [A thread](bugs/blocked-log.md) now writes the log. The assertions are the same |
+| `scan/tables.rs` | Two calls say that there is a column list | They no longer cover an earlier release's definition with other than partition columns |
+| `test_unequal_weights.py` | The weights are set with `--reported-speed`, and one test throttles a worker | The answers are checked more strictly. Slightly weaker: none under measured weights, and 1 of 3 workers is throttled instead of 2 of 18 ([Q2](bugs/Q2-timing.md)) |

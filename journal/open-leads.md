@@ -6,10 +6,21 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
+- A store that 7eb0671 left under a bare mount point has no `probe`, and a coordinator started on it despite its record of the mount. Seen once.
+- A view's time without a zone follows the reader's session, where PostgreSQL fixes it at the creation.
+- `'today -1'::date` gives today. Under `DMY`, `'12/003/03'` has the year 3. An interval's tie of half a microsecond can round the other way than in PostgreSQL.
+- `ROLLUP (s::text, s)` of a `text` column has two keys, where PostgreSQL has one.
 
 ## Hangs and failures
 
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
+- A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded. A small worker that restarts at a
+  lost large worker's address erases that one's capacity.
+- A hung state directory may block the checks of mounts.
+- A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
+- A subquery in a `LEFT JOIN`'s condition is sometimes not guarded by an earlier term that has a subquery. `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.
+- Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
+- `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic. So is a forced shared pass of self-joins that exclude a hot key on opposite sides: `sharing_fuzz` seed 54 takes 57 s of CPU time, of its 120 s.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 
 ## Intended
@@ -22,7 +33,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Checks
 
 - The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
-- Not run on the fixes: the tests on two cores.
 
 ## Not reproduced
 

@@ -12,7 +12,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.proxy import Proxy, SharedRateLimit, forward_bytes, start_thread
-from harness.session import run_in_background
+from harness.session import raises_sqlstate, run_in_background
 
 DIGESTS_SQL = "SELECT md5(a || '-' || b) FROM generate_series(1, 1000) a, generate_series(1, {}) b"
 
@@ -175,3 +175,18 @@ def test_cancellation_on_a_slow_link_fails_no_queued_upload(minio, tmp_path, row
         first.cancel_safe()
         assert future.result(90).statusmessage == f"SELECT {row_count}"
         assert fetch_status(cluster, query_id, "attempt_count") == 1
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
+def test_upload_timeout_on_the_only_worker_spares_a_query_that_uploads_nothing(minio, tmp_path):
+    sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
+    endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
+    with (
+        start_proxied_worker(minio, UploadProxy(minio.port, 100_000), tmp_path, thread_count=1) as cluster,
+        cluster.connect("ann") as connection,
+        run_in_background(connection, endless_sql) as (query_id, _),
+    ):
+        with raises_sqlstate("58030"):
+            cluster.execute(f"CREATE TABLE digests AS {DIGESTS_SQL.format(30)}")
+        if fetch_status(cluster, query_id, "attempt_count") > 1:
+            pytest.fail("the other query was restarted")

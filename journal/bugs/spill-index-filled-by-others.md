@@ -11,3 +11,6 @@ Without that wait, all such queries could fail and start again together.
 
 **Tests.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/test_scratch_retry.py`, and
 `a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.
+
+**Open (N4)**, from the tester of this fix (a model). The retry asks for all scratch, so it waits for as long as any other long query runs on the worker. Before the fix it failed
+instead. Its script in `tests/known_bugs/` is expected to fail.

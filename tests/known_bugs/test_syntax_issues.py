@@ -37,3 +37,24 @@ def test_range_join_stays_behind_a_condition_on_both_tables(empty_cluster):
         JOIN (SELECT n / 1000 + 1, n, n + 1 FROM generate_series(1, 200) n) z (k, low, high)
         ON p.k <> z.k AND p.s::int BETWEEN z.low AND z.high"""
     assert empty_cluster.fetch_rows(sql) == [(200,)]
+
+
+@pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
+def test_simple_case_of_a_volatile_value_guards_a_subquery(empty_cluster):
+    sql = """SELECT CASE a + (random() * 0)::int WHEN 1 THEN (SELECT 10 / a) WHEN 2 THEN 0 END
+        FROM (VALUES (0), (1)) t (a) ORDER BY a"""
+    assert empty_cluster.fetch_rows(sql) == [(None,), (10,)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT (SELECT r::text FROM shown) FROM (SELECT 'shown'::regclass AS r) a",
+        "SELECT r::text FROM unnest(ARRAY['shown'::regclass]) r",
+        "SELECT r::text FROM (shown JOIN (SELECT 1 AS id, 'shown'::regclass AS r) b USING (id)) j",
+    ],
+)
+def test_text_of_a_passed_regclass_is_its_name(empty_cluster, sql):
+    empty_cluster.execute("CREATE TABLE IF NOT EXISTS shown AS SELECT 1 AS id")
+    assert empty_cluster.fetch_value(sql) == "shown"
