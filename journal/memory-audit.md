@@ -139,3 +139,14 @@ The failures of the second run:
 
 One worker drained and exited on a SIGTERM that the fuzzer had not sent. In 13 clusters a short query took over 2 s. Twelve repeats of seeds 400390 to 400399 did
 not show their 32 s again: the slowest took 7.6 s, and 5.9 s with cee5c46.
+
+## Runs with tables, exports, shared passes and mixed workers
+
+Neither had a wrong result, an abort or a timeout, and neither was clean. The machine was heavily loaded.
+
+| Seeds | Code | Correct | Refused | Failed | Short queries over 2 s |
+|---|---|---|---|---|---|
+| 510000 to 514999 | efdab14, before a rebase | 4,938 | 61 | 1, fixed in a4b024a | One, of 2.18 s |
+| 520000 to 524999 | e45a16c with the change of a4b024a | 4,936 | 62 | 2, [still open](bugs/more-threads-hold-a-larger-page.md) | One, of 2.09 s |
+
+The second also found [a panic](bugs/dropped-table-writer-panics.md), which is fixed.

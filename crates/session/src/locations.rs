@@ -39,9 +39,9 @@ impl Locations {
         let writable =
             normalize_roots("--export-location", exports, &[Overlap::Reserved, Overlap::Unreserved]).await?;
         let readable = [&data[..], &external, &writable].concat();
-        for url in readable.iter().filter(|url| is_local(url)).cloned() {
+        for url in readable.iter().filter(|url| is_local(url)) {
             // This records the location's mount before its first use, which reports any error.
-            let storage = store.get_storage().clone();
+            let (storage, url) = (store.get_storage().clone(), url.clone());
             tokio::spawn(async move { storage.describe_file(&url).await });
         }
         Ok(Self {
