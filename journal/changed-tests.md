@@ -90,3 +90,14 @@ Three testers (models) read these, and wrote none of them. The rest in their are
 | `test_operations.py` | It waits for the last log line | [A thread](bugs/blocked-log.md) now writes the log. The assertions are the same |
 | `scan/tables.rs` | Two calls say that there is a column list | They no longer cover an earlier release's definition with other than partition columns |
 | `test_unequal_weights.py` | The weights are set with `--reported-speed`, and one test throttles a worker | The answers are checked more strictly. Slightly weaker: none under measured weights, and 1 of 3 workers is throttled instead of 2 of 18 ([Q2](bugs/Q2-timing.md)) |
+
+## From 32040ee to 7756642
+
+Three further testers (models) read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_scopes_and_guards.py` | A guarded range join's answer became a check of its plan | It follows an [undone fix](bugs/range-join-ignores-guard.md). The answer is an expected failure |
+| `test_slow_uploads.py` | The workers have 1 GB instead of 200 MB | The assertions are the same |
+| `test_coordinator_memory.py` | The allowance of 400 MiB over the budget is gone | Stricter |
+| `test_postgres_values.py` | One date was dropped from the `YMD` case | Restored |

@@ -7,6 +7,8 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
 - A store that 7eb0671 left under a bare mount point has no `probe`, and a coordinator started on it despite its record of the mount. Seen once.
+- Not re-examined: the 72 probes that [differ from PostgreSQL](../docs/sql-checks.md), a window's `ORDER BY 1` under grouping sets ([names](name-resolution.md)), and the
+  [raw message sequences](client-protocols.md) that differ.
 - A view's time without a zone follows the reader's session, where PostgreSQL fixes it at the creation.
 - `'today -1'::date` gives today. Under `DMY`, `'12/003/03'` has the year 3. An interval's tie of half a microsecond can round the other way than in PostgreSQL.
 - `ROLLUP (s::text, s)` of a `text` column has two keys, where PostgreSQL has one.
@@ -16,6 +18,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded. A small worker that restarts at a
   lost large worker's address erases that one's capacity.
+- An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - A subquery in a `LEFT JOIN`'s condition is sometimes not guarded by an earlier term that has a subquery. `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.

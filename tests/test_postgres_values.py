@@ -182,7 +182,10 @@ def test_relative_time_needs_no_cast(assert_same_result, condition):
 @pytest.mark.parametrize(
     ("style", "texts"),
     [
-        ("'ISO, YMD'", ["01/02/03", "99-1-8 10:00+03", "99-Jan-08", "8 Jan 1999", "20260301", "231221"]),
+        (
+            "'ISO, YMD'",
+            ["01/02/03", "99-1-8 10:00+03", "99-Jan-08", "8 Jan 1999", "20260301", "231221", "2026-03-01"],
+        ),
         ("ISO, European", ["01/02/03", "13.02.2024 10:00", "08-Jan-99", "Jan 8, 1999", "2026-03-01"]),
         ("dmy; SET DateStyle = iso", ["31/12/2024", "991221 10:00"]),
         ("dmy; SET DateStyle = 'US'", ["12/31/2024"]),

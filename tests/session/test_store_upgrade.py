@@ -70,6 +70,11 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
         ),
         ("SELECT oid, oid::regclass FROM pg_class", ["oid", "max"]),
         ("SELECT atttypid, atttypid::regtype FROM pg_attribute", ["atttypid", "case"]),
+        pytest.param(
+            "SELECT oid::regclass FROM pg_class",
+            ["max"],
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"),
+        ),
         # 73f8706 has served this view, under its own names.
         ("SELECT CASE WHEN true THEN 1 END::int, 2::bigint", ["int4", "int8"]),
     ],
