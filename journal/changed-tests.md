@@ -98,6 +98,8 @@ Three further testers (models) read these.
 | Test | Change | Verdict |
 |---|---|---|
 | `test_scopes_and_guards.py` | A guarded range join's answer became a check of its plan | It follows an [undone fix](bugs/range-join-ignores-guard.md). The answer is an expected failure |
-| `test_slow_uploads.py` | The workers have 1 GB instead of 200 MB | The assertions are the same |
+| `test_slow_uploads.py` | The old case of the slow link got 1 GB instead of 200 MB | Restored |
+| `test_unequal_workers.py` | One normal worker instead of two, and unequal quotas | It no longer covers a retry across several large workers |
+| `test_full_store.py` | It waits for a complete reserve before the kill | A kill before that is no longer covered |
 | `test_coordinator_memory.py` | The allowance of 400 MiB over the budget is gone | Stricter |
 | `test_postgres_values.py` | One date was dropped from the `YMD` case | Restored |

@@ -19,6 +19,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded. A small worker that restarts at a
   lost large worker's address erases that one's capacity.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
+- `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. One cheap query exempts its client's burst for 3 s (`bursts.rs`). A worker with a tiny
+  spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - A subquery in a `LEFT JOIN`'s condition is sometimes not guarded by an earlier term that has a subquery. `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.

@@ -153,15 +153,19 @@ def test_slow_answers_to_probes_are_no_stall(minio, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("row_count", "cancel_bytes"), [(10, 3_200_000), (125_000, 4_200_000)], ids=["small", "large"]
+    ("row_count", "cancel_bytes", "cap_bytes"),
+    [(10, 3_200_000, 200_000_000), (125_000, 4_200_000, 10**9)],
+    ids=["small", "large"],
 )
-def test_cancellation_on_a_slow_link_fails_no_queued_upload(minio, tmp_path, row_count, cancel_bytes):
+def test_cancellation_on_a_slow_link_fails_no_queued_upload(
+    minio, tmp_path, row_count, cancel_bytes, cap_bytes
+):
     """The first query's chunk takes 35 s, so the second's upload has had no answer for over 15 s."""
     proxy = SlowLinkProxy(minio.port)
     sql = "CREATE TABLE {} AS SELECT md5(n::text) FROM generate_series(1, {}) n"
-    # Under a smaller cap, the second query would wait for memory instead of its turn to upload.
+    # Under a smaller cap, a large second query would wait for memory instead of its turn to upload.
     with (
-        start_proxied_worker(minio, proxy, tmp_path, memory_cap_bytes=10**9) as cluster,
+        start_proxied_worker(minio, proxy, tmp_path, memory_cap_bytes=cap_bytes) as cluster,
         ExitStack() as stack,
     ):
         first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
