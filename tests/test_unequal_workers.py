@@ -14,11 +14,49 @@ from harness.session import raises_sqlstate
 USABLE_COUNT_SQL = "SELECT count(*) FROM system.workers WHERE state = 'active' AND weight > 0"
 
 
-def test_query_waits_for_the_only_worker_that_it_fits_on(tmp_path):
-    (data := tmp_path / "data").mkdir()
-    table = pa.table({"body": [f"{index:08}" * 125 for index in range(98_000)]})
-    options = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": len(table)}
+def write_page_table(directory, row_count):
+    """Return a new data directory whose table `pages` has one Parquet page of `row_count` kB."""
+    (data := directory / "data").mkdir()
+    table = pa.table({"body": [f"{index:08}" * 125 for index in range(row_count)]})
+    options = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": row_count}
     pq.write_table(table, data / "pages.parquet", compression="gzip", **options)
+    return data
+
+
+def add_worker(cluster, thread_count, memory_cap_bytes):
+    cluster.config = replace(cluster.config, thread_count=thread_count, memory_cap_bytes=memory_cap_bytes)
+    cluster.wait_for_workers([worker := cluster.add_worker()])
+    return worker
+
+
+@pytest.mark.parametrize("distribution", ["off", "hash"])
+@pytest.mark.parametrize(
+    "sizes",
+    [[(1, 158_000_000), (16, 252_000_000)], [(1, 200_000_000), (4, 135_000_000)]],
+    ids=["smaller_pool", "fewer_threads"],
+)
+def test_page_moves_to_the_worker_that_holds_it(tmp_path, sizes, distribution):
+    """The first worker has the larger pool, and the second more static scratch. Only one holds the page."""
+    with Cluster(ClusterConfig(write_page_table(tmp_path, 98_000), 0), tmp_path) as cluster:
+        for size in sizes:
+            add_worker(cluster, *size)
+        with cluster.connect(options=f"-cforce_distribution={distribution}") as connection:
+            # Placement rotates over the workers.
+            for _ in range(4):
+                assert connection.execute("SELECT max(length(body)) FROM pages").fetchall() == [(1000,)]
+
+
+def test_page_that_fits_nowhere_is_tried_at_most_once_for_each_size(tmp_path):
+    with Cluster(ClusterConfig(write_page_table(tmp_path, 98_000), 2, 1, 150_000_000), tmp_path) as cluster:
+        for _ in range(2):
+            add_worker(cluster, 4, 135_000_000)
+        with raises_sqlstate("53200", "but the worker has"):
+            cluster.execute("SELECT max(length(body)) FROM pages")
+        assert cluster.fetch_value("SELECT attempt_count FROM system.queries") == 2
+
+
+def test_query_waits_for_the_only_worker_that_it_fits_on(tmp_path):
+    data = write_page_table(tmp_path, 98_000)
     with (
         ThreadPoolExecutor() as executor,
         Cluster(ClusterConfig(data, 2, 1, 110_000_000), tmp_path) as cluster,

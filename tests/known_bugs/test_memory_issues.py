@@ -2,9 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
-from dataclasses import replace
 
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -84,14 +82,3 @@ def test_cancelled_member_releases_its_plan(cluster, tmp_path):
             wait_until(lambda: cluster.fetch_value(reserved_sql) < 10_000_000, "the plan is released", 30)
         except TimeoutError as error:
             raise BugReproduced from error
-
-
-@pytest.mark.xfail(raises=psycopg.errors.OutOfMemory, strict=True, reason="a known issue")
-def test_page_moves_to_a_worker_with_a_smaller_pool_and_more_threads(cluster, tmp_path):
-    """The page needs about 100 MB. The pools have about 84 and 72 MB, and the static scratch 13 and 107."""
-    config = ClusterConfig(cluster.config.data, 1, 1, 158_000_000)
-    with Cluster(config, tmp_path / "mixed") as mixed:
-        mixed.config = replace(config, thread_count=16, memory_cap_bytes=252_000_000)
-        mixed.wait_for_workers([mixed.add_worker()])
-        # Placement rotates over the workers.
-        assert [mixed.fetch_value("SELECT max(length(body)) FROM pages") for _ in range(3)] == [1000] * 3

@@ -58,9 +58,9 @@ impl Query {
             .is_some_and(|placement| now >= placement.requested_at + MAX_SHORT_BLOCKING_DURATION)
     }
 
-    fn may_wait_for(&self, capacity: Capacity, membership: &Membership) -> bool {
+    fn may_wait_for(&self, insufficient: &[Capacity], membership: &Membership) -> bool {
         self.restart.capacity_wait_duration < LARGER_WORKER_WAIT_TIMEOUT
-            && membership.has_listed_worker(capacity)
+            && membership.has_listed_worker(insufficient)
     }
 }
 
@@ -155,10 +155,10 @@ impl Scheduler {
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
                 let larger;
-                let (usable, shape) = if query.restart.required_capacity == Capacity::default() {
+                let (usable, shape) = if query.restart.insufficient_capacities.is_empty() {
                     (&usable, shape)
                 } else {
-                    larger = self.membership.list_usable_with(query.restart.required_capacity);
+                    larger = self.membership.list_usable_with(&query.restart.insufficient_capacities);
                     (&larger, self.membership.get_shape(&larger))
                 };
                 !plan.suits_workers(shape)
@@ -211,15 +211,15 @@ impl Scheduler {
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        let capacity = query.restart.required_capacity;
-        if self.membership.has_healthy_worker(capacity) {
+        let insufficient = &query.restart.insufficient_capacities;
+        if self.membership.has_healthy_worker(insufficient) {
             query.restart.capacity_wait_duration = Duration::ZERO;
-        } else if capacity != Capacity::default() && query.may_wait_for(capacity, &self.membership) {
+        } else if !insufficient.is_empty() && query.may_wait_for(insufficient, &self.membership) {
             let placement = query.placement.take();
             self.set_phase(query_id, Phase::AwaitingLargerWorker);
             return self.release_slots(placement);
         }
-        let usable = self.membership.list_usable_with(capacity);
+        let usable = self.membership.list_usable_with(insufficient);
         let shape = self.membership.get_shape(&usable);
         let is_delayed = query.is_retry_delayed(now);
         let is_rejoin_expected = query.restart.pending.as_ref().is_some_and(|restart| {
@@ -251,27 +251,27 @@ impl Scheduler {
         }
     }
 
-    /// Keeps a query that does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
-    /// The result is that of [`Self::require_capacity`].
-    pub(super) fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
+    /// Keeps a query whose minimum does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
+    /// The result is that of [`Self::exclude_capacity`].
+    fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
         let pool_bytes =
-            self.membership.find_minimum(workers, |worker| worker.pool_bytes + 1).unwrap_or(u64::MAX);
-        self.require_capacity(query_id, Capacity { pool_bytes, spill_quota_bytes: 0 })
+            self.membership.find_minimum(workers, |worker| worker.pool_bytes).unwrap_or(u64::MAX);
+        self.exclude_capacity(query_id, Capacity { pool_bytes, ..Capacity::MAX })
     }
 
-    /// Keeps a query off the workers that lack `capacity`. Returns false, and does nothing, if it is a group or has no
-    /// such worker to use or wait for. So after `true` it is placed only on larger workers, unless its wait for them
-    /// expires, which bounds a query's placements and retries.
-    pub(super) fn require_capacity(&mut self, query_id: QueryId, capacity: Capacity) -> bool {
+    /// Keeps a query off the workers that have no more than `capacity`. Returns false, and does nothing, if it is a group
+    /// or has no other worker to use or wait for. So after `true` it is placed only on larger workers, unless its wait for
+    /// them expires, which bounds a query's placements and retries.
+    pub(super) fn exclude_capacity(&mut self, query_id: QueryId, capacity: Capacity) -> bool {
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        let capacity = capacity.compute_union(query.restart.required_capacity);
+        let insufficient = [&query.restart.insufficient_capacities[..], &[capacity]].concat();
         if query.is_group()
-            || !(self.membership.has_healthy_worker(capacity)
-                || query.may_wait_for(capacity, &self.membership))
+            || !(self.membership.has_healthy_worker(&insufficient)
+                || query.may_wait_for(&insufficient, &self.membership))
         {
             return false;
         }
-        query.restart.required_capacity = capacity;
+        query.restart.insufficient_capacities = insufficient;
         query.merging.max_member_count = 1;
         true
     }

@@ -34,7 +34,7 @@ impl Scheduler {
                     return;
                 };
                 let stage = execution.driver.get_scan_stage(scan);
-                self.fail_execution(query_id, Some(stage), error, now);
+                self.fail_execution(query_id, None, Some(stage), error, now);
                 self.revisit_waiting(now);
             }
         }

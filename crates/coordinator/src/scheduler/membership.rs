@@ -59,23 +59,27 @@ pub struct WorkerInfo {
     pub spill_bytes: u64,
 }
 
-/// What a worker can give one query, or what a query requires of each of its workers.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// What a worker can give one query. Its threads count because its static scratch grows with them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Capacity {
     pub pool_bytes: u64,
+    pub thread_count: u32,
     pub spill_quota_bytes: u64,
 }
 
 impl Capacity {
-    pub fn compute_union(self, other: Self) -> Self {
-        Self {
-            pool_bytes: self.pool_bytes.max(other.pool_bytes),
-            spill_quota_bytes: self.spill_quota_bytes.max(other.spill_quota_bytes),
-        }
+    pub const MAX: Self = Self { pool_bytes: u64::MAX, thread_count: u32::MAX, spill_quota_bytes: u64::MAX };
+
+    fn covers(self, other: Self) -> bool {
+        self.pool_bytes >= other.pool_bytes
+            && self.thread_count >= other.thread_count
+            && self.spill_quota_bytes >= other.spill_quota_bytes
     }
 
-    fn covers(self, required: Self) -> bool {
-        self.compute_union(required) == self
+    /// Whether this has more of some resource than each of `insufficient`, so that a query may fit although it did
+    /// not fit in those.
+    fn exceeds_all(self, insufficient: &[Self]) -> bool {
+        !insufficient.iter().any(|other| other.covers(self))
     }
 }
 
@@ -128,8 +132,8 @@ impl Member {
     }
 
     fn get_capacity(&self) -> Capacity {
-        let Registration { pool_bytes, status, .. } = self.registration;
-        Capacity { pool_bytes, spill_quota_bytes: status.query_spill_quota_bytes }
+        let Registration { pool_bytes, thread_count, status, .. } = self.registration;
+        Capacity { pool_bytes, thread_count, spill_quota_bytes: status.query_spill_quota_bytes }
     }
 
     fn is_healthy(&self) -> bool {
@@ -391,7 +395,7 @@ impl Membership {
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
         let lost = self.lost.values().map(|lost| lost.info.clone());
-        let reliable = self.list_reliable(Capacity::default());
+        let reliable = self.list_reliable(&[]);
         let build_info = |(connection, member): (_, &Member)| {
             member.build_info(reliable.binary_search(connection).is_ok())
         };
@@ -401,17 +405,17 @@ impl Membership {
     /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most,
     /// and so are those past any worker's limit on peers.
     pub fn list_usable(&self) -> Vec<ConnectionId> {
-        self.list_usable_with(Capacity::default())
+        self.list_usable_with(&[])
     }
 
-    /// Like [`Self::list_usable`], among the workers that have `capacity` if one of those is healthy. If all of
+    /// Like [`Self::list_usable`], among the workers that exceed `insufficient` if one of those is healthy. If all of
     /// those are left out for slowness or faults, some are used nevertheless.
-    pub fn list_usable_with(&self, capacity: Capacity) -> Vec<ConnectionId> {
-        let mut reliable = self.list_reliable(Capacity::default());
-        if capacity != Capacity::default() && self.has_healthy_worker(capacity) {
-            reliable.retain(|connection| self.members[connection].get_capacity().covers(capacity));
+    pub fn list_usable_with(&self, insufficient: &[Capacity]) -> Vec<ConnectionId> {
+        let mut reliable = self.list_reliable(&[]);
+        if !insufficient.is_empty() && self.has_healthy_worker(insufficient) {
+            reliable.retain(|connection| self.members[connection].get_capacity().exceeds_all(insufficient));
             if reliable.is_empty() {
-                reliable = self.list_reliable(capacity);
+                reliable = self.list_reliable(insufficient);
             }
         }
         let is_free = |connection: &ConnectionId| !self.members[connection].registration.status.is_occupied;
@@ -421,15 +425,31 @@ impl Membership {
         usable
     }
 
-    /// Returns the capacity for a query that has exceeded its spill quota on `worker`.
-    pub fn compute_larger_spill_capacity(&self, worker: ConnectionId) -> Capacity {
+    /// Returns the capacity that is insufficient for a query that has exceeded its spill quota on `worker`.
+    pub fn compute_insufficient_spill_capacity(&self, worker: ConnectionId) -> Capacity {
         let quota_bytes = self.members[&worker].get_capacity().spill_quota_bytes;
-        Capacity { pool_bytes: 0, spill_quota_bytes: quota_bytes.saturating_mul(SPILL_QUOTA_FACTOR).max(1) }
+        let spill_quota_bytes = quota_bytes.saturating_mul(SPILL_QUOTA_FACTOR).saturating_sub(1);
+        Capacity { spill_quota_bytes, ..Capacity::MAX }
     }
 
-    /// Returns the healthy workers that have `capacity`, less enough of them that no reported fault lies within the rest.
-    fn list_reliable(&self, capacity: Capacity) -> Vec<ConnectionId> {
-        let is_candidate = |member: &Member| member.is_healthy() && member.get_capacity().covers(capacity);
+    /// Returns the capacity that is insufficient for a query on `workers` that has lacked memory on `reporter`: that of
+    /// the smallest one with no more pool and no more threads. The others may hold a plan that is made without that one.
+    pub fn compute_insufficient_memory_capacity(
+        &self,
+        workers: &[ConnectionId],
+        reporter: ConnectionId,
+    ) -> Capacity {
+        let get_memory_capacity =
+            |worker| Capacity { spill_quota_bytes: u64::MAX, ..self.members[worker].get_capacity() };
+        let reported = get_memory_capacity(&reporter);
+        let smaller = workers.iter().map(get_memory_capacity).filter(|capacity| reported.covers(*capacity));
+        smaller.fold(reported, Capacity::min)
+    }
+
+    /// Returns the healthy workers that exceed `insufficient`, less enough of them that no reported fault lies within the rest.
+    fn list_reliable(&self, insufficient: &[Capacity]) -> Vec<ConnectionId> {
+        let is_candidate =
+            |member: &Member| member.is_healthy() && member.get_capacity().exceeds_all(insufficient);
         let healthy = self.members.iter().filter(|(_, member)| is_candidate(member));
         let excluded = self.faults.list_excluded(healthy.clone().count(), |worker_id| {
             self.find_connection(worker_id).is_some_and(|connection| is_candidate(&self.members[&connection]))
@@ -438,14 +458,20 @@ impl Membership {
         reliable.map(|(connection, _)| *connection).collect()
     }
 
-    pub fn has_healthy_worker(&self, capacity: Capacity) -> bool {
-        self.members.values().any(|member| member.is_healthy() && member.get_capacity().covers(capacity))
+    pub fn has_healthy_worker(&self, insufficient: &[Capacity]) -> bool {
+        self.members
+            .values()
+            .any(|member| member.is_healthy() && member.get_capacity().exceeds_all(insufficient))
     }
 
-    /// Whether a worker in any state has `capacity`. One that is lost may return, unless it has been replaced.
-    pub fn has_listed_worker(&self, capacity: Capacity) -> bool {
+    /// Whether a worker in any state exceeds `insufficient`. One that is lost may return, unless it has been replaced.
+    pub fn has_listed_worker(&self, insufficient: &[Capacity]) -> bool {
         let lost = self.lost.values().filter_map(|lost| lost.capacity);
-        self.members.values().map(Member::get_capacity).chain(lost).any(|listed| listed.covers(capacity))
+        self.members
+            .values()
+            .map(Member::get_capacity)
+            .chain(lost)
+            .any(|listed| listed.exceeds_all(insufficient))
     }
 
     /// Describes `workers` by the smallest of them. Returns `None` if there are none.

@@ -20,7 +20,7 @@ impl Scheduler {
             matches!(query.phase, Phase::Planning { .. }) && self.is_restart_overdue(query)
         }) {
             let query = self.queries.get_mut(&query_id).expect("a restarted query exists");
-            let usable = self.membership.list_usable_with(query.restart.required_capacity);
+            let usable = self.membership.list_usable_with(&query.restart.insufficient_capacities);
             let adapted = (query.plan.as_ref().zip(self.membership.get_shape(&usable)))
                 .and_then(|(plan, shape)| plan.adapt_to_workers(shape));
             if adapted.is_some() {

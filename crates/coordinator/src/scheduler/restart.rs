@@ -69,9 +69,9 @@ pub(super) struct RestartState {
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
-    /// The query is known not to fit on a worker that has less.
-    pub required_capacity: Capacity,
-    /// How long it has waited for a worker with that capacity, counted in ticks.
+    /// The query is known not to fit on a worker that has no more than one of these.
+    pub insufficient_capacities: Vec<Capacity>,
+    /// How long it has waited for a larger worker, counted in ticks.
     pub capacity_wait_duration: Duration,
 }
 
@@ -259,7 +259,8 @@ impl Scheduler {
                 return self.restart_members(self.list_members(query_id), RestartKind::Fault, &error, now);
             }
         } else if is_spill_quota_error(&error) {
-            if self.require_capacity(query_id, self.membership.compute_larger_spill_capacity(reporter)) {
+            if self.exclude_capacity(query_id, self.membership.compute_insufficient_spill_capacity(reporter))
+            {
                 // A default quota follows the worker's free space, so a full disk may be the cause.
                 return self.restart_query(query_id, RestartKind::Fault, error, now);
             }
@@ -284,7 +285,7 @@ impl Scheduler {
                     .and_modify(|member| member.restart.crashes.unreachable = unreachable);
             }
         }
-        self.fail_execution(query_id, stage, error, now);
+        self.fail_execution(query_id, Some(reporter), stage, error, now);
     }
 
     /// Leaves out a worker that has reported a storage error. Returns whether the query runs alone, and other workers
@@ -331,9 +332,11 @@ impl Scheduler {
     }
 
     /// Restarts the members that need `stage`, or ends them if another execution would fail in the same way.
+    /// `reporter` is `None` for an error of the coordinator.
     pub(super) fn fail_execution(
         &mut self,
         query_id: QueryId,
+        reporter: Option<ConnectionId>,
         stage: Option<StageId>,
         mut error: Error,
         now: Duration,
@@ -375,14 +378,20 @@ impl Scheduler {
                     now,
                 );
             }
-        } else if !self.retry_with_scratch(query_id, &error, now) {
+        } else if !reporter.is_some_and(|reporter| self.retry_with_scratch(query_id, reporter, &error, now)) {
             self.end_query(query_id, Err(self.queries[&query_id].restart.choose_final_error(&error)), now);
         }
     }
 
     /// Places a query that has failed for memory again: alone, and with the scratch that it lacked or else on larger
     /// workers. Returns whether it did.
-    fn retry_with_scratch(&mut self, query_id: QueryId, error: &Error, now: Duration) -> bool {
+    fn retry_with_scratch(
+        &mut self,
+        query_id: QueryId,
+        reporter: ConnectionId,
+        error: &Error,
+        now: Duration,
+    ) -> bool {
         let query = self.queries.get_mut(&query_id).expect("a failed query exists");
         let (Phase::Running(execution), Some(placement), ErrorKind::OutOfMemory) =
             (&query.phase, &query.placement, error.kind)
@@ -398,8 +407,9 @@ impl Scheduler {
             restart.scratch = restart.scratch.compute_union(refused);
             restart.scratch_retry_count += u32::from(!refused.is_contended);
         } else {
-            let workers = placement.connections.clone();
-            if !self.exclude_smallest_workers(query_id, &workers) {
+            let capacity =
+                self.membership.compute_insufficient_memory_capacity(&placement.connections, reporter);
+            if !self.exclude_capacity(query_id, capacity) {
                 return false;
             }
         }
@@ -434,7 +444,8 @@ impl Scheduler {
             affected.retain(|unit_id| self.list_members(*unit_id).iter().all(may_move));
         }
         affected.retain(|unit_id| {
-            let usable = self.membership.list_usable_with(self.queries[unit_id].restart.required_capacity);
+            let usable =
+                self.membership.list_usable_with(&self.queries[unit_id].restart.insufficient_capacities);
             workers.iter().any(|worker| usable.binary_search(worker).is_err())
         });
         for unit_id in affected {
