@@ -8,10 +8,13 @@
 
 **Fix.** A stored view that fails for a repeated, ambiguous or missing column is planned again with the names of 7eb0671. 73f8706 could not serve such a view, so nobody has seen other names.
 
-The same retry serves a view of 73f8706 with `oid, oid::regclass`, which [the fix of nested ids](nested-regclass-shows-id.md) had broken. The tester of that fix (a model) found it.
+The views that it reads get those names too, but only inside it.
 
-**Open.** A view with only `oid::regclass` still plans, so its column changes from `max` to `oid`, and a view over it fails. The next tester (a model) found that. A fix to try is to
-keep the released name in every view that does not record a newer release. One case of the test below is expected to fail.
+**A regression against 73f8706.** [The fix of nested ids](nested-regclass-shows-id.md) renamed `oid::regclass` from `max` to `oid`, so a stored view with `oid, oid::regclass` failed, and so did one that read
+`max` from another. Two testers of that fix (models) found these. A new view now records `has_standard_names`, and every other view has the names of 73f8706.
+
+**Failed attempts.** The retry alone missed a view that still plans under the new name. The first table of released names renamed `(SELECT n + 1)::int`, and `1::oid` outside catalog queries.
+Reading 502 generated views with the binaries of 73f8706, and again after an upgrade, showed that.
 
 **No fix is possible for the rest.** 73f8706 has served the other views under the new names, and the catalog does not record which release their users have seen. `CREATE OR REPLACE VIEW` with aliases repairs such a view.
 

@@ -70,25 +70,38 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
         ),
         ("SELECT oid, oid::regclass FROM pg_class", ["oid", "max"]),
         ("SELECT atttypid, atttypid::regtype FROM pg_attribute", ["atttypid", "case"]),
-        pytest.param(
-            "SELECT oid::regclass FROM pg_class",
-            ["max"],
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"),
-        ),
+        ("SELECT oid::regclass FROM pg_class", ["max"]),
+        ("SELECT atttypid::regtype FROM pg_attribute", ["case"]),
+        ("SELECT oid::regclass::text FROM pg_class; SELECT max FROM v0", ["max"]),
+        ("SELECT 'series'::regclass, format_type(23, -1)::text, 1::oid", ["max", "text", "int8"]),
+        ("SELECT (SELECT n + 1)::int, 1::oid, 'a'::name FROM series", ["?column?", "oid", "name"]),
+        ('SELECT CASE WHEN true THEN 1 END::int; SELECT * FROM v0; SELECT "case" FROM v1', ["case"]),
         # 73f8706 has served this view, under its own names.
         ("SELECT CASE WHEN true THEN 1 END::int, 2::bigint", ["int4", "int8"]),
     ],
 )
 def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql, names):
     copy_released_store("released_store", store, None)
-    definition = {"kind": "view", "sql": sql, "column_names": [], "dependencies": []}
-    change = {"change": "set_relation", "name": "v", "relation": {"owner": "admin", "definition": definition}}
-    store.write_object(f"catalog/{13:020}", encode_document("catalog", {"nonce": 1, "changes": [change]}))
-    with (
-        start_cluster(admin_password="admin-password", worker_count=1) as cluster,
-        cluster.connect() as connection,
-    ):
-        assert [column.name for column in connection.execute("TABLE v").description] == names
+    changes = []
+    for index, view_sql in enumerate(sql.split("; ")):
+        definition = {"kind": "view", "sql": view_sql, "column_names": [], "dependencies": []}
+        relation = {"owner": "admin", "definition": definition}
+        changes.append({"change": "set_relation", "name": f"v{index}", "relation": relation})
+    store.write_object(f"catalog/{13:020}", encode_document("catalog", {"nonce": 1, "changes": changes}))
+    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+        assert fetch_column_names(cluster, changes[-1]["name"]) == names
+
+
+def test_new_view_has_standard_names_after_a_restart(start_cluster):
+    with start_cluster(worker_count=0) as cluster:
+        cluster.execute("CREATE VIEW v AS SELECT oid::regclass, reltype::regtype FROM pg_class")
+    with start_cluster(worker_count=1) as cluster:
+        assert fetch_column_names(cluster, "v") == ["oid", "reltype"]
+
+
+def fetch_column_names(cluster, relation):
+    with cluster.connect() as connection:
+        return [column.name for column in connection.execute(f"TABLE {relation}").description]
 
 
 def copy_released_store(name, store, omitted_prefix):

@@ -45,8 +45,8 @@ pub use scalar::{
     list_variable_scales, resolve_calls, restore_variable_scales, type_null_columns,
 };
 pub use sql::{
-    MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan, derive_type_name,
-    normalize_name, parse_sql,
+    DEFAULT_NAME, MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan,
+    derive_name, derive_type_name, normalize_name, parse_sql,
 };
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;

@@ -116,12 +116,14 @@ impl Execution<'_> {
                     dependencies.push(reference.table().to_owned());
                 }
             }
-            let column_names = target.column_names.clone();
-            self.add_relation(
-                target,
-                Definition::View { sql: query.sql.to_string(), column_names, renamed_columns, dependencies },
-            )
-            .await?;
+            let definition = Definition::View {
+                sql: query.sql.to_string(),
+                column_names: target.column_names.clone(),
+                renamed_columns,
+                dependencies,
+                has_standard_names: true,
+            };
+            self.add_relation(target, definition).await?;
         }
         Ok("CREATE VIEW".into())
     }

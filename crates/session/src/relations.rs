@@ -186,6 +186,7 @@ impl Session {
                     column_names: vec![],
                     renamed_columns: vec![],
                     dependencies: vec![],
+                    has_standard_names: true,
                 };
                 let relation = Relation { owner: CATALOG_NAME.into(), definition };
                 infos.push(RelationInfo { id, name: name.into(), relation, schema });

@@ -1,18 +1,39 @@
-//! Release 7eb0671 gave a cast the name of a cast, typed literal or CASE inside it, and a CASE the name of such an ELSE.
-//! It and 73f8706 named a cast of a column to `regclass` or `regtype` after its expansion. A view that they stored may be
-//! valid only under those names.
+//! The default names of outputs in earlier releases, which the views that they stored keep.
+//!
+//! Both named an expression after its catalog macros were expanded. 7eb0671 also gave a cast the name of a cast, typed
+//! literal or CASE inside it, and a CASE the name of such an ELSE.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Select, SelectItem, VisitMut, VisitorMut};
-use plimsoll_planner::{choose_name, derive_type_name};
+use plimsoll_planner::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, list_arguments};
 
-/// Gives each output of `query` that has no alias the name that 7eb0671 gave it.
-pub fn apply_released_names(query: &mut ast::Query) {
-    _ = query.visit(&mut Namer);
+use crate::pg_catalog::is_catalog_relation;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Release {
+    /// 7eb0671.
+    First,
+    /// 73f8706.
+    Second,
 }
 
-struct Namer;
+/// Gives each output of `query` that has no alias the name that `release` gave it.
+pub fn apply_released_names(query: &mut ast::Query, release: Release) {
+    let (mut has_relations, mut reads_catalog) = (false, false);
+    _ = ast::visit_relations(query, |name| {
+        has_relations = true;
+        reads_catalog |= is_catalog_relation(name);
+        ControlFlow::<()>::Continue(())
+    });
+    _ = query.visit(&mut Namer { release, translates_types: reads_catalog || !has_relations });
+}
+
+struct Namer {
+    release: Release,
+    /// Whether `release` replaced types such as `oid` and `name` in this query.
+    translates_types: bool,
+}
 
 impl VisitorMut for Namer {
     type Break = ();
@@ -20,7 +41,10 @@ impl VisitorMut for Namer {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
-                && let Some(name) = derive_name(expr).filter(|name| *name != choose_name(expr))
+                && !matches!(expr, Expr::Function(_) | Expr::Identifier(_))
+                && let Name::Inherited(name) | Name::Fallback(name) =
+                    self.derive_name(expr).unwrap_or(Name::Fallback(DEFAULT_NAME.into()))
+                && name != choose_name(expr)
             {
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
             }
@@ -29,17 +53,77 @@ impl VisitorMut for Namer {
     }
 }
 
-fn derive_name(expr: &Expr) -> Option<String> {
-    match expr {
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => derive_name(inner),
-        Expr::Cast { expr, data_type, .. } => match (derive_type_name(data_type).as_str(), &**expr) {
-            ("regclass", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => Some("max".into()),
-            ("regtype", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => Some("case".into()),
-            (type_name, _) => derive_name(expr).or_else(|| Some(type_name.into())),
-        },
-        Expr::Case { else_result, .. } => {
-            else_result.as_deref().and_then(derive_name).or(Some("case".into()))
+enum Name {
+    /// An enclosing cast or CASE has it too.
+    Inherited(String),
+    /// Since 73f8706, an enclosing cast or CASE has its own name instead.
+    Fallback(String),
+}
+
+impl Namer {
+    fn derive_name(&self, expr: &Expr) -> Option<Name> {
+        let inherit_name = |operand: Option<&Expr>, fallback: &str| {
+            let name = operand.and_then(|operand| self.derive_name(operand));
+            let name =
+                name.filter(|name| self.release == Release::First || matches!(name, Name::Inherited(_)));
+            name.or_else(|| Some(Name::Fallback(fallback.into())))
+        };
+        match expr {
+            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => self.derive_name(inner),
+            Expr::Cast { expr, data_type, .. } if !self.translates_types => {
+                inherit_name(Some(expr), &derive_type_name(data_type))
+            }
+            Expr::Cast { expr, data_type, .. } => {
+                match (derive_type_name(data_type).trim_start_matches("pg_catalog."), &**expr) {
+                    ("regtype", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => {
+                        inherit_name(None, "case")
+                    }
+                    ("regclass" | "regtype", _) => Some(Name::Inherited("max".into())),
+                    ("name" | "regproc" | "regnamespace", _) => inherit_name(Some(expr), "text"),
+                    ("oid", _) => inherit_name(Some(expr), "int8"),
+                    ("\"char\"", _) => inherit_name(Some(expr), "varchar"),
+                    (type_name, _) => inherit_name(Some(expr), type_name),
+                }
+            }
+            Expr::Case { else_result, .. } => inherit_name(else_result.as_deref(), "case"),
+            Expr::CompoundFieldAccess { .. } if choose_name(expr) == "current_schemas" => {
+                inherit_name(None, "case")
+            }
+            Expr::TypedString(_) | Expr::Interval(_) => Some(Name::Fallback(choose_name(expr))),
+            Expr::Function(function) => match choose_name(expr).as_str() {
+                "pg_get_userbyid" | "pg_get_viewdef" | "to_regclass" | "to_regtype" => {
+                    Some(Name::Inherited("max".into()))
+                }
+                "format_type" | "pg_encoding_to_char" => inherit_name(None, "case"),
+                "array_to_string" if self.translates_types => {
+                    inherit_name(list_arguments(function)?.first(), "text")
+                }
+                name if is_listed(name, SIZE_MACROS) => inherit_name(None, "int8"),
+                name if is_listed(name, TEXT_MACROS) => inherit_name(None, "text"),
+                name if is_listed(name, UNNAMED_FUNCTIONS) => None,
+                name => Some(Name::Inherited(name.into())),
+            },
+            Expr::Identifier(Ident { quote_style: None, .. })
+                if ["current_role", "current_schema"].contains(&&*choose_name(expr)) =>
+            {
+                None
+            }
+            _ => derive_name(expr).map(Name::Inherited),
         }
-        _ => Some(choose_name(expr)).filter(|name| name != "?column?"),
     }
+}
+
+/// The macros that expanded to `NULL::bigint`.
+const SIZE_MACROS: &str = "pg_relation_size pg_table_size pg_total_relation_size pg_database_size";
+/// The macros that expanded to `NULL::text`.
+const TEXT_MACROS: &str = "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef \
+    pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence";
+/// The macros and session functions that expanded to a literal or an operator.
+const UNNAMED_FUNCTIONS: &str = "pg_size_pretty pg_is_in_recovery pg_type_is_visible pg_function_is_visible \
+    pg_collation_is_visible pg_table_is_visible has_database_privilege has_schema_privilege has_table_privilege \
+    has_column_privilege has_any_column_privilege current_user session_user current_role user current_catalog \
+    current_database current_schema pg_backend_pid version current_setting array_upper";
+
+fn is_listed(name: &str, names: &str) -> bool {
+    names.split(' ').any(|listed| listed == name)
 }

@@ -34,6 +34,7 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
+use crate::released_names::Release;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
@@ -153,29 +154,74 @@ impl<'a> Resolver<'a> {
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
         let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        self.plan_bound_view(query, column_names, depth, LiteralSource::NewView).await
+        self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::NewView).await
     }
 
-    /// A view that is invalid under today's default names of outputs gets those of 7eb0671, which may have stored it.
-    async fn plan_stored_view(
+    /// Plans a view that an earlier release stored. It has the default names of 73f8706, unless it is invalid under
+    /// those: 73f8706 then never served it, and it has those of 7eb0671.
+    async fn plan_released_view(
         &self,
         sql: &str,
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
         use ErrorKind::{AmbiguousColumn, DuplicateColumn, UndefinedColumn};
-        let plan_view = |query| self.plan_bound_view(query, column_names, depth, LiteralSource::StoredView);
-        match plan_view(self.bind_sql(sql, &[], BindingMode::View).await?).await {
+        let query = self.bind_sql(sql, &[], BindingMode::ReleasedView(Release::Second)).await?;
+        match self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::StoredView).await {
             Err(error) if matches!(error.kind, AmbiguousColumn | DuplicateColumn | UndefinedColumn) => {
-                let query = self.bind_sql(sql, &[], BindingMode::ReleasedView).await?;
-                // If a view that it reads has failed, each level would double the attempts.
-                if !query.references.iter().all(|reference| self.is_open(reference)) {
-                    return Err(error);
-                }
-                plan_view(query).await.or(Err(error))
+                let state = self.build_first_release_state()?;
+                self.plan_first_release_view(&state, sql, column_names, depth).await.or(Err(error))
             }
             result => result,
         }
+    }
+
+    /// Returns a state whose schema of users' relations is empty, for [`Self::plan_first_release_view`] to fill.
+    fn build_first_release_state(&self) -> Result<Arc<SessionState>> {
+        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+        for name in self.schemas.schema_names() {
+            let shared = self.schemas.schema(&name).filter(|_| name != USER_SCHEMA);
+            let schema = shared.unwrap_or_else(|| Arc::new(MemorySchemaProvider::new()));
+            schemas.register_schema(&name, schema).map_err(convert_error)?;
+        }
+        catalogs.register_catalog(CATALOG_NAME.into(), schemas);
+        let mut state = SessionState::clone(&self.state);
+        state.register_catalog_list(Arc::new(catalogs));
+        Ok(Arc::new(state))
+    }
+
+    /// Plans a view, and the released views that it reads, with the names of 7eb0671. It opens no relation: if one
+    /// has failed to open, each level of views would double the attempts.
+    fn plan_first_release_view<'b>(
+        &'b self,
+        state: &'b Arc<SessionState>,
+        sql: &'b str,
+        column_names: &'b [String],
+        depth: usize,
+    ) -> BoxFuture<'b, Result<Arc<LogicalPlan>>> {
+        async move {
+            let query = self.bind_sql(sql, &[], BindingMode::ReleasedView(Release::First)).await?;
+            for reference in &query.references {
+                if !self.is_open(reference) {
+                    bail!(UndefinedTable, "relation \"{reference}\" is not open");
+                }
+                let get_schema =
+                    |state: &SessionState| state.schema_for_ref(reference.clone()).map_err(convert_error);
+                let (name, schema) = (reference.table(), get_schema(state)?);
+                let opened = get_schema(&self.state)?.table(name).await.map_err(convert_error)?;
+                let Some(mut provider) = opened.filter(|_| !schema.table_exist(name)) else { continue };
+                if let Some(relation) = self.get_namespace().await?.catalog.relations.get(name)
+                    && let Definition::View { sql, column_names, has_standard_names: false, .. } =
+                        &relation.definition
+                    && let Ok(plan) = self.plan_first_release_view(state, sql, column_names, depth + 1).await
+                {
+                    provider = build_view_table(plan);
+                }
+                schema.register_table(name.into(), provider).map_err(convert_error)?;
+            }
+            self.plan_bound_view(state, query, column_names, depth, LiteralSource::StoredView).await
+        }
+        .boxed()
     }
 
     fn is_open(&self, reference: &TableReference) -> bool {
@@ -186,6 +232,7 @@ impl<'a> Resolver<'a> {
 
     async fn plan_bound_view(
         &self,
+        state: &Arc<SessionState>,
         query: BoundQuery,
         column_names: &[String],
         depth: usize,
@@ -194,8 +241,8 @@ impl<'a> Resolver<'a> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let view_state = self.build_view_state(literal_source);
-        let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| self.state.clone()));
+        let view_state = Self::build_view_state(state, literal_source);
+        let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| state.clone()));
         let mut plan = self.plan_at_depth(&state, query, depth).await?;
         let column_names = column_names.to_vec();
         run_planning_task(&state, move |state, _| {
@@ -212,10 +259,10 @@ impl<'a> Resolver<'a> {
     }
 
     /// Returns the state for a view's own text, unless its literals mean the same as in the statement.
-    fn build_view_state(&self, literal_source: LiteralSource) -> Option<Arc<SessionState>> {
-        let times = self.state.config().get_extension::<SessionTimes>();
+    fn build_view_state(state: &SessionState, literal_source: LiteralSource) -> Option<Arc<SessionState>> {
+        let times = state.config().get_extension::<SessionTimes>();
         let times = *times.filter(|times| times.field_order != FieldOrder::default())?;
-        let mut state = SessionState::clone(&self.state);
+        let mut state = state.clone();
         state.config_mut().set_extension(Arc::new(SessionTimes { literal_source, ..times }));
         Some(Arc::new(state))
     }
@@ -262,8 +309,11 @@ impl<'a> Resolver<'a> {
                 )
                 .await
             }
-            Definition::View { sql, column_names, renamed_columns, .. } => {
-                let view = self.open_view(sql, column_names, depth).await?;
+            Definition::View { sql, column_names, renamed_columns, has_standard_names, .. } => {
+                let view = match has_standard_names {
+                    true => self.open_view(sql, column_names, depth).await?,
+                    false => build_view_table(self.plan_released_view(sql, column_names, depth + 1).await?),
+                };
                 self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
             }
         }
@@ -275,8 +325,10 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        let plan = self.plan_stored_view(sql, column_names, depth + 1).await?;
-        Ok(Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None)))
+        let query = self.bind_sql(sql, &[], BindingMode::View).await?;
+        let planning =
+            self.plan_bound_view(&self.state, query, column_names, depth + 1, LiteralSource::StoredView);
+        planning.await.map(build_view_table)
     }
 
     fn plan_at_depth<'b>(
@@ -364,6 +416,10 @@ impl<'a> Resolver<'a> {
         let plan = create_logical_plan(&self.state, query.statement).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
+}
+
+fn build_view_table(plan: Arc<LogicalPlan>) -> Arc<dyn TableProvider> {
+    Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None))
 }
 
 /// Returns whether `statement` has `name` in `FROM` only without a schema and with arguments.

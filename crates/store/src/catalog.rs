@@ -57,6 +57,9 @@ pub enum Definition {
         #[serde(default)]
         renamed_columns: Vec<String>,
         dependencies: Vec<String>,
+        /// Whether its outputs have this release's default names, rather than those of 73f8706 or 7eb0671.
+        #[serde(default)]
+        has_standard_names: bool,
     },
 }
 

@@ -30,7 +30,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
-pub use outputs::{choose_name, derive_type_name};
+pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name};
 use plimsoll_protocol::{Result, bail};
 pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile, is_volatile_plan};

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 
 use super::syntax::{normalize_name, quote_name, remove_parentheses, take_expr};
 
-const DEFAULT_NAME: &str = "?column?";
+pub const DEFAULT_NAME: &str = "?column?";
 
 /// Gives `item` an alias, unless it is a wildcard or a subquery, whose names are known once they are planned.
 pub fn name_item(item: &mut SelectItem) {
@@ -41,7 +41,7 @@ fn derive_first_name(body: &SetExpr) -> Option<String> {
 }
 
 /// Returns the name that `expr` passes on to a cast or a CASE around it.
-fn derive_name(expr: &Expr) -> Option<String> {
+pub fn derive_name(expr: &Expr) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => return Some(normalize_name(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(normalize_name),

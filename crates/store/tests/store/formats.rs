@@ -53,6 +53,7 @@ async fn format_1_is_readable() {
             column_names: vec!["n".into()],
             renamed_columns: vec![],
             dependencies: vec!["managed".into()],
+            has_standard_names: false,
         },
     ];
     assert_eq!(definitions, expected);
