@@ -16,10 +16,9 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Hangs and failures
 
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
-- A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded. A small worker that restarts at a
-  lost large worker's address erases that one's capacity.
+- A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
-- `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. One cheap query exempts its client's burst for 3 s (`bursts.rs`). A worker with a tiny
+- `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
   spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.

@@ -12,6 +12,7 @@ from harness.process import wait_until
 from harness.session import raises_sqlstate
 
 USABLE_COUNT_SQL = "SELECT count(*) FROM system.workers WHERE state = 'active' AND weight > 0"
+WAITING_COUNT_SQL = "SELECT count(*) FROM system.queries WHERE wait_reason LIKE '%with enough memory%'"
 
 
 def write_page_table(directory, row_count):
@@ -67,9 +68,24 @@ def test_query_waits_for_the_only_worker_that_it_fits_on(tmp_path):
         lost_sql = "SELECT count(*) FROM system.workers WHERE state = 'lost'"
         wait_until(lambda: cluster.fetch_value(lost_sql), "the paused worker's lease expires")
         future = executor.submit(cluster.fetch_value, "SELECT max(length(body)) FROM pages")
-        waiting_sql = "SELECT count(*) FROM system.queries WHERE wait_reason LIKE '%with enough memory%'"
-        wait_until(lambda: future.done() or cluster.fetch_value(waiting_sql), "the query waits")
+        wait_until(lambda: future.done() or cluster.fetch_value(WAITING_COUNT_SQL), "the query waits")
         largest.resume()
+        assert future.result() == 1000
+
+
+def test_restarted_small_worker_does_not_replace_a_lost_large_one(tmp_path):
+    data = write_page_table(tmp_path, 98_000)
+    with ThreadPoolExecutor() as executor, Cluster(ClusterConfig(data, 0), tmp_path) as cluster:
+        small, large = (add_worker(cluster, 1, cap_bytes) for cap_bytes in [110_000_000, 1_000_000_000])
+        for worker in [small, large]:
+            worker.kill()
+            state_sql = f"SELECT state FROM system.workers WHERE pid = {worker.pid}"
+            wait_until(lambda sql=state_sql: cluster.fetch_value(sql) == "lost", "the crash is noticed")
+        small.start()
+        cluster.wait_for_workers([small])
+        future = executor.submit(cluster.fetch_value, "SELECT max(length(body)) FROM pages")
+        wait_until(lambda: future.done() or cluster.fetch_value(WAITING_COUNT_SQL), "the query waits")
+        large.start()
         assert future.result() == 1000
 
 

@@ -108,17 +108,21 @@ struct LostWorker {
     crash_count: u32,
 }
 
-/// Returns the candidate that the new process `peer` replaces: the one that was last lost at its address, or else at its
-/// IP address, since the port is usually ephemeral.
+/// Returns the candidate that the new process of `registration` replaces: the one that was last lost at its address, or
+/// else at its IP address, since the port is usually ephemeral. There, one with the same cap and threads is preferred.
 fn find_predecessor<'a>(
     lost: &'a mut BTreeMap<WorkerId, LostWorker>,
-    peer: &Peer,
+    registration: &Registration,
     is_candidate: impl Fn(&LostWorker) -> bool,
 ) -> Option<&'a mut LostWorker> {
-    let address = peer.exchange_address;
+    let address = registration.peer.exchange_address;
     let candidates =
         lost.values_mut().filter(|lost| is_candidate(lost) && lost.info.address.ip() == address.ip());
-    candidates.max_by_key(|lost| (lost.info.address == address, lost.expiry_time))
+    candidates.max_by_key(|LostWorker { info, expiry_time, .. }| {
+        let has_same_size = info.memory_cap_bytes == registration.memory_cap_bytes
+            && info.thread_count == registration.thread_count;
+        (info.address == address, has_same_size, *expiry_time)
+    })
 }
 
 impl Member {
@@ -192,11 +196,11 @@ impl Membership {
             Some(lost) => (lost.speed, lost.crash_count.saturating_sub(1)),
             None => {
                 if let Some(predecessor) =
-                    find_predecessor(&mut self.lost, &registration.peer, |lost| lost.capacity.is_some())
+                    find_predecessor(&mut self.lost, &registration, |lost| lost.capacity.is_some())
                 {
                     predecessor.capacity = None;
                 }
-                (SpeedMonitor::default(), self.inherit_crashes(&registration.peer, now))
+                (SpeedMonitor::default(), self.inherit_crashes(&registration, now))
             }
         };
         self.connections.insert(registration.peer.worker_id, connection);
@@ -214,15 +218,16 @@ impl Membership {
         );
     }
 
-    /// Returns the crash count of the process that the new process `peer` replaces.
-    fn inherit_crashes(&mut self, peer: &Peer, now: Duration) -> u32 {
-        let address = peer.exchange_address;
-        let Some(predecessor) = find_predecessor(&mut self.lost, peer, |lost| lost.crash_count > 0) else {
+    /// Returns the crash count of the process that the new process of `registration` replaces.
+    fn inherit_crashes(&mut self, registration: &Registration, now: Duration) -> u32 {
+        let Peer { worker_id, exchange_address: address } = registration.peer;
+        let Some(predecessor) = find_predecessor(&mut self.lost, registration, |lost| lost.crash_count > 0)
+        else {
             return 0;
         };
         if predecessor.crash_count >= CRASH_LOOP_LENGTH {
             tracing::warn!(%address, predecessor.crash_count, "leaving out a worker that crashes repeatedly");
-            self.faults.record_crash_loop(peer.worker_id, predecessor.uptime, now);
+            self.faults.record_crash_loop(worker_id, predecessor.uptime, now);
         }
         std::mem::take(&mut predecessor.crash_count)
     }
