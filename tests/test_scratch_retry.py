@@ -335,12 +335,17 @@ def test_a_query_is_retried_if_another_fills_the_spill_index(tables, tmp_path):
         return cpu_ms > first_cpu_ms.setdefault(spilled_bytes, cpu_ms) + 1000
 
     config = ClusterConfig(tables, 1, 1, 140_000_000, worker_arguments=["--refusal-probability=1"])
-    with ThreadPoolExecutor(1) as executor, Cluster(config, tmp_path) as cluster:
+    with ThreadPoolExecutor(1) as executor, Cluster(config, tmp_path) as cluster, ExitStack() as stack:
         with start_query(cluster, "batch", endless_sql, "spilled_bytes > 0", "-cpriority=low"):
             wait_until(has_stopped_spilling, "the endless query reads its probe input", 200)
             future = executor.submit(cluster.fetch_value, sql)
             wait_until(lambda: future.done() or list_retries(cluster), "the query is retried", 200)
-        assert future.result() == 67
+            # It spills nothing, so the retry does not wait for it.
+            unrelated_sql = "SELECT id FROM item_copies WHERE length(md5(repeat(label, 100))) + id < 32"
+            stack.enter_context(
+                start_query(cluster, "other", unrelated_sql, "attempt_count > 0", "-cpriority=low")
+            )
+        assert future.result(timeout=200) == 67
         [line] = list_retries(cluster)
         assert "too many operators spill at once" in line
 

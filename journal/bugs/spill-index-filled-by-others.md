@@ -4,13 +4,10 @@
 
 **Cause.** "too many operators spill at once" was a final 53200 for whichever query wrote next, if it had over 1/64 of the index.
 
-**Fix.** If the query's own extents would fit, the worker reports that as contended scratch of the largest size. The retry is then not counted, and starts once the other large queries have ended.
+**Fix.** If the query's own extents would fit, the worker reports that as contention. The retry is then not counted, and [waits for room in the index](N4-spill-index-retry-waits.md).
 Without that wait, all such queries could fail and start again together.
 
 **Cost.** On a busy worker the retry [can wait long](large-page-passed-by-later-queries.md).
 
 **Tests.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/test_scratch_retry.py`, and
 `a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.
-
-**Open (N4)**, from the tester of this fix (a model). The retry asks for all scratch, so it waits for as long as any other long query runs on the worker. Before the fix it failed
-instead. Its script in `tests/known_bugs/` is expected to fail.

@@ -44,6 +44,8 @@ pub struct SlotRequest {
     pub minimum_bytes: u64,
     /// The scratch of one task, which must fit beside the minimums of all slots. It is 0 unless an attempt lacked it.
     pub scratch_bytes: u64,
+    /// The share of the spill index that other executions must leave free. It is 0 unless they filled it in an attempt.
+    pub spill_index_share: u32,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
     pub suspicion: Suspicion,

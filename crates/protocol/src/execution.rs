@@ -204,6 +204,8 @@ pub struct ExecutionMetrics {
     pub has_read_input: bool,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// What it holds now, out of [`FULL_SPILL_INDEX_SHARE`].
+    pub spill_index_share: u32,
     /// What the execution has failed for lack of, although it may fit in the pool.
     pub refused_scratch: ScratchDemand,
     /// See [`StageCommand::SetSuspended`].
@@ -222,6 +224,9 @@ pub struct TaskStatus {
     pub is_starved: bool,
 }
 
+/// The share that stands for a worker's whole index of spill extents.
+pub const FULL_SPILL_INDEX_SHARE: u32 = 1 << 16;
+
 /// Scratch whose size is known only once a query has met the row or page that needs it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScratchDemand {
@@ -229,7 +234,9 @@ pub struct ScratchDemand {
     pub task_bytes: u64,
     /// For the strings that a join's condition computes from one pair of rows.
     pub condition_bytes: u64,
-    /// Whether other queries' minimums or scratch left no room for `task_bytes`.
+    /// Out of [`FULL_SPILL_INDEX_SHARE`], if other queries have filled that index.
+    pub spill_index_share: u32,
+    /// Whether other queries left no room for it.
     pub is_contended: bool,
 }
 
@@ -238,6 +245,7 @@ impl ScratchDemand {
         Self {
             task_bytes: self.task_bytes.max(other.task_bytes),
             condition_bytes: self.condition_bytes.max(other.condition_bytes),
+            spill_index_share: self.spill_index_share.max(other.spill_index_share),
             is_contended: self.is_contended || other.is_contended,
         }
     }

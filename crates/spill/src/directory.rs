@@ -5,11 +5,12 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use plimsoll_protocol::execution::FULL_SPILL_INDEX_SHARE;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::access::AccessTracker;
 
@@ -137,7 +138,7 @@ impl SpillDirectory {
             used_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
-            is_index_contended: AtomicBool::new(false),
+            index_demand: AtomicU32::new(0),
         };
         SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
     }
@@ -198,7 +199,7 @@ struct QuerySpace {
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
     extent_count: AtomicU64,
-    is_index_contended: AtomicBool,
+    index_demand: AtomicU32,
 }
 
 /// One consumer's handle on the spill files of a query attempt. Clones share their statistics.
@@ -236,9 +237,21 @@ impl SpillSpace {
         directory.extent_count.load(Relaxed) > directory.config.max_extent_count / INDEX_SPILL_DIVISOR
     }
 
-    /// Whether a write has failed only because other queries' extents filled the worker's index.
-    pub fn is_index_contended(&self) -> bool {
-        self.query.is_index_contended.load(Relaxed)
+    /// Returns the part of the worker's index that the query holds, out of [`FULL_SPILL_INDEX_SHARE`].
+    pub fn get_index_share(&self) -> u32 {
+        self.compute_index_share(self.query.extent_count.load(Relaxed))
+    }
+
+    fn compute_index_share(&self, extent_count: u64) -> u32 {
+        let (full_share, max_count) =
+            (u64::from(FULL_SPILL_INDEX_SHARE), self.query.directory.config.max_extent_count);
+        (extent_count * full_share).div_ceil(max_count.max(1)).min(full_share) as u32
+    }
+
+    /// Returns the share of the index that a retry should wait for. It is 0 unless a write has failed only because other
+    /// queries' extents filled the index.
+    pub fn get_index_demand(&self) -> u32 {
+        self.query.index_demand.load(Relaxed)
     }
 
     /// Allocates `length` bytes at the end of the open file.
@@ -281,7 +294,11 @@ impl SpillSpace {
         if worker_count > config.max_extent_count
             && query_count > config.max_extent_count / INDEX_GUARANTEE_DIVISOR
         {
-            query.is_index_contended.store(query_count <= config.max_extent_count, Relaxed);
+            // The query's full need is unknown, so each retry halves what it leaves to the others.
+            let demand = (self.compute_index_share(query_count) + FULL_SPILL_INDEX_SHARE).div_ceil(2);
+            query
+                .index_demand
+                .store(if query_count <= config.max_extent_count { demand } else { 0 }, Relaxed);
             bail!(
                 OutOfMemory,
                 "too many operators spill at once: they exceed the worker's index of {} spill extents",

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use plimsoll_memory::{MemoryPool, QueryMemory, Usage};
 use plimsoll_page::{Batch, Pages, encode_batch};
+use plimsoll_protocol::execution::FULL_SPILL_INDEX_SHARE;
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_spill::{
@@ -122,11 +123,12 @@ fn query_past_its_quota_fails_alone_and_recovers_freed_space() {
 #[test]
 fn a_full_index_is_contended_only_if_the_query_would_fit_alone() {
     let fixture = Fixture::new(|config| config.max_extent_count = 4);
-    for other_count in [2, 0] {
+    for (other_count, expected_demand) in [(2, FULL_SPILL_INDEX_SHARE / 8 * 7), (0, 0)] {
         let space = fixture.directory.create_space();
         let extents = [write_blocks(&fixture.space, other_count), write_blocks(&space, 4 - other_count)];
         assert!(Extent::write(&space, &[&BLOCK]).is_err());
-        assert_eq!(space.is_index_contended(), other_count > 0);
+        assert_eq!(space.get_index_demand(), expected_demand);
+        assert_eq!(fixture.space.get_index_share(), FULL_SPILL_INDEX_SHARE / 4 * other_count as u32);
         drop(extents);
         fixture.wait_until_released();
     }

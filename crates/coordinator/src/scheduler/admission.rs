@@ -43,11 +43,12 @@ pub(crate) fn build_no_worker_error() -> plimsoll_protocol::Error {
 }
 
 impl Query {
-    /// A query that waits for room for its scratch does not count, since that can take as long as another query.
-    /// Nor does a short query after [`MAX_SHORT_BLOCKING_DURATION`].
+    /// A query that waits for room for its scratch or in the spill index does not count, since that can take as long as
+    /// another query. Nor does a short query after [`MAX_SHORT_BLOCKING_DURATION`].
     fn is_requesting_before(&self, priority: Priority, now: Duration) -> bool {
         matches!(self.phase, Phase::AwaitingWorkers | Phase::Planning { .. } | Phase::Requesting { .. })
             && self.restart.scratch.task_bytes == 0
+            && self.restart.scratch.spill_index_share == 0
             && !(priority.class == QueryClass::Short && self.is_request_stalled(now))
             && self.get_priority().is_some_and(|own| own.class == priority.class && own <= priority)
     }
@@ -309,6 +310,7 @@ impl Scheduler {
             priority,
             minimum_bytes,
             scratch_bytes: query.restart.scratch.task_bytes,
+            spill_index_share: query.restart.scratch.spill_index_share,
             estimated_memory_bytes,
             suspicion: query.get_suspicion(),
             is_isolated,

@@ -215,8 +215,8 @@ impl<'a> Matcher<'a> {
                         "a join condition needs {bytes} bytes to process, but the worker has {available_bytes}"
                     );
                 }
-                let condition_bytes = bytes as u64;
-                memory.record_refused_scratch(ScratchDemand { task_bytes: 0, condition_bytes, is_contended });
+                let demand = ScratchDemand { condition_bytes: bytes as u64, is_contended, ..Default::default() };
+                memory.record_refused_scratch(demand);
                 bail!(
                     OutOfMemory,
                     "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"

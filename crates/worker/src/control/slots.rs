@@ -7,7 +7,7 @@
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
 //! A request with scratch also waits until that fits beside the other minimums. It claims nothing meanwhile, so it
-//! delays no other request.
+//! delays no other request. Nor does one that waits for its share of the spill index, apart from later ones that do too.
 //!
 //! A restart goes first and needs only the former, since it must start within a fixed time. Once it is overdue, it
 //! [preempts](super::preemption) running executions.
@@ -27,7 +27,9 @@ use plimsoll_memory::compute_scratch_capacity;
 use plimsoll_protocol::control::{
     ConnectionId, Precedence, SlotRequest, Suspicion, WorkerMessage, compute_admission_bytes,
 };
-use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, Priority, QueryClass, StageCommand};
+use plimsoll_protocol::execution::{
+    ExecutionId, ExecutionMetrics, FULL_SPILL_INDEX_SHARE, Priority, QueryClass, StageCommand,
+};
 
 use super::state::Effect;
 
@@ -222,6 +224,10 @@ impl Slots {
             .min_by_key(|request| (!request.is_isolated, request.priority.deadline, request.execution_id))
             .map(|request| request.execution_id);
         let mut is_isolation_planned = active_suspect_id.is_some();
+        // That of the running executions, and of the requests that precede the present one.
+        let mut index_share: u32 = (self.slots.values().filter(|slot| slot.is_running()))
+            .map(|slot| slot.metrics.spill_index_share.max(slot.request.spill_index_share))
+            .sum();
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| slot.get_rank());
 
@@ -255,7 +261,14 @@ impl Slots {
             {
                 fits &= taken_bytes + required_bytes <= scratch_capacity_bytes;
             }
-            if !is_silent(slot.connection) && !awaits_scratch && !is_inactive_suspect {
+            let mut awaits_index = false;
+            if slot.request.spill_index_share > 0 && !slot.is_running() {
+                index_share += slot.request.spill_index_share;
+                awaits_index =
+                    index_share > FULL_SPILL_INDEX_SHARE && slot.get_precedence() == Precedence::Normal;
+                fits &= !awaits_index;
+            }
+            if !is_silent(slot.connection) && !awaits_scratch && !awaits_index && !is_inactive_suspect {
                 for claims in
                     [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
                 {

@@ -190,6 +190,7 @@ impl Execution {
             has_read_input: self.has_read_input.load(Relaxed),
             peak_memory_bytes: self.state.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
+            spill_index_share: self.state.spill_space.get_index_share(),
             refused_scratch: self.state.get_refused_scratch(),
             is_suspended: *self.state.is_suspended.borrow(),
             tasks: self.state.scheduler.take_task_status(&Vec::from_iter(self.state.iterate_task_groups())),
@@ -267,13 +268,14 @@ impl ExecutionState {
         self.iterate_task_groups().map(|task_group| task_group.get_cpu_time()).sum()
     }
 
-    /// If other queries have filled the spill index, asks for all scratch, so that the retry starts once they have ended.
     fn get_refused_scratch(&self) -> ScratchDemand {
-        let demand = self.memory.get_refused_scratch();
-        if !self.spill_space.is_index_contended() {
-            return demand;
+        let (demand, spill_index_share) =
+            (self.memory.get_refused_scratch(), self.spill_space.get_index_demand());
+        ScratchDemand {
+            spill_index_share,
+            is_contended: demand.is_contended || spill_index_share > 0,
+            ..demand
         }
-        ScratchDemand { task_bytes: self.memory.get_max_scratch_bytes() as u64, is_contended: true, ..demand }
     }
 
     fn iterate_nodes(&self, stage: StageId) -> impl Iterator<Item = &Node> {

@@ -293,7 +293,11 @@ impl TaskScheduler {
             if claim_bytes <= memory.get_max_scratch_bytes() {
                 let (task_bytes, is_contended) =
                     (claim_bytes as u64, memory.is_scratch_contended(claim_bytes));
-                memory.record_refused_scratch(ScratchDemand { task_bytes, condition_bytes: 0, is_contended });
+                memory.record_refused_scratch(ScratchDemand {
+                    task_bytes,
+                    is_contended,
+                    ..Default::default()
+                });
             }
             return Err(error);
         }
