@@ -10,19 +10,27 @@ from harness.process import wait_until
 
 BURST_SIZE = 60
 # It is classed as short, and takes about 0.2 CPU seconds.
-UNDERESTIMATED_SQL = "SELECT count(*) FROM items WHERE md5(repeat(label, 1000)) <> '{}'"
+UNDERESTIMATED_SQL = "SELECT count(*) FROM items WHERE md5(repeat(label_{}, 1000)) <> '{}'"
 
 
 @pytest.mark.parametrize(
-    ("user_name", "sql"),
-    [("bob", UNDERESTIMATED_SQL.format("other")), ("ann", "SELECT count(*) FROM items WHERE id % 1 = 0")],
-    ids=["other_user", "other_columns"],
+    ("user_name", "sql", "column_count"),
+    [
+        ("bob", UNDERESTIMATED_SQL.format(0, "other"), 1),
+        ("ann", "SELECT count(*) FROM items WHERE id % 1 = 0", 1),
+        pytest.param(
+            "bob",
+            UNDERESTIMATED_SQL.format(0, "other"),
+            BURST_SIZE,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue"),
+        ),
+    ],
+    ids=["other_user", "other_columns", "burst_on_different_columns"],
 )
-def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, sql):
+def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, sql, column_count):
     (data := tmp_path / "data").mkdir()
-    duckdb.execute(
-        f"COPY (SELECT id, md5(id::text) AS label FROM range(3000) t(id)) TO '{data}/items.parquet'"
-    )
+    labels = ", ".join(f"md5(id::text) AS label_{index}" for index in range(column_count))
+    duckdb.execute(f"COPY (SELECT id, {labels} FROM range(3000) t(id)) TO '{data}/items.parquet'")
     with ThreadPoolExecutor(BURST_SIZE) as executor, Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster:
 
         def run_query(user_name, sql):
@@ -30,7 +38,8 @@ def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, 
                 assert connection.execute(sql).fetchall() == [(3000,)]
 
         burst = [
-            executor.submit(run_query, "ann", UNDERESTIMATED_SQL.format(index)) for index in range(BURST_SIZE)
+            executor.submit(run_query, "ann", UNDERESTIMATED_SQL.format(index % column_count, index))
+            for index in range(BURST_SIZE)
         ]
         count_sql = "SELECT count(*) FROM system.queries WHERE wait_reason IS DISTINCT FROM 'planning'"
         wait_until(lambda: cluster.fetch_value(count_sql) == BURST_SIZE, "the burst is planned")

@@ -5,4 +5,5 @@
   One before the turn's first metrics was not charged at all.
 - **Fix.** A worker withdraws its reports about a suspect that is cleared, and reports the start of a turn at once.
 - **Test.** `a_query_that_crashes_workers_fails_none_of_its_long_neighbours` in `simulation/crashes.rs` requires exactly four crashes, also beside 25 queries.
-- **Left.** Beside a query that started after the first crash it still takes up to seven, because that query may be the cause.
+- **Left.** Beside a query that started after the first crash it still takes up to seven, because that query may be the cause. Failing at the fourth
+  [fails innocent queries](H20-crashing-query-neighbour.md). `test_query_fails_at_its_fourth_crash_beside_a_later_query` in `tests/known_bugs/test_crash_issues.py` is expected to fail.
