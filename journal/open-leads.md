@@ -6,7 +6,6 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- A store that 7eb0671 left under a bare mount point has no `probe`, and a coordinator started on it despite its record of the mount. Seen once.
 - Not re-examined: the 72 probes that [differ from PostgreSQL](../docs/sql-checks.md), a window's `ORDER BY 1` under grouping sets ([names](name-resolution.md)), and the
   [raw message sequences](client-protocols.md) that differ.
 - A view's time without a zone follows the reader's session, where PostgreSQL fixes it at the creation.

@@ -6,7 +6,7 @@ Each of these was a lead or a pair of contradictory statements. The docs now sta
 coordinator must start on those. Only a witness outside the store could tell the two apart. A running coordinator is one, and reports the loss. Any further object
 in the store could be lost in the same way.
 
-**A claim is lost (C25).** A coordinator that is paused, or cannot write to a full store, looks like a lost one for as long as that lasts. Keeping its claims
+**A claim is lost (C25).** A coordinator that is paused, or cannot write to a full bucket, looks like a lost one for as long as that lasts. Keeping its claims
 without a bound would keep a lost coordinator's files forever, and would stop a full store from freeing itself. A longer timeout only moves the bound, and
 `--orphan-timeout` sets it. A query's list of files is fixed and checked against the catalog, so the query fails and never returns fewer rows:
 `test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows` in `tests/session/test_reader_claims.py`. On a full store it could not have saved its result either.

@@ -20,7 +20,7 @@ from harness.mounts import (
     run_in_namespace,
     start_in_namespace,
 )
-from harness.process import is_listening, read_proc_field, run_command, wait_until
+from harness.process import REPOSITORY_ROOT, is_listening, read_proc_field, run_command, wait_until
 from harness.session import raises_sqlstate
 
 SPILLED_ROW_COUNT = 6_000_000
@@ -151,13 +151,17 @@ def delete_mount_record(error_message):
     Path(re.findall(r"is not mounted; mount it, or delete (\S+) to use", error_message)[-1]).unlink()
 
 
-@pytest.mark.parametrize("local_content", ["nothing", "no directory", "a file", "another store"])
+@pytest.mark.parametrize(
+    "local_content", ["nothing", "no directory", "a file", "another store", "a store of 7eb0671"]
+)
 def test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start(tmp_path, local_content):
     mount_point = tmp_path / "mount point"
     config = ClusterConfig(store=mount_point / "store", worker_count=0)
     if local_content == "another store":
         with Cluster(config, tmp_path / "earlier"):
             wait_until((config.store / "probe").exists, "the store has been used")
+    elif local_content == "a store of 7eb0671":
+        shutil.copytree(REPOSITORY_ROOT / "tests/session/released_store", config.store)
     with start_with_mount(tmp_path, config) as cluster:
         [coordinator] = cluster.coordinators
         cluster.execute("CREATE VIEW earlier AS SELECT 1")

@@ -27,3 +27,7 @@ The store tester (a model) found three. The first has `test_container_that_resta
 | A container created an empty store | Its bind mount of the host's bare mount point replaced the record | A mount with another root directory counts as missing if it is empty, or would get a new store |
 | After a restart, a query omitted a partition that has a mount of its own | Only a table's root was recorded | So is each listed directory that is a link, or has the name of a mount point |
 | Retiring one mount ended the protection of all | They shared one file | Each has its own |
+
+A fourth was an open lead: a coordinator started on a store that 7eb0671 had left under the bare mount point. That release writes no `probe`, so its store passed for a restored backup.
+A backup now replaces a recorded mount only if it has `catalog_head` or `checkpoint`, which 7eb0671 never writes. To restore a backup of 7eb0671 there, an operator deletes the record, as the
+error says. The test is the case `a store of 7eb0671` of `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`.

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -13,7 +14,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_command, wait_until
-from harness.session import Store, raises_sqlstate, run_in_background
+from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
@@ -154,6 +155,29 @@ def test_claim_that_cannot_be_withdrawn_keeps_no_dropped_table(cluster, store, d
     store.filesystem.delete_dir("reserve")
     restart_on_full_disk(cluster, disk)
     wait_until_usable(cluster, disk, 10 << 20)
+
+
+def test_full_store_ends_no_query_or_transaction_of_a_responsive_coordinator(start_cluster, store, disk):
+    with (
+        start_cluster(coordinator_count=2, worker_count=1, thread_count=1) as cluster,
+        cluster.connect() as writer,
+        cluster.connect() as reader,
+        run_in_background(reader, ENDLESS_QUERY) as (query_id, future),
+    ):
+        part_key = f"results/{query_id}.1/0000-000000.v1.arrows"
+        wait_until(lambda: store.is_claimed(query_id), "the query is listed")
+        store.write_object(part_key, bytes(2 << 20))
+        writer.execute("BEGIN; CREATE TABLE uncommitted AS SELECT md5(value::text) FROM numbers")
+        # The claims would lapse after one orphan timeout, and the files would go after another.
+        deadline = time.monotonic() + 12
+        while time.monotonic() < deadline:
+            fill_disk(disk)
+            time.sleep(0.05)
+        (disk / "filler").unlink()
+        assert store.list_keys("results") == [part_key]
+        assert not future.done()
+        writer.execute("COMMIT")
+        assert cluster.fetch_value("SELECT count(*) FROM uncommitted") == 300_000
 
 
 def mount_ext4(mount_point):

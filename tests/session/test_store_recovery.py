@@ -222,6 +222,30 @@ def test_table_that_is_collected_during_its_verification_is_a_serialization_fail
             assert run[1].exception(60).sqlstate == "40001"
 
 
+@pytest.mark.parametrize("prefix", ["", "CREATE TABLE digests AS "], ids=["result", "table"])
+def test_query_that_is_collected_while_it_writes_is_a_serialization_failure(data, tmp_path, prefix):
+    sql = f"""{prefix}SELECT md5(repeat(a.value || '-' || b.value, 20))
+        FROM numbers a, numbers b WHERE b.value < 20"""
+    store = Store.create(tmp_path / "store", None)
+    config = ClusterConfig(data, 1, 1, coordinator_arguments=["--orphan-timeout=3s"])
+    with (
+        Cluster(config, tmp_path, 2) as cluster,
+        cluster.connect() as connection,
+        run_in_background(connection, sql) as (query_id, future),
+    ):
+
+        def list_parts():
+            return store.list_keys("tables" if prefix else "results")
+
+        wait_until(lambda: store.is_claimed(query_id) and list_parts(), "a part is written")
+        for process in (cluster.workers[0], cluster.coordinators[0]):
+            process.pause()
+        wait_until(lambda: not list_parts(), "the query is collected")
+        for process in (cluster.workers[0], cluster.coordinators[0]):
+            process.resume()
+        assert future.exception(90).sqlstate == "40001"
+
+
 class OutageProxy(Proxy):
     """From the first read of a part on, closes each connection at its next request for 15 s."""
 

@@ -1,10 +1,12 @@
-//! Finds a worker that saves its parts in another store of the same name, before the query's result is published.
+//! Finds out why the store lacks a query's parts, before its result is published: a worker saves them in another store of the
+//! same name, or a collector has ended the query.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::control::{ConnectionId, WorkerMessage};
-use plimsoll_protocol::execution::{ExecutionId, StageEvent};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, StageEvent};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::result::ResultPart;
 use tokio::time::timeout;
@@ -17,7 +19,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Passes a worker's `message` to the scheduler. One that reports stored parts becomes a storage error of that worker
 /// if the last of them does not exist.
 pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, message: WorkerMessage) {
-    let deliver = move |shared: &Shared, message| {
+    let deliver = move |shared: &Arc<Shared>, message| {
+        spawn_collection_check(shared, &message);
         shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
     };
     let Some((execution_id, stage, part)) = find_stored_part(&message) else {
@@ -34,6 +37,23 @@ pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, mes
         });
         deliver(&shared, failure.unwrap_or(message));
     });
+}
+
+/// If `message` reports a storage error, ends its query once the store shows that a collector deletes all its parts. The
+/// query's retry does not wait for the answer, since the store may hang.
+fn spawn_collection_check(shared: &Arc<Shared>, message: &WorkerMessage) {
+    if let WorkerMessage::Event(execution_id, StageEvent::Failed { error, stage: Some(stage), .. }) = message
+        && error.kind == ErrorKind::Io
+        && let Some((target, AttemptId { query_id, .. })) =
+            shared.update_state(|state, _| state.scheduler.find_result_attempt(*execution_id, *stage))
+    {
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            if let Some(error) = shared.store.find_collection_error(target, query_id).await {
+                shared.update_state(|state, now| state.scheduler.abort_query(query_id, error, now));
+            }
+        });
+    }
 }
 
 fn find_stored_part(message: &WorkerMessage) -> Option<(ExecutionId, StageId, ResultPart)> {

@@ -1,15 +1,24 @@
 //! `activity/` has each coordinator's live queries and claims. `cancellations/` asks it to stop a query.
+//!
+//! A full store refuses an activity. In a directory, its coordinator then sets the modification times of the old one, and of the
+//! directories of the files that it still needs. That takes no space.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+use std::time::SystemTime;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::result::ResultTarget;
 use serde::{Deserialize, Serialize};
 
 use crate::document::{Document, skip_unreadable};
 use crate::history::Records;
 use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
-use crate::objects::Marker;
+use crate::objects::{Marker, skip_missing};
+use crate::part_file::get_attempt_prefix;
+use crate::reserve::is_store_full;
 use crate::{QueryRecord, Store};
 
 #[derive(Clone, Debug, Default)]
@@ -65,13 +74,41 @@ impl Store {
             claimed_query_ids: activity.claimed_query_ids,
             writing_query_ids: activity.writing_query_ids,
         };
-        match stored.queries.is_empty()
-            && stored.ended_queries.is_empty()
-            && stored.claimed_query_ids.is_empty()
+        if stored.queries.is_empty() && stored.ended_queries.is_empty() && stored.claimed_query_ids.is_empty()
         {
-            true => self.delete_object(&key).await,
-            false => self.overwrite_document(&key, &stored).await,
+            return self.delete_object(&key).await;
         }
+        let outcome = self.overwrite_document(&key, &stored).await;
+        if self.directory.is_some() && outcome.as_ref().is_err_and(is_store_full) {
+            self.renew_modification_times(&key, &stored).await?;
+        }
+        outcome
+    }
+
+    async fn renew_modification_times(&self, key: &str, activity: &StoredActivity) -> Result<()> {
+        let set_time = |path: &Path| {
+            skip_missing(File::open(path).and_then(|file| file.set_modified(SystemTime::now()))).map(drop)
+        };
+        self.access_directory(key, set_time).await?;
+        for target in [ResultTarget::Client, ResultTarget::Table] {
+            for attempt_id in self.list_attempts(target).await? {
+                let query_id = attempt_id.query_id.to_string();
+                if activity.claimed_query_ids.contains(&query_id)
+                    || activity.queries.iter().any(|query| query.query_id == query_id)
+                {
+                    self.access_directory(&get_attempt_prefix(target, attempt_id), set_time).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` in a bucket, or if `key` does not exist. Opening the file makes NFS revalidate its attributes.
+    pub(crate) async fn read_modification_time(&self, key: &str) -> Result<Option<SystemTime>> {
+        self.access_directory(key, |path| {
+            skip_missing(File::open(path).and_then(|file| file.metadata()?.modified()))
+        })
+        .await
     }
 
     /// Returns the queries that any coordinator lists as live.

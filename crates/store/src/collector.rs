@@ -58,6 +58,8 @@ pub struct Collector {
     retention: Retention,
     /// For how long each query or object that may be abandoned has been seen in its present state.
     candidate_ages: HashMap<String, Duration>,
+    /// Those of the unclaimed attempts' directories.
+    modification_times: HashMap<AttemptId, SystemTime>,
     previous_pass_time: Instant,
     /// The attempts whose manifests were read already.
     published: HashSet<AttemptId>,
@@ -79,6 +81,7 @@ struct Pass {
     /// The queries whose files are being read, or are in an open transaction.
     claimed_query_ids: HashSet<String>,
     previous_ages: HashMap<String, Duration>,
+    previous_times: HashMap<AttemptId, SystemTime>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
     /// The same for claims, and for the files that nothing needs. It also counts while the store is
@@ -98,6 +101,7 @@ impl Collector {
             store,
             retention,
             candidate_ages: HashMap::new(),
+            modification_times: HashMap::new(),
             previous_pass_time: Instant::now(),
             published: HashSet::new(),
             expired: HashMap::new(),
@@ -121,6 +125,7 @@ impl Collector {
             live_query_ids,
             claimed_query_ids: self.store.list_claimed_query_ids().into_iter().collect(),
             previous_ages: std::mem::take(&mut self.candidate_ages),
+            previous_times: std::mem::take(&mut self.modification_times),
             elapsed,
             dropped_elapsed,
         };
@@ -144,11 +149,11 @@ impl Collector {
             self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
         })?;
         // These two free space, so they precede the catalog's writes, which a full store refuses.
-        self.collect_results(&pass).await?;
+        self.collect_results(&mut pass).await?;
         if is_expiry_due && let Err(error) = self.expire_objects(&pass).await {
             tracing::warn!("cannot delete expired objects: {error}");
         }
-        self.collect_tables(&pass).await?;
+        self.collect_tables(&mut pass).await?;
         match self.read_resumed_records().await {
             Ok(records) => {
                 lost_queries.retain(|query| records.iter().all(|record| record.query_id != query.query_id));
@@ -225,7 +230,8 @@ impl Collector {
             };
             let Some(activity) = activity else { continue };
             let mut queries = activity.get_live_queries().to_vec();
-            if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
+            let modification_time = self.store.read_modification_time(key).await?;
+            if !self.is_abandoned(pass, format!("{key}@{}@{modification_time:?}", activity.nonce)) {
                 for query in queries.iter().filter(|query| self.restored_ids.remove(&query.query_id)) {
                     self.resumable_ids.insert(query.query_id.clone(), (Instant::now(), get_end_us(query)));
                 }
@@ -369,10 +375,33 @@ impl Collector {
         Ok(retained_ids)
     }
 
-    async fn collect_results(&mut self, pass: &Pass) -> Result<()> {
+    /// Counts each of `attempts` as claimed whose directory has another modification time than in the previous pass.
+    /// That is how a coordinator renews a claim in a full store.
+    async fn add_renewed_claims(
+        &mut self,
+        pass: &mut Pass,
+        target: ResultTarget,
+        attempts: HashSet<AttemptId>,
+    ) {
+        for attempt_id in attempts {
+            let query_id = attempt_id.query_id.to_string();
+            if !pass.is_needed(&query_id)
+                && let Ok(Some(time)) =
+                    self.store.read_modification_time(&get_attempt_prefix(target, attempt_id)).await
+            {
+                self.modification_times.insert(attempt_id, time);
+                if pass.previous_times.get(&attempt_id).is_some_and(|previous| *previous != time) {
+                    pass.claimed_query_ids.insert(query_id);
+                }
+            }
+        }
+    }
+
+    async fn collect_results(&mut self, pass: &mut Pass) -> Result<()> {
         let mut attempts = self.store.list_attempts(ResultTarget::Client).await?;
         self.published.retain(|attempt_id| attempts.remove(attempt_id));
         self.expired.retain(|attempt_id, _| attempts.contains(attempt_id));
+        self.add_renewed_claims(pass, ResultTarget::Client, attempts.clone()).await;
         for (attempt_id, unclaimed_since) in &mut self.expired {
             if pass.is_needed(&attempt_id.query_id.to_string()) {
                 *unclaimed_since = Instant::now();
@@ -412,9 +441,13 @@ impl Collector {
         Ok(())
     }
 
-    async fn collect_tables(&mut self, pass: &Pass) -> Result<()> {
+    async fn collect_tables(&mut self, pass: &mut Pass) -> Result<()> {
         let attempts = self.store.list_attempts(ResultTarget::Table).await?;
-        for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
+        let catalog = self.store.read_catalog().await?;
+        let (table_query_ids, mut unreferenced) = (catalog.list_table_query_ids(), attempts.clone());
+        unreferenced.retain(|attempt_id| !table_query_ids.contains(&attempt_id.query_id.to_string()));
+        self.add_renewed_claims(pass, ResultTarget::Table, unreferenced).await;
+        for query_id in catalog.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
             let own_attempts =
                 attempts.iter().filter(|attempt_id| attempt_id.query_id.to_string() == query_id);

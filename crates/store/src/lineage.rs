@@ -10,7 +10,7 @@ use plimsoll_protocol::Result;
 
 use crate::catalog_log::{Head, Transaction, get_version_key};
 use crate::history_keys::convert_to_microseconds;
-use crate::layout::{HEAD_KEY, PROBE_KEY};
+use crate::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
 use crate::{Catalog, Store};
 
 /// That of modification times in a bucket.
@@ -111,7 +111,15 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) async fn is_unused_backup(&self) -> Result<bool> {
+    /// Like [`Self::is_unused_backup`], but false for a store of 7eb0671, which can be in use without a probe. Later releases
+    /// write one before the head or the checkpoint.
+    pub(crate) async fn is_certain_backup(&self) -> Result<bool> {
+        Ok(self.is_unused_backup().await?
+            && (self.read_metadata(HEAD_KEY).await?.is_some()
+                || self.read_metadata(CHECKPOINT_KEY).await?.is_some()))
+    }
+
+    async fn is_unused_backup(&self) -> Result<bool> {
         Ok(self.read_metadata(PROBE_KEY).await?.is_none())
     }
 

@@ -138,6 +138,13 @@ fn get_manifest_key(query_id: QueryId) -> String {
     format!("{MANIFEST_PREFIX}/{query_id}")
 }
 
+fn build_collection_error(query_id: QueryId) -> Error {
+    error!(
+        SourceChanged,
+        "the result of query {query_id} was collected, because its coordinator was unresponsive for longer than --orphan-timeout; run it again"
+    )
+}
+
 pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
     if byte_count > quota_bytes {
         bail!(
@@ -177,11 +184,16 @@ impl Store {
         match self.create_outcome(query_id, manifest.build_stored()).await? {
             None => Ok(self.register_claim(manifest)),
             Some(Outcome::Published(existing)) => Ok(existing),
-            Some(Outcome::Aborted) => bail!(
-                SourceChanged,
-                "the result of query {query_id} was collected, because its coordinator was unresponsive for longer than --orphan-timeout; run it again"
-            ),
+            Some(Outcome::Aborted) => Err(build_collection_error(query_id)),
         }
+    }
+
+    /// Returns an error if a collector has ended a running query, and `None` if none has or the store cannot tell.
+    pub async fn find_collection_error(&self, target: ResultTarget, query_id: QueryId) -> Option<Error> {
+        let is_collected = self.read_outcome(query_id).await.ok()? == Some(Outcome::Aborted)
+            || target == ResultTarget::Table
+                && self.read_catalog().await.ok()?.end_versions.contains_key(&query_id.to_string());
+        is_collected.then(|| build_collection_error(query_id))
     }
 
     /// Returns an error if the store lacks a `part` that a worker has reported, and `None` if it has it or cannot tell.

@@ -109,7 +109,7 @@ impl Store {
                 check_new_store_mount(directory, &own_names)
             } else {
                 // A backup may have been restored to the local disk, in place of a file system that was lost.
-                if self.is_unused_backup().await? {
+                if self.is_certain_backup().await? {
                     replace_recorded_mounts(directory);
                 }
                 check_mount(directory)

@@ -1,0 +1,11 @@
+# N5: on a full store, one coordinator collected another's live query (open on S3)
+
+- **Found by** the tester (a model) of [the fix that caused it](full-store-keeps-ended-claims.md). 73f8706 does not have it.
+- **Symptom.** The store was full for over two orphan timeouts. A running query or open transaction of a healthy coordinator then failed, although space had been freed.
+- **Cause.** A full store refuses the renewal of an activity, and claims lapse while it is full, or ended ones would keep it full.
+- **Fix.** In a directory, a coordinator whose renewal is refused sets the modification times of its old activity and of the attempts' directories that it still needs. A collector counts a changed
+  time as a claim. Ended claims still lapse, since their directories do not change.
+- **No fix is possible on S3** that also lets a full store free itself. Coordinators communicate only through the store, and a full bucket refuses every `PUT`, so a healthy coordinator looks like a lost one. Deleting
+  prepared objects would be a signal, but only until they ran out. Keeping all claims, as 73f8706 did, failed every query until an operator freed space.
+- **Cost.** Each pass reads the time of each activity and of each unclaimed, unreferenced directory.
+- **Tests.** `test_full_store_ends_no_query_or_transaction_of_a_responsive_coordinator` in `tests/session/test_full_store.py`, and `tests/known_bugs/N5_full_bucket_ends_open_transaction.py`, which is expected to fail.
