@@ -23,7 +23,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - A subquery in a `LEFT JOIN`'s condition is sometimes not guarded by an earlier term that has a subquery. `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.
 - Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
-- `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic. So is a forced shared pass of self-joins that exclude a hot key on opposite sides: `sharing_fuzz` seed 54 takes 57 s of CPU time, of its 120 s.
+- `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 
 ## Intended
