@@ -28,6 +28,8 @@ The store tester (a model) found three. The first has `test_container_that_resta
 | After a restart, a query omitted a partition that has a mount of its own | Only a table's root was recorded | So is each listed directory that is a link, or has the name of a mount point |
 | Retiring one mount ended the protection of all | They shared one file | Each has its own |
 
+The second fix checks the mount of each linked directory. The tester of the late fixes (a model) measured 0.63 to 0.68 s for a scan of 3,000 linked partitions, and 0.24 to 0.27 s with 73f8706.
+
 A fourth was an open lead: a coordinator started on a store that 7eb0671 had left under the bare mount point. That release writes no `probe`, so its store passed for a restored backup.
 A backup now replaces a recorded mount only if it has `catalog_head` or `checkpoint`, which 7eb0671 never writes. To restore a backup of 7eb0671 there, an operator deletes the record, as the
 error says. The test is the case `a store of 7eb0671` of `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`.

@@ -247,25 +247,35 @@ def test_query_that_is_collected_while_it_writes_is_a_serialization_failure(data
 
 
 class OutageProxy(Proxy):
-    """From the first read of a part on, closes each connection at its next request for 15 s."""
+    """From the first read of a part on, fails each request for `outage_seconds`.
+
+    It drops the request if `is_silent`, and otherwise closes its connection.
+    """
 
     end_time = None
+
+    def __init__(self, target_port, outage_seconds, is_silent):
+        self.outage_seconds, self.is_silent = outage_seconds, is_silent
+        super().__init__(target_port)
 
     def serve_connection(self, client):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             start_thread(forward_bytes, target, client, self.passes_from_target)
             while data := client.recv(1 << 16):
                 if self.end_time is None and re.match(rb"GET \S+\.v1\.", data):
-                    self.end_time = time.monotonic() + 15
+                    self.end_time = time.monotonic() + self.outage_seconds
                 if time.monotonic() < (self.end_time or 0):
+                    while self.is_silent and client.recv(1 << 16):
+                        pass
                     client.shutdown(socket.SHUT_RDWR)
                     return
                 target.sendall(data)
 
 
 @pytest.mark.parametrize("prefix", ["", "CREATE TABLE digests AS "], ids=["result", "table"])
-def test_verification_outlasts_an_outage(minio, tmp_path, prefix):
-    with OutageProxy(minio.port) as proxy:
+@pytest.mark.parametrize(("outage_seconds", "is_silent"), [(15, False), (22, True)], ids=["closed", "silent"])
+def test_verification_outlasts_an_outage(minio, tmp_path, prefix, outage_seconds, is_silent):
+    with OutageProxy(minio.port, outage_seconds, is_silent) as proxy:
         environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
         config = ClusterConfig(worker_count=1, store=minio.get_url(tmp_path.name), environment=environment)
         with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:

@@ -19,7 +19,7 @@ use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::Location;
 use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::catalog::Definition;
 use crate::layout::FORMAT_KEY;
@@ -34,7 +34,8 @@ const VERIFY_PERMIT_COUNT: u32 = READ_PERMIT_COUNT as u32 / 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 /// A verification outlasts as long an outage as a publication does.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
-const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// It is also the timeout of each poll, since a request that is sent during an outage may never be answered.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a failed verification waits for the catalog, which may explain it.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -216,10 +217,14 @@ impl Store {
         &self,
         verify: impl Fn() -> Verification,
     ) -> Result<()> {
-        let deadline = Instant::now() + OUTAGE_TIMEOUT;
+        let deadline = Instant::now() + OUTAGE_TIMEOUT + OUTAGE_POLL_INTERVAL;
         let wait_for_answer = async {
-            while self.read_metadata(FORMAT_KEY).await.is_err() {
-                sleep(OUTAGE_POLL_INTERVAL).await;
+            loop {
+                let next_poll = Instant::now() + OUTAGE_POLL_INTERVAL;
+                match timeout_at(next_poll, self.read_metadata(FORMAT_KEY)).await {
+                    Ok(Ok(_)) => break,
+                    _ => sleep_until(next_poll).await,
+                }
             }
         };
         match verify().await {
