@@ -41,8 +41,8 @@ Each query now draws its own weight for each construct, which is 0, 1 or 8. Thes
 
 The generator avoids forms in which PostgreSQL 15 contradicts itself. With grouping sets, it does not sort by a constant
 key or by the second of two equal ones, never sets a constant key to NULL inside a `UNION`, and evaluates a repeated key
-that has a subquery or an outer aggregate again, on ungrouped columns. It also takes `1::int` for the key `1`, and a window's `ORDER BY 1` for that
-key; Plimsoll takes both for constants.
+that has a subquery or an outer aggregate again, on ungrouped columns. Both take a window's `ORDER BY 1` for the key `1`, but only
+Plimsoll sorts by it.
 
 A second run, on seeds 1,000,000 to 1,099,999 that nothing was debugged on, had four differences. In none is Plimsoll's row set wrong:
 

@@ -6,11 +6,9 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- Not re-examined: the 72 probes that [differ from PostgreSQL](../docs/sql-checks.md), a window's `ORDER BY 1` under grouping sets ([names](name-resolution.md)), and the
+- Not re-examined: the 72 probes that [differ from PostgreSQL](../docs/sql-checks.md), and the
   [raw message sequences](client-protocols.md) that differ.
-- A view's time without a zone follows the reader's session, where PostgreSQL fixes it at the creation.
 - `'today -1'::date` gives today. Under `DMY`, `'12/003/03'` has the year 3. An interval's tie of half a microsecond can round the other way than in PostgreSQL.
-- `ROLLUP (s::text, s)` of a `text` column has two keys, where PostgreSQL has one.
 
 ## Hangs and failures
 
@@ -35,6 +33,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
+- `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
+  [not supported](../docs/sql.md#not-supported).
 - The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
 ## Not reproduced

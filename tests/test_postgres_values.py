@@ -237,6 +237,48 @@ def test_text_in_a_view_follows_the_date_style_of_its_reader(assert_same_result)
     assert_same_result("TABLE nested", setup_sql)
 
 
+@pytest.mark.parametrize("zone", ["'America/New_York'", "'UTC'", "'CET'", "5.5", "-3"])
+def test_literal_in_a_view_has_the_time_zone_of_its_creator(assert_same_result, zone):
+    outputs = """timestamptz '2026-07-01 01:00' AS typed, at >= '2026-07-01' AS is_later,
+        at IN ('2026-07-01', '2020-01-01') AS is_listed, at IN (SELECT timestamptz '2026-07-01') AS is_found,
+        (SELECT max(x) FROM (SELECT at UNION ALL SELECT '2026-08-01') AS u (x)) AS unified,
+        (SELECT max(x) FROM generate_series(timestamptz '2026-01-01', '2026-06-03', '1 day') x) AS generated,
+        lag(at, 1, '2026-01-01') OVER () AS lagged, timestamptz '2026-01-01 00:00+02' AS explicit,
+        at::date AS day, date_trunc('day', at) AS truncated, date '2026-01-01'::timestamptz AS converted,
+        '2026-01-01'::text::timestamptz AS parsed
+        FROM (VALUES (timestamptz '2026-07-01 00:00Z')) AS v (at)"""
+    setup_sql = f"""SET TIME ZONE 'Asia/Tokyo';
+        CREATE OR REPLACE VIEW inner_times AS SELECT timestamptz '2026-01-01' AS nested;
+        SET TIME ZONE {zone};
+        CREATE OR REPLACE VIEW times AS SELECT nested, (TABLE inner_times) AS scalar, {outputs}, inner_times;
+        SET TIME ZONE 'Asia/Tokyo'"""
+    assert_same_result("SELECT *, timestamptz '2026-01-01' FROM times", setup_sql)
+
+
+def test_today_in_a_view_has_the_time_zone_of_its_reader(empty_cluster):
+    empty_cluster.execute("CREATE VIEW midnight AS SELECT timestamptz 'today' AS at")
+    with empty_cluster.connect() as connection:
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+        assert connection.execute("SELECT at = current_date FROM midnight").fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize(
+    ("cast", "column"),
+    [("s::text", "s"), ("n::int", "n"), ("d::date", "d"), ("s::varchar", "s"), ("n::int8", "n")],
+)
+def test_column_and_its_redundant_cast_are_one_grouping_key(assert_same_result, cast, column):
+    assert_same_result(
+        f"""SELECT {column}, grouping({column}) FROM (VALUES ('x'::text, 1, date '2026-01-01')) t (s, n, d)
+        GROUP BY ROLLUP ({cast}, {column}) ORDER BY 2"""
+    )
+
+
+def test_window_sorts_by_a_constant_grouping_key(empty_cluster):
+    """PostgreSQL 15 has the same peers, but omits the sort, and so ranks NULL first."""
+    sql = "SELECT 1, rank() OVER (ORDER BY 1) FROM (VALUES (5)) t (a) GROUP BY ROLLUP (1, a) ORDER BY 2"
+    assert empty_cluster.fetch_rows(sql) == [(1, 1), (1, 1), (None, 3)]
+
+
 def test_view_with_an_invalid_date_is_refused(empty_cluster):
     with raises_sqlstate("22008"):
         empty_cluster.execute("CREATE VIEW refused AS SELECT 1 WHERE current_date > '13/02/2024'")

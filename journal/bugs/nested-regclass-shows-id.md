@@ -7,8 +7,11 @@
   the query itself compares and sorts ids. The planner checks the type in a literal that is cast to `regtype`.
 - **Failed attempt.** A set operation first converted each operand as its first one. The numeric tester (a model) showed that it then compared names with ids.
 - **Deliberate.** In a test for equality, an unknown type equals no other. Clients compare with types such as `json`, which only PostgreSQL has.
-- **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`, and so does one that passes through a function such as `lag`. That needs a type in the planner. So does the cast of a text column, which fails with 42883.
+- **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`. That needs a type in the planner. So does the cast of a text column, which fails with 42883.
 - **Tests.** `tests/session/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.
 
-**Also open**, from the tester of this fix (a model): `unnest`, a join with an alias, and an outer column, because `id_columns.rs` gives up on a relation whose columns it does not know.
+**Also open**, from the tester of this fix (a model): `unnest` and an outer column, because `id_columns.rs` gives up on a relation whose columns it does not know.
 `test_text_of_a_passed_regclass_is_its_name` is expected to fail.
+
+**Fixed later.** `lag` and the like, and a join with an alias, pass the property on. `(x::regnamespace)::text` was named `max`, after its macro, which a comparison with 73f8706 showed.
+Outputs are now named before any such cast is expanded. `test_object_ids_are_shown_as_in_postgres` has these cases.

@@ -52,7 +52,6 @@ def test_simple_case_of_a_volatile_value_guards_a_subquery(empty_cluster):
     [
         "SELECT (SELECT r::text FROM shown) FROM (SELECT 'shown'::regclass AS r) a",
         "SELECT r::text FROM unnest(ARRAY['shown'::regclass]) r",
-        "SELECT r::text FROM (shown JOIN (SELECT 1 AS id, 'shown'::regclass AS r) b USING (id)) j",
     ],
 )
 def test_text_of_a_passed_regclass_is_its_name(empty_cluster, sql):

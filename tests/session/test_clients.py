@@ -118,6 +118,11 @@ def test_catalog_expression(connection, expression, expected):
             SELECT ids.*, typname, (SELECT id::text) FROM pg_type JOIN ids ON oid = id""",
         "SELECT * FROM (SELECT 'int8'::regtype AS id) AS ids, generate_series(1, 1) AS n",
         "SELECT * FROM (SELECT 1 AS k) AS a JOIN (SELECT 'date'::regtype, 1 AS k) AS b USING (k)",
+        "SELECT lag('pg_class'::regclass, 0) OVER (), first_value('int'::regtype) OVER ()::text",
+        "SELECT r::text, * FROM ((SELECT 1 AS k) a JOIN (SELECT 'date'::regtype AS r, 1 AS k) b USING (k)) j",
+        "SELECT j.y, * FROM ((SELECT 1) a CROSS JOIN (SELECT 'pg_class'::regclass) b) j (x, y)",
+        """SELECT (typnamespace::regnamespace)::text, CASE WHEN false THEN NULL ELSE oid::regtype END
+            FROM pg_type WHERE oid = 23""",
         "SELECT NULL UNION ALL SELECT 'pg_class'::regclass ORDER BY 1",
         "SELECT 'text'::regtype UNION SELECT oid FROM pg_type WHERE typname = 'bool' ORDER BY 1",
         "VALUES ('text'::regtype) UNION SELECT 'int2'::regtype ORDER BY 1",

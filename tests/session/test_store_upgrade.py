@@ -81,6 +81,21 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
     ],
 )
 def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql, names):
+    view_name = write_released_views(store, sql)
+    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+        assert fetch_column_names(cluster, view_name) == names
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_literal_in_a_released_view_is_one_instant_for_all_readers(start_cluster, store):
+    write_released_views(store, "SELECT timestamptz '2026-01-01' AS at")
+    with start_cluster(worker_count=1) as cluster, cluster.connect() as connection:
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+        assert connection.execute("TABLE v0").fetchall() == cluster.fetch_rows("TABLE v0")
+
+
+def write_released_views(store, sql):
+    """Store the queries in `sql` as the views `v0`, `v1` and so on, and return the last name."""
     copy_released_store("released_store", store, None)
     changes = []
     for index, view_sql in enumerate(sql.split("; ")):
@@ -88,8 +103,7 @@ def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql
         relation = {"owner": "admin", "definition": definition}
         changes.append({"change": "set_relation", "name": f"v{index}", "relation": relation})
     store.write_object(f"catalog/{13:020}", encode_document("catalog", {"nonce": 1, "changes": changes}))
-    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
-        assert fetch_column_names(cluster, changes[-1]["name"]) == names
+    return changes[-1]["name"]
 
 
 def test_new_view_has_standard_names_after_a_restart(start_cluster):

@@ -122,6 +122,7 @@ impl Execution<'_> {
                 renamed_columns,
                 dependencies,
                 has_standard_names: true,
+                time_zone: Some(self.session.get_settings().get_time_zone_name().into()),
             };
             self.add_relation(target, definition).await?;
         }

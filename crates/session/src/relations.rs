@@ -187,6 +187,7 @@ impl Session {
                     renamed_columns: vec![],
                     dependencies: vec![],
                     has_standard_names: true,
+                    time_zone: None,
                 };
                 let relation = Relation { owner: CATALOG_NAME.into(), definition };
                 infos.push(RelationInfo { id, name: name.into(), relation, schema });

@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
+use plimsoll_pgformat::Zone;
 use plimsoll_planner::{
     FieldOrder, ListingObserver, LiteralSource, ParquetTable, SessionTimes, compute_result_schema,
     convert_error, create_logical_plan, get_planning_budget, get_result_schema, get_time_zone,
@@ -84,6 +85,7 @@ impl<'a> Resolver<'a> {
             statement_start,
             field_order: session.get_settings().get_field_order(),
             literal_source: LiteralSource::Statement,
+            literal_zone: None,
         }));
         let described_relations = Mutex::new(vec![RelationPattern::Any]);
         Ok(Self {
@@ -154,7 +156,7 @@ impl<'a> Resolver<'a> {
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
         let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::NewView).await
+        self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::NewView, None).await
     }
 
     /// Plans a view that an earlier release stored. It has the default names of 73f8706, unless it is invalid under
@@ -167,7 +169,10 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<LogicalPlan>> {
         use ErrorKind::{AmbiguousColumn, DuplicateColumn, UndefinedColumn};
         let query = self.bind_sql(sql, &[], BindingMode::ReleasedView(Release::Second)).await?;
-        match self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::StoredView).await {
+        match self
+            .plan_bound_view(&self.state, query, column_names, depth, LiteralSource::StoredView, None)
+            .await
+        {
             Err(error) if matches!(error.kind, AmbiguousColumn | DuplicateColumn | UndefinedColumn) => {
                 let state = self.build_first_release_state()?;
                 self.plan_first_release_view(&state, sql, column_names, depth).await.or(Err(error))
@@ -219,7 +224,7 @@ impl<'a> Resolver<'a> {
                 }
                 schema.register_table(name.into(), provider).map_err(convert_error)?;
             }
-            self.plan_bound_view(state, query, column_names, depth, LiteralSource::StoredView).await
+            self.plan_bound_view(state, query, column_names, depth, LiteralSource::StoredView, None).await
         }
         .boxed()
     }
@@ -237,11 +242,12 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
         literal_source: LiteralSource,
+        literal_zone: Option<Zone>,
     ) -> Result<Arc<LogicalPlan>> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let view_state = Self::build_view_state(state, literal_source);
+        let view_state = Self::build_view_state(state, literal_source, literal_zone);
         let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| state.clone()));
         let mut plan = self.plan_at_depth(&state, query, depth).await?;
         let column_names = column_names.to_vec();
@@ -259,11 +265,16 @@ impl<'a> Resolver<'a> {
     }
 
     /// Returns the state for a view's own text, unless its literals mean the same as in the statement.
-    fn build_view_state(state: &SessionState, literal_source: LiteralSource) -> Option<Arc<SessionState>> {
+    fn build_view_state(
+        state: &SessionState,
+        literal_source: LiteralSource,
+        literal_zone: Option<Zone>,
+    ) -> Option<Arc<SessionState>> {
         let times = state.config().get_extension::<SessionTimes>();
-        let times = *times.filter(|times| times.field_order != FieldOrder::default())?;
+        let times =
+            *times.filter(|times| times.field_order != FieldOrder::default() || literal_zone.is_some())?;
         let mut state = state.clone();
-        state.config_mut().set_extension(Arc::new(SessionTimes { literal_source, ..times }));
+        state.config_mut().set_extension(Arc::new(SessionTimes { literal_source, literal_zone, ..times }));
         Some(Arc::new(state))
     }
 
@@ -309,9 +320,14 @@ impl<'a> Resolver<'a> {
                 )
                 .await
             }
-            Definition::View { sql, column_names, renamed_columns, has_standard_names, .. } => {
+            Definition::View {
+                sql, column_names, renamed_columns, has_standard_names, time_zone, ..
+            } => {
+                let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
+                let literal_zone =
+                    literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
                 let view = match has_standard_names {
-                    true => self.open_view(sql, column_names, depth).await?,
+                    true => self.open_view(sql, column_names, depth, literal_zone).await?,
                     false => build_view_table(self.plan_released_view(sql, column_names, depth + 1).await?),
                 };
                 self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
@@ -324,10 +340,17 @@ impl<'a> Resolver<'a> {
         sql: &str,
         column_names: &[String],
         depth: usize,
+        literal_zone: Option<Zone>,
     ) -> Result<Arc<dyn TableProvider>> {
         let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        let planning =
-            self.plan_bound_view(&self.state, query, column_names, depth + 1, LiteralSource::StoredView);
+        let planning = self.plan_bound_view(
+            &self.state,
+            query,
+            column_names,
+            depth + 1,
+            LiteralSource::StoredView,
+            literal_zone,
+        );
         planning.await.map(build_view_table)
     }
 
@@ -363,7 +386,7 @@ impl<'a> Resolver<'a> {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
-            (Some(sql), ..) => self.open_view(sql, &[], depth).await?,
+            (Some(sql), ..) => self.open_view(sql, &[], depth, None).await?,
             (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
@@ -377,7 +400,7 @@ impl<'a> Resolver<'a> {
                     .ok_or_else(build_error)?
             }
             (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
-                self.open_view(&sql, &[], depth).await?
+                self.open_view(&sql, &[], depth, None).await?
             }
             (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
             (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,

@@ -60,6 +60,9 @@ pub enum Definition {
         /// Whether its outputs have this release's default names, rather than those of 73f8706 or 7eb0671.
         #[serde(default)]
         has_standard_names: bool,
+        /// The `TimeZone` of the session that created it, in which its literals are read. Earlier releases omit it.
+        #[serde(default)]
+        time_zone: Option<String>,
     },
 }
 

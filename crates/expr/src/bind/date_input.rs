@@ -8,6 +8,7 @@ use super::{Binder, build_named_call, build_text_literal};
 use crate::projection::evaluate_constant;
 use crate::types::build_timestamptz_type;
 use crate::values::datetime_input::FieldOrder;
+use crate::values::zone::Zone;
 
 const RELATIVE_DAYS: [(&str, i128); 3] = [("yesterday", -1), ("today", 0), ("tomorrow", 1)];
 
@@ -25,6 +26,8 @@ pub enum LiteralSource {
 pub struct DateInput {
     pub field_order: FieldOrder,
     pub literal_source: LiteralSource,
+    /// The zone of a quoted `timestamptz` that names none, if it is not the session's.
+    pub literal_zone: Option<Zone>,
     /// The value of `now()`. Without it, the words for relative times are invalid.
     pub now: Option<i64>,
 }
@@ -36,7 +39,7 @@ impl Binder<'_> {
         text: &str,
         target: &DataType,
     ) -> Result<Expr<C>> {
-        let DateInput { field_order, literal_source, .. } = self.date_input;
+        let DateInput { field_order, literal_source, literal_zone, .. } = self.date_input;
         if literal_source == LiteralSource::NewView
             && matches!(target, Date32 | Timestamp(..))
             && field_order.reorder_fields(text) != text
@@ -45,8 +48,13 @@ impl Binder<'_> {
         }
         let field_order =
             if literal_source == LiteralSource::Statement { field_order } else { FieldOrder::default() };
-        let binder = Binder { date_input: DateInput { field_order, ..self.date_input }, ..*self };
-        binder.cast(self.resolve_relative_time(text, target)?, target)
+        let value = self.resolve_relative_time(text, target)?;
+        // `today` is the reader's day, and so starts in the reader's zone.
+        let is_absolute = matches!(&value, Expr::Literal(Scalar::Text(resolved), _) if resolved == text);
+        let literal_zone = literal_zone.filter(|_| is_absolute).map(Zone::format_name);
+        let time_zone = literal_zone.as_deref().unwrap_or(self.time_zone);
+        Binder { time_zone, date_input: DateInput { field_order, ..self.date_input }, ..*self }
+            .cast(value, target)
     }
 
     /// Returns an expression for the quoted literal `text`, whose cast to `target` does not depend on the clock.

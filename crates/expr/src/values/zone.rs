@@ -52,7 +52,7 @@ const ABBREVIATIONS: &[(&str, i32)] = &[
     ("EDT", -240),
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Zone {
     /// Seconds east of UTC.
     Fixed(i32),
@@ -61,7 +61,7 @@ pub enum Zone {
     MoscowStandard(ZoneIndex),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ZoneIndex(u16);
 
 impl ZoneIndex {
@@ -107,6 +107,18 @@ impl Zone {
             .or_else(find_named)
             .or_else(|| parse_posix().map(|seconds| Self::Fixed(-seconds)))
             .ok_or_else(|| error!(InvalidArgument, "time zone {} not recognized", quote_input(name)))
+    }
+
+    /// Returns a name for which [`Self::parse`] gives `self`.
+    pub(crate) fn format_name(self) -> String {
+        match self {
+            Self::Fixed(offset) => {
+                let (sign, seconds) = (if offset > 0 { '-' } else { '+' }, offset.abs());
+                format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+            }
+            Self::Named(index) => format!(":{}", ZONES[usize::from(index.0)].0),
+            Self::MoscowStandard(_) => "MSK".into(),
+        }
     }
 
     /// Parses a session's time zone: an IANA name, or an ISO offset such as `+05:30`, which is *east* of UTC.

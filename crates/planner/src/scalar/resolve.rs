@@ -9,14 +9,16 @@ use std::time::SystemTime;
 
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, Subquery, lit};
-use plimsoll_expr::{DateInput, FieldOrder, LiteralSource, get_common_type, get_engine_type, get_type_name};
+use plimsoll_expr::{
+    DateInput, FieldOrder, LiteralSource, Zone, get_common_type, get_engine_type, get_type_name,
+};
 use plimsoll_protocol::error;
 
 use super::common_type::{convert_columns, convert_expr, describe_column, describe_expr, find_common_type};
@@ -24,6 +26,7 @@ use super::function::SqlFunction;
 use super::operators::convert_operator;
 use super::wrap_error;
 use crate::projection::recompute_schema;
+use crate::sql::VIEW_MARK;
 
 /// What a statement's dates and times depend on, besides the time zone. It is an extension of a state's configuration.
 #[derive(Clone, Copy)]
@@ -32,16 +35,27 @@ pub struct SessionTimes {
     pub statement_start: SystemTime,
     pub field_order: FieldOrder,
     pub literal_source: LiteralSource,
+    /// See [`DateInput::literal_zone`].
+    pub literal_zone: Option<Zone>,
 }
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    super::coercion::coerce_plan(resolve_calls(state, plan)?)
+    super::coercion::coerce_plan(Resolver::new(state).resolve_plan(plan)?)
 }
 
-/// Applies the settings of `state` to the calls in `plan`. Those that already have settings keep them.
+/// Applies the settings of `state` to the calls in `plan`, which is a view. Those that already have settings keep them,
+/// and its `literal_zone` does not apply to the views that it reads.
 pub fn resolve_calls(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let resolver = Resolver::new(state);
-    plan.transform_up_with_subqueries(|node| resolver.resolve_expressions(node).map(Transformed::yes)).data()
+    let times = Arc::new(SessionTimes { literal_zone: None, ..*resolver.times });
+    let nested_resolver = Resolver { times, ..Resolver::new(state) };
+    let resolve_nested_view = |node| match &node {
+        LogicalPlan::SubqueryAlias(mark) if mark.alias.schema() == Some(VIEW_MARK) => nested_resolver
+            .resolve_plan(node)
+            .map(|view| Transformed::new(view, true, TreeNodeRecursion::Jump)),
+        _ => Ok(Transformed::no(node)),
+    };
+    resolver.resolve_plan(plan.transform_down_with_subqueries(resolve_nested_view).data()?)
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
@@ -80,6 +94,10 @@ impl Resolver {
         Self { time_zone: get_time_zone(state.config_options()), times }
     }
 
+    fn resolve_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        plan.transform_up_with_subqueries(|node| self.resolve_expressions(node).map(Transformed::yes)).data()
+    }
+
     fn resolve_expressions(&self, node: LogicalPlan) -> Result<LogicalPlan> {
         plimsoll_budget::check_budget();
         let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
@@ -112,8 +130,13 @@ impl Resolver {
         if let Expr::ScalarFunction(ScalarFunction { func: function, args: arguments }) = &mut expr
             && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
         {
-            let SessionTimes { transaction_start, statement_start, field_order, literal_source } =
-                *self.times;
+            let SessionTimes {
+                transaction_start,
+                statement_start,
+                field_order,
+                literal_source,
+                literal_zone,
+            } = *self.times;
             match (current.name.as_str(), &arguments[..]) {
                 ("now", []) => return build_timestamp_literal(transaction_start),
                 ("statement now", []) => return build_timestamp_literal(statement_start),
@@ -122,7 +145,7 @@ impl Resolver {
             }
             let now = Some(convert_to_microseconds(transaction_start));
             let (name, time_zone) = (current.name.clone(), self.time_zone.clone());
-            let date_input = Some(DateInput { field_order, literal_source, now });
+            let date_input = Some(DateInput { field_order, literal_source, literal_zone, now });
             *function = ScalarUDF::from(SqlFunction { name, time_zone, date_input }).into();
         }
         expr

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -61,6 +62,7 @@ impl Planner<'_> {
                     leaf.clone()
                 }
                 Expr::Alias(alias) => *alias.expr,
+                Expr::ScalarFunction(mut call) if is_redundant_cast(&call) => call.args.swap_remove(0),
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
@@ -152,6 +154,20 @@ impl Planner<'_> {
             None => bail!(UndefinedColumn, "column \"{name}\" does not exist"),
         }
     }
+}
+
+/// Whether `call` casts a column to its own type. PostgreSQL drops such a cast, so both are one grouping key.
+/// A cast to a decimal type fixes a variable scale, and one to a float makes a variance round as a float, so both stay.
+fn is_redundant_cast(call: &ScalarFunction) -> bool {
+    let ("cast", [Expr::OuterReferenceColumn(field, _), Expr::Literal(target, _)]) =
+        (call.name(), &call.args[..])
+    else {
+        return false;
+    };
+    let source = field.data_type();
+    !source.is_decimal()
+        && !source.is_floating()
+        && target.try_as_str().flatten() == Some(&source.to_string())
 }
 
 fn count_text_bytes(expr: &Expr) -> usize {

@@ -37,6 +37,12 @@ fn rewrite_expr(expr: &mut Expr) {
         Expr::IsUnknown(operand) | Expr::IsNotUnknown(operand) | Expr::Collate { expr: operand, .. } => {
             mark_operand(operand)
         }
+        // The engine has only `text`, so the cast would be dropped as redundant.
+        Expr::Cast {
+            expr: operand,
+            data_type: ast::DataType::Varchar(_) | ast::DataType::CharacterVarying(_),
+            ..
+        } => mark_operand(operand),
         Expr::BinaryOp { left, op: Lt | LtEq | Gt | GtEq, right } if matches!(**left, Expr::Tuple(_)) => {
             [left, right].into_iter().for_each(|side| mark_operand(side))
         }

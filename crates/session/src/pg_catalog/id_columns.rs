@@ -140,8 +140,16 @@ impl Marker {
     }
 
     fn add_factor(&mut self, factor: &mut TableFactor) {
-        if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
-            return self.add_joins(table_with_joins);
+        if let TableFactor::NestedJoin { table_with_joins, alias } = factor {
+            let depth = self.scopes.len() - 1;
+            let relation_count = self.scopes[depth].len();
+            self.add_joins(table_with_joins);
+            if let Some(alias) = alias {
+                let mut columns = Columns { list: vec![], is_complete: true };
+                self.scopes[depth].drain(relation_count..).for_each(|relation| columns.append(relation.1));
+                self.add_relation(Some(normalize_name(&alias.name)), columns.rename(alias));
+            }
+            return;
         }
         _ = factor.visit(self);
         let (name, columns, alias) = match factor {

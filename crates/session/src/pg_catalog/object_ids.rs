@@ -2,7 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Select, SelectItem, SetExpr, TableFactor, Value};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select, SelectItem, SetExpr,
+    TableFactor, Value,
+};
 use plimsoll_planner::{build_call, list_arguments};
 use plimsoll_protocol::Result;
 
@@ -36,10 +39,15 @@ impl IdType {
     }
 }
 
-/// Turns the ids that `query` returns into names, and marks its references to columns of ids.
+/// Turns the ids that `query` returns into names, marks its references to columns of ids, and names its outputs.
 pub fn convert_output_ids(query: &mut ast::Query) -> Result<()> {
-    let stop_at_id =
-        |expr: &Expr| if is_lookup(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let stop_at_id = |expr: &Expr| {
+        if is_lookup(expr) || find_shown_type(expr).is_some() {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    };
     if ast::visit_expressions(query, stop_at_id).is_continue() {
         return Ok(());
     }
@@ -166,6 +174,13 @@ pub fn find_id_type(expr: &Expr) -> Option<IdType> {
             "coalesce" | "greatest" | "least" => {
                 let mut arguments = list_arguments(function)?.into_iter();
                 find_id_type(&arguments.find(|argument| *argument != Expr::value(Value::Null))?)
+            }
+            "lag" | "lead" | "first_value" | "last_value" | "nth_value" => {
+                let FunctionArguments::List(list) = &function.args else { return None };
+                let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = list.args.first()? else {
+                    return None;
+                };
+                find_id_type(value)
             }
             name => IdType::parse(name.strip_prefix("to_").or(name.strip_prefix('$'))?),
         },

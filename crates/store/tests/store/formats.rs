@@ -54,6 +54,7 @@ async fn format_1_is_readable() {
             renamed_columns: vec![],
             dependencies: vec!["managed".into()],
             has_standard_names: false,
+            time_zone: None,
         },
     ];
     assert_eq!(definitions, expected);
