@@ -119,7 +119,7 @@ Open findings:
 
 A third review, again by an author of neither the engine nor the check, made two changes before it ran the check.
 
-**The check of spill files' ages had a race.** `tests/test_faults.py` failed twice with "holds a spill file of 2 s ago". In the log
+**The check of spill files' ages had a race.** `tests/faults/test_faults.py` failed twice with "holds a spill file of 2 s ago". In the log
 examined, that was before the first fault, about 2 s into the load, when no query could have ended 30 s earlier. The check computed the age
 of the oldest query, then listed the descriptors, and then computed each file's age. Beside 31 client threads, that takes up to 5 s, and
 each file seemed older by the delay. The 2 s retention of unused files, which was blamed first, could only lengthen the listing.
@@ -184,7 +184,7 @@ It also let any two faults exhaust a query's four attempts. Only crashes and dis
 
 ### Unequal weights
 
-`tests/test_unequal_weights.py` compares 24 queries with DuckDB, with and without relays. All answers were exact, also in runs with 4 workers and with forced spilling,
+`tests/execution/test_unequal_weights.py` compares 24 queries with DuckDB, with and without relays. All answers were exact, also in runs with 4 workers and with forced spilling,
 at weights from 0.375 to 0.875. The hard part was to lower a weight on contended cores:
 
 | Slow workers, and load | More cores | 2 cores |

@@ -37,7 +37,7 @@ From 16 workers, a hash join's probe side keeps the rows of hot keys on their se
 with a broadcast of the matching build rows. That costs two more exchanges in every such plan, so the minimum for each
 stateful operator went from 256 to 128 KiB. If a join emits build rows, only the first branch can do so. That is right
 only if every probe key reaches it once, which needs distinct hashes: one integer key, with NULLs dropped first, because
-NULL shares its hash with one integer. `tests/test_hot_keys.py` checks the answers; `scale-400.md` has the times with and without
+NULL shares its hash with one integer. `tests/execution/test_hot_keys.py` checks the answers; `scale-400.md` has the times with and without
 the key. `wide-exchanges.md` has the plan's own gain.
 
 The first version failed with "spool is missing" if the build side was empty: the join then skips its probe stage, which

@@ -83,7 +83,7 @@ Large holders now go first. That table still spilled in one later run, for a rea
   forced groups. A group that overruns is now separated, which bounds the loss but does not avoid it.
 
 A short fault run does not reliably interrupt a pass. Timing its faults to a pass until one was interrupted was tried and reverted.
-The check now requires that only of 40 or more faults, and `tests/test_sharing.py` interrupts a pass deterministically.
+The check now requires that only of 40 or more faults, and `tests/execution/test_sharing.py` interrupts a pass deterministically.
 
 ## Results so far
 

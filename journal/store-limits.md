@@ -9,7 +9,7 @@ in the store could be lost in the same way.
 **A claim is lost (C25).** A coordinator that is paused, or cannot write to a full bucket, looks like a lost one for as long as that lasts. Keeping its claims
 without a bound would keep a lost coordinator's files forever, and would stop a full store from freeing itself. A longer timeout only moves the bound, and
 `--orphan-timeout` sets it. A query's list of files is fixed and checked against the catalog, so the query fails and never returns fewer rows:
-`test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows` in `tests/session/test_reader_claims.py`. On a full store it could not have saved its result either.
+`test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows` in `tests/store/test_reader_claims.py`. On a full store it could not have saved its result either.
 Keeping ended claims on a full store was in fact [a permanent outage](bugs/full-store-keeps-ended-claims.md).
 
 **An outage (C22).** "An outage ends no query" cannot hold for every duration. An outage that will end looks like one that will not, and a query that waits
@@ -20,5 +20,5 @@ only ones that failed had not been planned yet, or were verifying their files. T
 for as long as that lasts. Of the 60 s, a restart may need 40, and a hang is noticed within 15, so no longer silence fits.
 
 **An upgrade.** The collector of 73f8706 honours claims and uses the store's clock; only that of 7eb0671 does not
-(`test_previous_collector_keeps_what_a_new_coordinator_reads` in `tests/session/test_store_upgrade.py`). But a stopping coordinator of either release closes its Flight SQL port and its
+(`test_previous_collector_keeps_what_a_new_coordinator_reads` in `tests/store/test_store_upgrade.py`). But a stopping coordinator of either release closes its Flight SQL port and its
 idle transactions at once (P1). No later build can change that, so the procedure first moves clients away from it.

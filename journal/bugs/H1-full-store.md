@@ -7,4 +7,4 @@
   coordinator before publication starts. Nobody can know that of a lost coordinator's query, whose commit may be in doubt, so `reserve/`
   makes room for the tombstone, and for `DROP TABLE`. Start-up tolerates a full store.
 - **Cost.** 1.5 MiB in each store. A store that stays over its limit by more than that needs an operator.
-- **Tests.** `tests/session/test_full_store.py`, and `a_writer_deletes_earlier_attempts_and_its_own_unfinished_parts` in the store crate.
+- **Tests.** `tests/store/test_full_store.py`, and `a_writer_deletes_earlier_attempts_and_its_own_unfinished_parts` in the store crate.

@@ -20,4 +20,4 @@ the shared storage has failed; only another worker's attempt can.
 **Cost.** On several workers, a changed, damaged or forbidden file fails a query at its second attempt, and one healthy worker is left
 out meanwhile. One transient storage error leaves its worker out for 8 s.
 
-**Tests.** Those in `tests/test_storage_faults.py` up to `test_fault_of_the_storage_itself_leaves_no_worker_out`.
+**Tests.** Those in `tests/faults/test_storage_faults.py` up to `test_fault_of_the_storage_itself_leaves_no_worker_out`.

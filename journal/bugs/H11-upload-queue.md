@@ -10,12 +10,12 @@ after 11 s of retries, below the 15 s of a stall.
 **Fix.** A failed upload also fails those that were waiting for it (`UploadQueue`), and the worker is left out (H10). The same mistake
 was in the queues of `Fetcher` and of a coordinator's part reads. A wait there now ends after 25 s in which no byte has arrived.
 
-**Test.** `test_worker_that_cannot_reach_the_store_is_left_out` in `tests/test_storage_faults.py`.
+**Test.** `test_worker_that_cannot_reach_the_store_is_left_out` in `tests/faults/test_storage_faults.py`.
 
 **A regression**, found by the storage tester (a model). If only a worker's uploads hung, the fix of H25 took its answered `HEAD` requests for progress.
 A cancelled upload recorded no failure, so the next one started its own 42 s, and a query waited 78 s. The probe is now an upload (H25), and an upload
 that has waited 15 s without any answered chunk fails when its predecessor is cancelled. On a link below 350 kB/s, such a cancellation therefore
-restarts the waiting queries. The test is `test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation` in `tests/test_slow_uploads.py`.
+restarts the waiting queries. The test is `test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation` in `tests/faults/test_slow_uploads.py`.
 
 **Serial timeouts**, found by the fault check. With only large packets dropped, each upload timed out just before the 15 s of a stall, and failed only those
 that were waiting. The worker's other queries reached their uploads in turn, the last after 66 s. An upload's timeout now counts as a stall, so all of that

@@ -5,4 +5,4 @@
 - **Cause.** `FileUpload` had no timeouts of its own, waited for its abort, and created its file on a thread of the runtime.
 - **Fix.** Each request has a timeout, the file is created on a blocking thread, and dropping the upload discards it in the background.
   The last chunk is sent apart from the commit, so that it can be cancelled too.
-- **Test.** `test_export_to_a_hung_file_system_ends` in `tests/session/test_full_store.py`.
+- **Test.** `test_export_to_a_hung_file_system_ends` in `tests/store/test_full_store.py`.

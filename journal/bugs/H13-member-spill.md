@@ -16,5 +16,5 @@ runs first until it has left the branch. Dropped stages also release their Bloom
 Beside a member with 5,000 `CASE` branches that is 17 MB: `test_cancelled_member_releases_its_plan` in `tests/known_bugs/test_memory_issues.py` is expected to fail.
 All stages borrow from one decoded plan, so releasing a part needs a plan that is encoded and reserved by stage.
 
-**Tests.** `tests/test_sharing.py`: `test_a_finished_member_releases_its_spill`,
+**Tests.** `tests/execution/test_sharing.py`: `test_a_finished_member_releases_its_spill`,
 `test_a_cancelled_member_releases_its_spill_while_the_pass_gets_no_cpu`.

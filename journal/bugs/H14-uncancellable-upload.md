@@ -11,4 +11,4 @@ thread that is revoking the writer's memory. The request in flight first gets 3 
 in the background. A first version dropped that request at once; a full MinIO then once stayed full, probably because a chunk arrived after the abort. A scan's wait for a block had
 the same mistake, and now checks its task's cancellation every 250 ms.
 
-**Test.** `test_cancellation_ends_waits_for_a_hung_bucket` in `tests/test_storage_faults.py`.
+**Test.** `test_cancellation_ends_waits_for_a_hung_bucket` in `tests/faults/test_storage_faults.py`.

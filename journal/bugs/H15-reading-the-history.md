@@ -10,5 +10,5 @@
   itself: heaptrack then showed only 535 MB live, and the rest was freed strings that glibc kept. `malloc_trim` after a statement of over 32 MiB gave 679 to 770 MiB in four runs.
   The test's limit is now the budget itself.
 - **Cost.** Readers of a history of 64 MB plan and run one at a time.
-- **Tests.** `test_readers_of_a_large_history_stay_within_the_budget` in `tests/session/test_coordinator_memory.py`, and
-  `test_parameter_that_no_literal_can_hold_is_refused` in `tests/session/test_flight_sql.py`.
+- **Tests.** `test_readers_of_a_large_history_stay_within_the_budget` in `tests/clients/test_coordinator_memory.py`, and
+  `test_parameter_that_no_literal_can_hold_is_refused` in `tests/clients/test_flight_sql.py`.

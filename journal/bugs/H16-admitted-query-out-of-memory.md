@@ -19,4 +19,4 @@ behind one long query. Claiming the pool before the static scratch held the pool
 
 **Cost.** A further attempt. Later queries pass a retry, and may use up its 8 attempts on a busy worker. A cycle across workers is noticed only [by a timeout](scratch-cycle-across-workers.md).
 
-**Tests.** `tests/test_scratch_retry.py`.
+**Tests.** `tests/execution/test_scratch_retry.py`.

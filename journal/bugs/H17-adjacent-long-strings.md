@@ -8,4 +8,4 @@
 
 **Fix.** In a page of over 4 MiB, and in any DELTA_BYTE_ARRAY page, the decoder reads the lengths ahead and ends the segment at a batch's bytes. Skipping and dictionary steps do the same. Cost: such a page is decompressed even where the filter then selects none of its rows.
 
-**Test.** `test_adjacent_long_strings_are_read_in_short_segments` in `tests/test_stored_values.py`.
+**Test.** `test_adjacent_long_strings_are_read_in_short_segments` in `tests/tables/test_stored_values.py`.

@@ -8,4 +8,4 @@
 double, and then the lowest estimate. Reversing the order alone would have let an underestimated cheap member starve the rest. The limits
 on live tasks use the same rank, so that costly members cannot hold all threads.
 
-**Test.** `tests/test_sharing.py::test_costly_members_do_not_starve_a_cheap_one_after_the_pass`.
+**Test.** `tests/execution/test_sharing.py::test_costly_members_do_not_starve_a_cheap_one_after_the_pass`.

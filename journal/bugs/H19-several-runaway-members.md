@@ -11,4 +11,4 @@ which also counts an expression that has not yet returned.
 
 **Cost.** A group whose members' own steps together take over twice its whole estimate loses some members, where it used to go on.
 
-**Test.** `tests/test_sharing.py::test_runaway_members_are_evicted`, whose runaway again repeats its text 20,000 times.
+**Test.** `tests/execution/test_sharing.py::test_runaway_members_are_evicted`, whose runaway again repeats its text 20,000 times.

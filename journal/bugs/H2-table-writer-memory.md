@@ -10,5 +10,5 @@
   The audit then showed that a wide decimal's bounds keep whole encoded batches alive until the footer is written, so they are copied.
 - **Cost.** A row group has 32 MiB of decoded rows instead of 16 MiB of encoded ones (32 MiB in exports). A column chunk with a value of
   over 64 KiB has no statistics or dictionary, and over 256 KiB no compression. Exports have no page index.
-- **Tests.** `test_table_is_written_within_its_reservations` in `tests/session/test_created_tables.py`, and
-  `test_parquet_export_of_long_values_in_many_columns` in `tests/session/test_coordinator_memory.py`.
+- **Tests.** `test_table_is_written_within_its_reservations` in `tests/store/test_created_tables.py`, and
+  `test_parquet_export_of_long_values_in_many_columns` in `tests/clients/test_coordinator_memory.py`.

@@ -21,4 +21,4 @@ progress is now also measured by the elapsed time in which it used any CPU.
 
 **Left.** The evidence is circumstantial. Seven crashes with different causes fail a query that none of its attempts has outlived.
 
-**Tests.** `simulation/crashes.rs`, `a_long_query_outlives_a_query_that_kills_workers`, and `tests/test_restarts.py`.
+**Tests.** `simulation/crashes.rs`, `a_long_query_outlives_a_query_that_kills_workers`, and `tests/faults/test_restarts.py`.

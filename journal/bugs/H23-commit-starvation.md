@@ -6,4 +6,4 @@
 - **Fix.** After two lost rounds a transaction writes a ticket in `commit_queue/`, and others defer to older tickets. A ticket that is not
   renewed for 15 s is deleted. The session checks for cancellation in each round, where no commit is in doubt.
 - **Cost.** One listing for each round, and two writes for a queued transaction.
-- **Test.** `test_distant_coordinator_commits_beside_a_busy_one` in `tests/session/test_store_recovery.py`.
+- **Test.** `test_distant_coordinator_commits_beside_a_busy_one` in `tests/store/test_store_recovery.py`.

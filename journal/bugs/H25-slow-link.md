@@ -27,5 +27,5 @@ two requests. Each answer now renews it. The test is `test_slow_answers_to_probe
 **Cost.** If one large upload hangs while the store accepts small ones, that is noticed after up to 42 s instead of 10 s (30 s for
 an export). A worker's upload of over 3 s sends 32 KiB more every 3 s, and needs about 3 kB/s for that.
 
-**Tests.** Those above in `tests/test_slow_uploads.py`,
-`test_slow_link_fails_no_transfer` in `tests/test_storage_faults.py`, and those in `storage/src/http_client.rs`.
+**Tests.** Those above in `tests/faults/test_slow_uploads.py`,
+`test_slow_link_fails_no_transfer` in `tests/faults/test_storage_faults.py`, and those in `storage/src/http_client.rs`.

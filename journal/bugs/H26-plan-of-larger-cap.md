@@ -6,4 +6,4 @@
 
 **Fix.** It also compares the smallest worker's threads and pool, for queued queries too.
 
-**Test.** `tests/test_control_link.py::test_restart_on_a_smaller_worker_is_planned_again`.
+**Test.** `tests/faults/test_control_link.py::test_restart_on_a_smaller_worker_is_planned_again`.

@@ -19,4 +19,4 @@ product would refuse searches that work. So from 2^29 bytes times states, `regex
 each byte. Their lazy DFA can be stepped too, but has neither groups nor Unicode word boundaries. Such a search loses the DFA and the prefilter: on a loaded machine a
 pattern for e-mail addresses took 1.5 s on 8 MB, and 7 ms on 1 MB, which is below the limit.
 
-**Test.** `tests/test_costly_queries.py::test_costly_expression_yields_and_stops`, and `tests/test_long_regex.py` for the simulation's matches.
+**Test.** `tests/execution/test_costly_queries.py::test_costly_expression_yields_and_stops`, and `tests/sql/test_long_regex.py` for the simulation's matches.

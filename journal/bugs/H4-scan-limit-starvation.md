@@ -16,4 +16,4 @@ short queries. A query that has been starved for 2 s now preempts an underestima
 Preempting only demoted queries failed: among 30, most got too little CPU time to be demoted. Four large short queries that waited for memory
 also kept a small one in the fair queue (found by the second scheduler tester, a model), so each now does that for half a second at most.
 
-**Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, `demoted_queries_do_not_keep_the_slots_of_short_ones` in the simulation, and the tests of `worker/src/scheduler/limits.rs`.
+**Tests.** `tests/execution/test_costly_queries.py::test_underestimated_queries_starve_no_other`, `demoted_queries_do_not_keep_the_slots_of_short_ones` in the simulation, and the tests of `worker/src/scheduler/limits.rs`.

@@ -26,4 +26,4 @@ fit beside it (`worker/src/control/preemption.rs`). Only planning, or a lack of 
 **Cost.** A preempted query loses its work and waits without a bound, like any queued one. If the survivors cannot hold all interrupted queries, each
 starts, but some are preempted at once by the next: no schedule lets all run.
 
-**Tests.** `tests/test_restarts.py`, and in `simulation/recovery.rs` the tests of an interrupted group's slots, of preemption, and of workers that cannot hold all.
+**Tests.** `tests/faults/test_restarts.py`, and in `simulation/recovery.rs` the tests of an interrupted group's slots, of preemption, and of workers that cannot hold all.

@@ -11,4 +11,4 @@
 **Second fix.** Two slow senders alternate, so their frames were still timed (found by the scheduler tester, a model). A link now counts as saturated only
 for frames that follow those of half of the exchange's senders. Counting the channels with a backlog instead failed: slow senders hold several grants each.
 
-**Tests.** `tests/test_slow_links.py`, and the last two of `exchange/src/endpoint/tests.rs`.
+**Tests.** `tests/faults/test_slow_links.py`, and the last two of `exchange/src/endpoint/tests.rs`.

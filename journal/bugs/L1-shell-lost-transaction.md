@@ -6,4 +6,4 @@
 - **Fix.** The client tracks the transaction's state from each statement's keywords and outcome, because `tokio-postgres` exposes neither
   the status nor the tag. After a reconnection it refuses statements until `ROLLBACK` or `COMMIT`, and a `COMMIT` that rolls back is an error. If the lost
   session had changed settings, the first statement fails. The loss of only the monitor connection no longer ends the session.
-- **Tests.** `test_shell_does_not_continue_a_lost_transaction_or_session` and `test_commit_of_a_failed_transaction_is_an_error` in `tests/test_sql_command.py`.
+- **Tests.** `test_shell_does_not_continue_a_lost_transaction_or_session` and `test_commit_of_a_failed_transaction_is_an_error` in `tests/clients/test_sql_command.py`.

@@ -8,5 +8,5 @@
   checks the head and the version after the next. This also detects the loss of the newest versions after a restart, and two lineages
   in one backup. Checking only version n + 2 would miss two adjacent losses. The fields are additive, so the format stays 1.
 - **Cost.** A commit makes three more parallel reads and one more write.
-- **Tests.** In `tests/session/test_store_recovery.py`: `test_number_of_a_lost_version_is_not_reused`,
+- **Tests.** In `tests/store/test_store_recovery.py`: `test_number_of_a_lost_version_is_not_reused`,
   `test_loss_of_the_newest_version_is_noticed_after_a_restart`, `test_backup_over_that_of_another_lineage_restores_only_its_own`.

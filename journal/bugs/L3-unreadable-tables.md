@@ -5,4 +5,4 @@
 - **Cause.** Only the reader checked its limits.
 - **Fix.** A file ends when a bound on its footer reaches 32 MiB, so wide tables are written and read. An oversize row fails the statement
   with 54000, and no columns with 0A000, also in a Parquet export.
-- **Tests.** `tests/session/test_created_tables.py`.
+- **Tests.** `tests/store/test_created_tables.py`.

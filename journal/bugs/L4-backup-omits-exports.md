@@ -5,4 +5,4 @@
 - **Cause.** The procedure did not list `exports/`, and the catalog holds absolute locations.
 - **Fix.** The procedure lists it. Transactions and checkpoints record the store's URL, and a location under that store's `exports/` is
   moved to the present store when it is read. A relative location was rejected, since earlier releases would resolve it under `--data`.
-- **Test.** `test_backup_under_load_restores_on_the_other_kind_of_store` in `tests/session/test_store_recovery.py`, which takes the names from the docs.
+- **Test.** `test_backup_under_load_restores_on_the_other_kind_of_store` in `tests/store/test_store_recovery.py`, which takes the names from the docs.

@@ -7,4 +7,4 @@
   in a store that has no `probe`, which a backup omits and every coordinator writes. The versions after it are renamed, not deleted.
   Repeating earlier transactions in each version was rejected, since a gap has no bounded length.
 - **Tests.** `test_backup_under_load_restores_on_the_other_kind_of_store` and `test_backup_that_lacks_an_earlier_version_is_refused` in
-  `tests/session/test_store_recovery.py`.
+  `tests/store/test_store_recovery.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Managed files have `Calendar::Native`, for which every stored value is ordinary. They read as the release that wrote them read them: 7eb0671 had turned `infinity` into the last representable day.
 
-**Test.** `test_infinite_times_of_an_earlier_release_read_as_they_did` in `tests/session/test_managed_tables.py`.
+**Test.** `test_infinite_times_of_an_earlier_release_read_as_they_did` in `tests/store/test_managed_tables.py`.

@@ -5,4 +5,4 @@
 - **Fix.** Every attribute that a change omits is kept from the existing user. A checkpoint from an earlier release omits such
   fields too, so it is replaced by a replay of the log.
 - **Cost.** The first start after an upgrade replays all versions.
-- **Test.** `test_earlier_release_keeps_the_attributes_that_it_does_not_know` in `tests/session/test_store_upgrade.py`.
+- **Test.** `test_earlier_release_keeps_the_attributes_that_it_does_not_know` in `tests/store/test_store_upgrade.py`.

@@ -13,7 +13,7 @@
 - **No fix is possible** for the first start on a machine, or in a container that keeps no directory, if `/etc/fstab` lacks the mount. The process then has the options, the files and
   the mount table of the first start of a new store, which must succeed before any worker exists: `tests/known_bugs/M1_first_start_before_the_mount.py`.
 - **Cost.** One small file for each store and each mount but `/`. To use the local directory in place of a mount, an operator deletes that file.
-- **Tests.** In `tests/test_mounts.py`: `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`, which has a real mount where M1's script had a rename,
+- **Tests.** In `tests/faults/test_mounts.py`: `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`, which has a real mount where M1's script had a rename,
   `test_coordinator_creates_no_store_under_a_configured_mount_point`, `test_link_in_data_to_a_detached_mount_is_a_storage_error` and
   `test_files_under_a_bare_mount_point_permit_no_export_or_query`.
 

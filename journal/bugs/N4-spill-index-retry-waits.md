@@ -7,4 +7,4 @@
   unknown, so each further failure halves what it leaves to the others. A share exceeds half of the index, so a worker runs one such retry at a time.
 - **Cost.** Three fields in the protocol. A query can need several retries where it needed one.
 - **Left.** Later queries that spill can [pass the waiting retry](large-page-passed-by-later-queries.md).
-- **Test.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/test_scratch_retry.py`.
+- **Test.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/execution/test_scratch_retry.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It polls the scheduler for the shape, and for the timeout that queries have.
 
-**Test.** `tests/test_control_link.py::test_explain_waits_for_a_worker_to_resume`.
+**Test.** `tests/faults/test_control_link.py::test_explain_waits_for_a_worker_to_resume`.

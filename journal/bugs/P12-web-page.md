@@ -6,4 +6,4 @@
 - **Cause.** Requests had no timeout, the history was ordered by submission, and each case shared a text or a path with another.
 - **Fix.** Requests time out after 5 s, and the warning stays in view. The history is ordered by the end of execution. The texts, the layout and the line are corrected.
 - **Later.** [Syntax errors are listed](client-omissions.md), and a query that waits inside a worker has a `wait_reason`.
-- **Tests.** The last four in `tests/test_web_page.py`.
+- **Tests.** The last four in `tests/operations/test_web_page.py`.

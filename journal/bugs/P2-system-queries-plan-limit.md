@@ -5,4 +5,4 @@
 - **Cause.** A system table's rows are constants of the plan, and the limit for plans that are sent to workers also applied on the coordinator.
 - **Fix.** It no longer does; the planning budget bounds such a plan. The `sql` column refers to the history's text instead of copying it.
 - **Limit.** A query that joins a system table with a user's table, or that moves to the cluster, still has the limit.
-- **Test.** `test_history_that_exceeds_the_limit_of_a_plan_is_readable` in `tests/session/test_saved_results.py`.
+- **Test.** `test_history_that_exceeds_the_limit_of_a_plan_is_readable` in `tests/store/test_saved_results.py`.

@@ -9,4 +9,4 @@ cast on rows that only another member needed, and a data exception in a stage wi
 
 **Cost.** A member whose expression fails has two attempts.
 
-**Test.** `tests/test_sharing.py::test_a_member_does_not_fail_on_rows_that_it_prunes`.
+**Test.** `tests/execution/test_sharing.py::test_a_member_does_not_fail_on_rows_that_it_prunes`.

@@ -9,4 +9,4 @@
 **Same mistake.** The rule also failed `sum(share * share)` for one small share, and `round(100 * (a - b)::numeric / 2, 2)` on a float's
 noise. An intermediate result may now be [smaller than its type allows](V21-numeric-intermediates.md). A term of a sum may underflow, and the sum fails only if it is that small too.
 
-**Test.** `test_query` and `test_value_beyond_its_column_is_refused` in `tests/test_numeric.py`.
+**Test.** `test_query` and `test_value_beyond_its_column_is_refused` in `tests/sql/test_numeric.py`.

@@ -8,4 +8,4 @@
 **Fix.** A type of over 19 digits is squared in 256 bits, and the square's four words are summed separately. No `numeric` goes through floats.
 Such a variance keeps 7 sums for a group instead of 4.
 
-**Test.** `test_variance_is_exact` in `tests/test_numeric.py`.
+**Test.** `test_variance_is_exact` in `tests/sql/test_numeric.py`.

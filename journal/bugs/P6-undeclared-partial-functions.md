@@ -10,5 +10,5 @@ parcel's `'red'`.
 with a column as the pattern, template, unit, zone or encoding, `~`, `LIKE`, `SIMILAR TO`, `format`, `to_char`, `extract`, `date_trunc`
 and `encode`. Subqueries with those now read a domain.
 
-**Tests.** `tests/test_partial_functions.py`. `crates/expr/tests/edge_values.rs` calls every function with extreme arguments, and requires
+**Tests.** `tests/sql/test_partial_functions.py`. `crates/expr/tests/edge_values.rs` calls every function with extreme arguments, and requires
 that one which fails other than by overflow is declared partial.

@@ -8,4 +8,4 @@
 
 **Fix.** `sql/parentheses.rs` adds the parentheses that make it choose correctly, and the dialect parses `IN ((` and `NOT EXISTS`. sqlparser's own option for nested joins was not used: it would nest after `NATURAL JOIN`, and its recursion is not counted. A column can now be named `top`, `interval`, `trim` or `exists`, a table alias `start` or `sample`, and a comment can follow `<` or `-` directly.
 
-**Test.** `syntax` in `tests/test_query_semantics.py`.
+**Test.** `syntax` in `tests/sql/test_query_semantics.py`.

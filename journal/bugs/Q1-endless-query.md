@@ -8,4 +8,4 @@
 
 **Fix.** The tests use the harness's `ENDLESS_SQL`, whose aggregate reads both inputs, and assert that it still runs at the fault.
 
-**Test.** `tests/test_control.py`. With the old query, the new assertion fails whenever the query has ended.
+**Test.** `tests/faults/test_control.py`. With the old query, the new assertion fails whenever the query has ended.

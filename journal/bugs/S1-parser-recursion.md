@@ -10,4 +10,4 @@
 
 The first test passed only because the default memory budget refused the longest chains. With a larger one, `a+a+...+a ISNULL` still aborted, in the dialect's own `clone`, which now checks the depth first. Cost: the operand of `ISNULL`, `IS DISTINCT FROM` and `BETWEEN SYMMETRIC` can chain at most 10,000 `AND` or `OR`.
 
-**Test.** `tests/session/test_parser_recursion.py`.
+**Test.** `tests/sql/test_parser_recursion.py`.

@@ -7,5 +7,5 @@
   to the user who existed when it was written. `DROP USER` gives the user's relations to `admin`; refusing, as PostgreSQL does, would force dropping them, since no statement changes an owner.
   Each step of a transaction checks the current role again at the commit.
 - **Limit.** The relations of a user whom an earlier release dropped keep that name. They cannot be told from those of a name that was trusted before passwords were required.
-- **Tests.** `test_recreated_user_inherits_nothing` and `test_demoted_user_cannot_commit` in `tests/session/test_authentication.py`, and
-  `test_records_of_an_earlier_release_belong_to_the_user_of_their_time` in `tests/session/test_store_upgrade.py`.
+- **Tests.** `test_recreated_user_inherits_nothing` and `test_demoted_user_cannot_commit` in `tests/clients/test_authentication.py`, and
+  `test_records_of_an_earlier_release_belong_to_the_user_of_their_time` in `tests/store/test_store_upgrade.py`.

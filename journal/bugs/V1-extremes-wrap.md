@@ -14,7 +14,7 @@ every batch. Random tests missed the bug for two reasons: small tables have no p
 rejects the batch and so replaces the layout.
 
 The lead (a model) found one more, in `expr`: `date_trunc` wrapped for a timestamp near -2^63, which a table of 7eb0671 can hold. It now fails for any
-timestamp outside the type's range (`tests/session/test_managed_tables.py`).
+timestamp outside the type's range (`tests/store/test_managed_tables.py`).
 
-**Test.** `tests/test_value_boundaries.py`: 16 types cross each boundary from 2^7 to 2^126, in every role. On 73f8706 it fails
+**Test.** `tests/execution/test_value_boundaries.py`: 16 types cross each boundary from 2^7 to 2^126, in every role. On 73f8706 it fails
 for `decimal38` and `uint64`, and for no other type.

@@ -12,4 +12,4 @@
 a `bytea`. The tester of the store's fixes (a model) found both. The zone now comes from the planner's `get_time_zone`, and a `bytea` with a backslash is refused, since
 DuckDB escapes bytes in names and Hive does not. A declared `date` or `real` still rounds as its cast does.
 
-**Test.** `test_partition_value_and_literal_have_one_zone`, `test_partition_value_is_cast_as_in_sql` and `test_partition_value_is_never_rounded` in `tests/test_stored_values.py`.
+**Test.** `test_partition_value_and_literal_have_one_zone`, `test_partition_value_is_cast_as_in_sql` and `test_partition_value_is_never_rounded` in `tests/tables/test_stored_values.py`.

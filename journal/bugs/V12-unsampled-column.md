@@ -8,4 +8,4 @@
 
 **Fix.** Name resolution records each unqualified name that passes a subquery's FROM clause and binds further out. For those, as for `NATURAL JOIN`, every footer is checked before any scan is optimized away. Cost: such a query reads all footers of a table of over 256 files or 32 partitions once; qualifying the name, or declaring the columns, avoids that.
 
-**Test.** `test_unsampled_column_never_changes_the_meaning_of_a_query` in `tests/test_table_listing.py`.
+**Test.** `test_unsampled_column_never_changes_the_meaning_of_a_query` in `tests/tables/test_table_listing.py`.

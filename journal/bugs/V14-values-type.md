@@ -8,4 +8,4 @@
 
 **Fix.** `scalar/common_type.rs` builds the node with the engine's common type. In `> ANY (ARRAY[...])`, a quoted element now takes its type from up to eight other elements, and not from the first.
 
-**Test.** `values_types` in `tests/test_query_semantics.py`.
+**Test.** `values_types` in `tests/sql/test_query_semantics.py`.

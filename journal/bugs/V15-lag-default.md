@@ -8,4 +8,4 @@
 
 **Fix.** The value and the default get their common type by ordinary casts, as in PostgreSQL 15. Two checks of the earlier refusals were deleted from `differences/semantics.slt`.
 
-**Test.** `shift_defaults` in `tests/test_query_semantics.py`.
+**Test.** `shift_defaults` in `tests/sql/test_query_semantics.py`.

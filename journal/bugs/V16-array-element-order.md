@@ -8,4 +8,4 @@
 
 **Fix.** The subquery's order is used exactly where the call's own `ORDER BY` would be.
 
-**Test.** `input_order` in `tests/test_query_semantics.py`.
+**Test.** `input_order` in `tests/sql/test_query_semantics.py`.

@@ -27,4 +27,4 @@ simpler, but an outer join's `ON` needs a value for each pair. Other expressions
 
 [V7](V7-equal-parameters.md) lists the places that take equal values for identical.
 
-**Test.** `tests/test_volatile_operands.py`.
+**Test.** `tests/sql/test_volatile_operands.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The identity of a volatile CTE or view includes the references to views that enclose it.
 
-**Test.** `volatile_views` in `tests/test_query_semantics.py`.
+**Test.** `volatile_views` in `tests/sql/test_query_semantics.py`.

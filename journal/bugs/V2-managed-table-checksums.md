@@ -18,6 +18,6 @@ definition would conflict with open transactions. Wrong checksums would make an 
 does, and read twice alike. While the query's manifest exists, the file is compared with the CRC-64 there. After that, earlier damage cannot be found: the
 files have no page checksums, and a changed value gives a file that the release could have written. The checksums also show a lost file in a table of 7eb0671.
 `test_damage_to_a_table_before_it_has_checksums_is_noticed` in `tests/known_bugs/test_storage_issues.py` shows that limit.
-The tests are `test_released_table_*` and `test_partly_copied_table_gains_no_checksums` in `tests/session/test_store_upgrade.py`.
+The tests are `test_released_table_*` and `test_partly_copied_table_gains_no_checksums` in `tests/store/test_store_upgrade.py`.
 
-**Test.** `tests/session/test_managed_tables.py`, on a directory and on S3.
+**Test.** `tests/store/test_managed_tables.py`, on a directory and on S3.

@@ -8,4 +8,4 @@
 
 **Fix.** The range check always runs. Signed bounds are trusted only from the listed writers, like all other statistics. The smallest INT64 has no certain order, so any use of it fails with 22008. Cost: files of unlisted writers, such as fastparquet and Impala, are no longer pruned by statistics.
 
-**Test.** `test_missing_time_outside_the_bounds_is_refused` and `test_bounds_of_an_unknown_writer_are_ignored` in `tests/test_parquet_writers.py`.
+**Test.** `test_missing_time_outside_the_bounds_is_refused` and `test_bounds_of_an_unknown_writer_are_ignored` in `tests/tables/test_parquet_writers.py`.

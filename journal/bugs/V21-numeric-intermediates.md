@@ -98,5 +98,5 @@ Only a scale for each value can, in every page, hash table, sort and stored tabl
 - **Two cases still differ between an operand and its column:** the trailing zeros in the text of such a value, and the rounding of a power at a tie. V21 needs PostgreSQL's
   answer for the operand, and the column cannot hold it.
 
-**Tests.** `tests/test_numeric.py` compares with PostgreSQL. `tests/test_numeric_consistency.py` compares an operand with each kind of column. The last
+**Tests.** `tests/sql/test_numeric.py` compares with PostgreSQL. `tests/sql/test_numeric_consistency.py` compares an operand with each kind of column. The last
 test of each is expected to fail, for the cases above.

@@ -6,4 +6,4 @@
 - **Fix.** While rows of the first delivery are sent, the query is listed as `running`, its cancellation and the statement's interrupt trigger each other, and an error replaces its outcome.
   Keeping the entry live instead would not cover cursors or `DoGet`, which follow the statement's end.
 - **Limit.** `plimsoll_queries_ended_total` counts a query when its result is saved.
-- **Tests.** `test_stopped_delivery_is_the_outcome_of_its_query`, `test_flight_sql_delivery_is_stopped` and `test_cancelled_cursor_fails_its_next_fetch` in `tests/session/test_cancellation.py`.
+- **Tests.** `test_stopped_delivery_is_the_outcome_of_its_query`, `test_flight_sql_delivery_is_stopped` and `test_cancelled_cursor_fails_its_next_fetch` in `tests/clients/test_cancellation.py`.

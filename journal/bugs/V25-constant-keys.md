@@ -8,4 +8,4 @@
 
 **Fix.** A key of `ALL` reads a column of its own query, and no aggregate or window function. An integer output is the same expression as its cast. With grouping sets, a window's typed constant stands for an equal key.
 
-**Test.** `constant_keys` and `test_extension_follows_duckdb` in `tests/test_query_semantics.py`.
+**Test.** `constant_keys` and `test_extension_follows_duckdb` in `tests/sql/test_query_semantics.py`.

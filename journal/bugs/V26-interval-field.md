@@ -8,4 +8,4 @@
 
 **Fix.** The field is the unit of the last number, and of an expression or parameter. A precision or field before the value is refused. `INTERVAL '1' WEEK` stays a week, as documented and as in DuckDB, although PostgreSQL takes the word for an alias; such a word after any other literal is refused.
 
-**Test.** `interval_fields` in `tests/test_query_semantics.py`.
+**Test.** `interval_fields` in `tests/sql/test_query_semantics.py`.

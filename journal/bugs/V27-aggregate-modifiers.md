@@ -8,4 +8,4 @@
 
 **Fix.** Both are refused in the syntax tree, for every call. So is `percentile_cont(x, f ORDER BY y)`, where DataFusion dropped `x`.
 
-**Test.** `test_clause_is_refused_instead_of_ignored` in `tests/test_query_semantics.py`.
+**Test.** `test_clause_is_refused_instead_of_ignored` in `tests/sql/test_query_semantics.py`.

@@ -8,4 +8,4 @@
   becomes a name when it is returned or cast to text. Pruning keeps aggregated and quantified subqueries. Refused now: that date style, verifiers,
   repeated options, and `DISCARD ALL` in a transaction block.
 - **Limit.** `regclass` is still an integer or a text, not a type, so a subquery's `regclass` column shows its id.
-- **Tests.** `test_refused_statement` and `test_default_mode_applies_when_a_transaction_begins` in `tests/session/test_postgres_protocol.py`, and `test_catalog_expression` in `tests/session/test_clients.py`.
+- **Tests.** `test_refused_statement` and `test_default_mode_applies_when_a_transaction_begins` in `tests/clients/test_postgres_protocol.py`, and `test_catalog_expression` in `tests/clients/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The unit is read. A column whose sampled files agree stays `bigint`, as documented; one whose files differ is an `interval`; an unsampled file in another unit fails with the advice to declare `interval`. Rejected: scaling to the finest unit, which would change every value's meaning when one file is added.
 
-**Test.** The four tests of durations in `tests/test_stored_values.py`.
+**Test.** The four tests of durations in `tests/tables/test_stored_values.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A series' scan is named by its evaluated arguments. A counter would also separate them, but equal subqueries must stay equal for `GROUP BY (SELECT ...)`.
 
-**Test.** `series` in `tests/test_query_semantics.py`.
+**Test.** `series` in `tests/sql/test_query_semantics.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A body must be a `ListBucketResult`, and a truncated one needs its continuation token. It may have no `Error` element, which a first fix missed. Anything else, a cut-off body too, is retried like a dropped connection. A vanished log is an error. `list_tables` no longer omits a file whose first bytes fail to read with an I/O error.
 
-**Test.** `test_invalid_listing_with_status_200_is_retried` in `tests/test_table_listing.py`.
+**Test.** `test_invalid_listing_with_status_200_is_retried` in `tests/tables/test_table_listing.py`.

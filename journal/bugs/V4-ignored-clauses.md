@@ -8,4 +8,4 @@
 
 **Fix.** `sql/clauses.rs` destructures each node without `..`, and refuses what is not planned. That also found `DISTRIBUTE BY`, table hints, types in column aliases, `GLOBAL JOIN`, a repeated window name, and clauses or surplus arguments on `now`, `grouping`, `lag`, `generate_series`, `regexp_match` and `make_interval`.
 
-**Test.** `test_clause_is_refused_instead_of_ignored` in `tests/test_query_semantics.py`.
+**Test.** `test_clause_is_refused_instead_of_ignored` in `tests/sql/test_query_semantics.py`.

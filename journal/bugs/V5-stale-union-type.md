@@ -8,4 +8,4 @@
 
 **Fix.** `scalar/common_type.rs` converts the operands when the set operation is planned. Two corrections for stale types were deleted: retyping outer references, and binding a call again with untyped text.
 
-**Test.** `set_operation_types` in `tests/test_query_semantics.py`.
+**Test.** `set_operation_types` in `tests/sql/test_query_semantics.py`.

@@ -18,4 +18,4 @@ only compared by `=` stays as it is. Other subqueries on a float now read a doma
 The other places that group or substitute equal values already check `has_identical_equals` or exclude intervals: equivalence classes,
 predicates below groupings, eager aggregation, run-time filters, hot keys and histograms.
 
-**Test.** `tests/test_equal_values.py`.
+**Test.** `tests/sql/test_equal_values.py`.

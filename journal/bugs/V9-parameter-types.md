@@ -10,4 +10,4 @@
 
 Comparing every probe template with PostgreSQL showed that `&`, `|`, `#`, `gcd`, `lcm` and `OVERLAPS` also typed quoted literals wrongly. The calls that still differ are in the test's `DIFFERENT_CALLS`.
 
-**Test.** `tests/session/test_parameter_types.py`.
+**Test.** `tests/clients/test_parameter_types.py`.

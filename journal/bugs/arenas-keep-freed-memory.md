@@ -5,4 +5,4 @@
 - **Cause.** The encoder moves between threads, and so between glibc's arenas. Once a large buffer has been freed, glibc raises its thresholds, and each arena keeps its peak.
 - **Fix.** The thresholds are fixed: 4 MiB for `mmap` and 1 MiB for trimming. With the same values from the environment, three runs peaked at 359 to 365 MiB.
 - **Cost.** More page faults for large buffers. The export took 34 to 35 s with these values and with the two other settings that were run beside it.
-- **Test.** `test_export_with_many_wide_row_groups_fits_in_the_smallest_budget` in `tests/session/test_coordinator_memory.py`.
+- **Test.** `test_export_with_many_wide_row_groups_fits_in_the_smallest_budget` in `tests/clients/test_coordinator_memory.py`.

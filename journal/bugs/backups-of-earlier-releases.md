@@ -12,7 +12,7 @@
 original. So in a backup, a version without a parent is discarded if its object is older than both the commit and the object of the version before it. If the
 backup is copied again without its modification times, that evidence is lost, and the next case applies.
 
-**Test.** `test_earlier_releases_version_after_the_head_is_replayed_unless_it_predates_it` in `tests/session/test_store_upgrade.py`.
+**Test.** `test_earlier_releases_version_after_the_head_is_replayed_unless_it_predates_it` in `tests/store/test_store_upgrade.py`.
 
 ## No fix is possible
 

@@ -5,4 +5,4 @@
 - **Cause.** Each line was written on the thread that logged it, in the scheduler even under the cluster's lock.
 - **Fix.** One thread writes the lines from a bounded queue, and a full queue drops them. `tracing-appender` was tried first, but its guard prints to standard output
   if its queue is full, which would block the exit when both go to one pipe. The cost is that a killed process can lose its last lines.
-- **Test.** `test_cluster_works_and_stops_while_its_logs_are_blocked` in `tests/test_logging.py`. It times out on 3497725.
+- **Test.** `test_cluster_works_and_stops_while_its_logs_are_blocked` in `tests/operations/test_logging.py`. It times out on 3497725.

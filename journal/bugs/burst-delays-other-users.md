@@ -10,5 +10,5 @@
 - **Two regressions,** found by the scheduler tester (a model), and never released. Medium queries counted but were never held, so they starved a short one. And lookups that
   waited 200 ms for S3 lost most of their throughput. Only queries that were admitted as short count now, and a short completion lifts the limit.
 - **Left.** A burst is not limited if its queries all read different columns, or if it follows a cheap query on its columns within 3 s.
-  The case `burst_on_different_columns` in `tests/test_user_turns.py` is expected to fail: 52 of 60 queries finished while the other user's was in progress.
-- **Tests.** `tests/test_user_turns.py`, and the last three of `simulation/scheduling.rs`.
+  The case `burst_on_different_columns` in `tests/execution/test_user_turns.py` is expected to fail: 52 of 60 queries finished while the other user's was in progress.
+- **Tests.** `tests/execution/test_user_turns.py`, and the last three of `simulation/scheduling.rs`.

@@ -13,4 +13,4 @@
 **Failed attempt.** Comparing ids instead broke such a test under `GROUP BY atttypid::regtype`, and one of a text column. A lookup for each name of a list needed a limit,
 above which the SQL tester (a model) got the wrong rows again, so a list is one subquery. That tester also found `'pg_catalog.date'::regtype` refused, which is fixed.
 
-**Tests.** `test_object_ids_are_shown_as_in_postgres` and `test_regclass_quotes_a_keyword` in `tests/session/test_clients.py`.
+**Tests.** `test_object_ids_are_shown_as_in_postgres` and `test_regclass_quotes_a_keyword` in `tests/clients/test_clients.py`.

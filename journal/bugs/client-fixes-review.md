@@ -1,6 +1,6 @@
 # Bugs in and around the fixes of the client interfaces
 
-**Found by** the tester of the client fixes (a model). The tests are in `tests/session/`, or in `tests/test_sql_command.py` for the shell.
+**Found by** the tester of the client fixes (a model). The tests are in `tests/session/`, or in `tests/clients/test_sql_command.py` for the shell.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -9,6 +9,6 @@
 - **Rejected.** Pushing filters down in the planner, which gets the table only after it is built.
 - **Regression of the fix,** found by the mounts tester (a model). Readers held their permit while a mount hung, so the others waited 30 s for every two. A permit is
   now given up when one relation takes 3 s, so six such readers fail after 30 to 36 s. Each `LIKE` pattern was also compiled for each relation, which stalled the coordinator for seconds.
-- **Test.** `tests/session/test_column_metadata.py`, and the metadata queries in `tests/test_mounts.py`.
+- **Test.** `tests/clients/test_column_metadata.py`, and the metadata queries in `tests/faults/test_mounts.py`.
 - **Failed attempt.** The 3 s first covered all relations. The final tester (a model) showed that on S3 with some latency every reader then lost its permit, and
   memory had no bound.

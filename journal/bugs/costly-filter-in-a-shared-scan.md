@@ -12,4 +12,4 @@ where it is measured and cancelled.
 
 **Left.** The short predicates and the columns of a member that has ended stay in the scan.
 
-**Test.** `tests/test_sharing.py::test_runaway_members_are_evicted`, with the long infallible filter.
+**Test.** `tests/execution/test_sharing.py::test_runaway_members_are_evicted`, with the long infallible filter.

@@ -4,7 +4,7 @@
 - **Symptom.** One closed connection failed a query or an export with 58030.
 - **Cause.** `object_store` reads the body of an error, or of a `POST`, outside its retries.
 - **Fix.** The HTTP client reads those bodies itself. An error keeps its status, and a `POST` is retried.
-- **Test.** `test_response_that_is_cut_short_is_retried` in `tests/session/test_store_recovery.py`.
+- **Test.** `test_response_that_is_cut_short_is_retried` in `tests/store/test_store_recovery.py`.
   At first it failed in about half of all runs, because only a background request produced the error body. It now asks for a missing result.
 
 A tester (a model) later saw the same error for `catalog_head`. The client resumes a cut `GET` only if the object is unchanged, so the store now starts such a read again,

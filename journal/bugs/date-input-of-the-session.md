@@ -8,4 +8,4 @@
 - **Failed attempt.** The first fix refused a view if any string in its text looked like such a date. The SQL tester (a model) showed that it missed `'{03/01/2024}'`, and
   refused the text `'1.2.3'`. Only the binder knows which literals are dates.
 - **Open.** `today` and `now` in a `text` value. The clock would have to be in every plan that casts text to a time, and no two of those could then share a pass.
-- **Tests.** `test_relative_time_needs_no_cast` and the tests of `DateStyle` and views after it, in `tests/test_postgres_values.py`.
+- **Tests.** `test_relative_time_needs_no_cast` and the tests of `DateStyle` and views after it, in `tests/sql/test_postgres_values.py`.

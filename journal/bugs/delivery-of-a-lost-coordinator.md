@@ -12,4 +12,4 @@
 - **Cost.** A query that is live at a periodic write waits for one more write before its command tag, for at most 5 s.
 - **Limit.** No record can be atomic with a message. If a coordinator is killed between that write and the tag, the query is `finished`. A cursor that ends
   by a disconnect or an error is `failed` if the coordinator is killed within the next second.
-- **Tests.** `tests/session/test_delivery_history.py`.
+- **Tests.** `tests/store/test_delivery_history.py`.

@@ -9,4 +9,4 @@
 - **Second fix.** The mounts tester (a model) showed that a write which raced with the unmount left directories there, which then passed for the operator's
   consent. Only a visible file counts now, an export checks again once its staging file exists, and a new store ignores the names that a store uses.
   The final tester (a model) found that ignoring its whole directory could not cover a store at the mount point itself.
-- **Test.** `test_export_to_a_detached_mount_fails` and `test_table_at_or_above_a_detached_mount_fails` in `tests/test_mounts.py`.
+- **Test.** `test_export_to_a_detached_mount_fails` and `test_table_at_or_above_a_detached_mount_fails` in `tests/faults/test_mounts.py`.

@@ -12,4 +12,4 @@ long one delays the recovery.
 A symbolic link that was pointed away from a mount that still hung stayed blocked in the same way. The state therefore includes the targets of the
 path's links, which are read one component at a time, on such threads too.
 
-**Test.** The end of `test_hung_mount_fails_only_its_own_tables` in `tests/test_storage_faults.py`.
+**Test.** The end of `test_hung_mount_fails_only_its_own_tables` in `tests/faults/test_storage_faults.py`.

@@ -7,4 +7,4 @@
   not do: a remount between a read and a later check would leave a false "absent". A coordinator also creates no store under a detached mount point
   that `/etc/fstab` configures.
 - **Still open.** An unmount and a remount that both fall within one request pass the checks. Other bare mount points at a start are [M1](M1-store-created-under-mount-point.md).
-- **Test.** `test_detached_store_confirms_nothing_and_recovers` and `test_coordinator_creates_no_store_under_a_configured_mount_point` in `tests/test_mounts.py`.
+- **Test.** `test_detached_store_confirms_nothing_and_recovers` and `test_coordinator_creates_no_store_under_a_configured_mount_point` in `tests/faults/test_mounts.py`.

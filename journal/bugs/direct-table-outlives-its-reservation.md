@@ -6,4 +6,4 @@
 
 **Fix.** The shards are dropped first. No other struct that holds a reservation has that order.
 
-**Test.** `test_direct_tables_are_freed_before_their_reservation` in `tests/test_memory_audit.py`.
+**Test.** `test_direct_tables_are_freed_before_their_reservation` in `tests/execution/test_memory_audit.py`.

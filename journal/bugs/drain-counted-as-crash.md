@@ -9,4 +9,4 @@ closed connection. That was harmless until crash loops were excluded.
 
 **Fix.** A draining worker stays for at least one tick. SIGTERM therefore takes 0.5 s on an idle worker.
 
-**Test.** `test_restarts_of_an_idle_worker_are_not_a_crash_loop` in `tests/test_control.py`. It failed in 5 of 6 runs without the fix.
+**Test.** `test_restarts_of_an_idle_worker_are_not_a_crash_loop` in `tests/faults/test_control.py`. It failed in 5 of 6 runs without the fix.

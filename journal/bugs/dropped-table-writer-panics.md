@@ -9,4 +9,4 @@ The writer's cancellation would have prevented it, but came only after the drop.
 
 **Fix.** The writer cancels itself before it drops its encoders.
 
-**Test.** `test_a_table_writer_that_is_dropped_after_an_error_keeps_that_error` in `tests/test_scratch_retry.py`.
+**Test.** `test_a_table_writer_that_is_dropped_after_an_error_keeps_that_error` in `tests/execution/test_scratch_retry.py`.

@@ -8,4 +8,4 @@
 - **Fix.** `RowStream::skip_rows` ends the delivery at the last row and waits for that write. `MOVE`, `CLOSE`, the Close message, `DISCARD ALL` and the end of a
   transaction use it. A failure that a collector finds replaces a restored success.
 - **Cost.** Closing a listed cursor before its last row waits for one write, for at most 5 s.
-- **Tests.** `test_ended_cursor_is_recorded_as_finished` and `test_lost_delivery_replaces_a_restored_record` in `tests/session/test_delivery_history.py`.
+- **Tests.** `test_ended_cursor_is_recorded_as_finished` and `test_lost_delivery_replaces_a_restored_record` in `tests/store/test_delivery_history.py`.

@@ -7,5 +7,5 @@
   condition on a prefix, so two such exports that committed at once still both succeeded. Each now writes an intent to the store before that check, and
   reads the others. Checking after the commit was rejected: the file would appear and vanish, and a server may hide the other object.
 - **Cost.** Three more requests to the store for an export to S3. A coordinator that is killed in its commit blocks conflicting names for `--result-retention`.
-- **Test.** `test_copy_is_atomic_and_never_overwrites` in `tests/session/test_catalog.py`, and
-  `test_export_does_not_hide_one_that_is_committing` in `tests/session/test_export_intents.py`.
+- **Test.** `test_copy_is_atomic_and_never_overwrites` in `tests/store/test_catalog.py`, and
+  `test_export_does_not_hide_one_that_is_committing` in `tests/store/test_export_intents.py`.

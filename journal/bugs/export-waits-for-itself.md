@@ -8,4 +8,4 @@
 
 **Fix.** The first reservation is at most three quarters of that, and grows if the encoder needs more.
 
-**Test.** `test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement` in `tests/session/test_coordinator_memory.py`.
+**Test.** `test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement` in `tests/clients/test_coordinator_memory.py`.

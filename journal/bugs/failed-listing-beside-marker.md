@@ -8,4 +8,4 @@
 
 **Fix.** An empty object stands for the table only if the listing succeeded and found nothing.
 
-**Test.** `test_marker_object_does_not_hide_a_failed_listing` in `tests/test_table_listing.py`.
+**Test.** `test_marker_object_does_not_hide_a_failed_listing` in `tests/tables/test_table_listing.py`.

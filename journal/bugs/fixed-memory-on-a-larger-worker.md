@@ -12,4 +12,4 @@ memory for an aggregation of 300 columns.
 **Left.** That made a worker of 140 MB beside one of 2 GB refuse a query of 40 joins, which reopened H26. A plan that would be refused
 is therefore bounded for the smallest worker, as before, and a larger worker then holds unreserved memory. Such a plan [now runs on the larger workers](query-exceeds-smallest-worker.md).
 
-**Test.** `tests/test_memory_audit.py::test_empty_operators_are_reserved_on_a_larger_worker`.
+**Test.** `tests/execution/test_memory_audit.py::test_empty_operators_are_reserved_on_a_larger_worker`.

@@ -10,7 +10,7 @@
   That is [N5](N5-full-store-ends-live-query.md), which is fixed for a directory and a lead on S3. The fix stays, because a coordinator
   that cannot write looks like a lost one, and the old bug failed every query for up to an hour.
 - **Tests.** `test_claim_that_cannot_be_withdrawn_keeps_no_dropped_table`, `test_lost_result_is_collected_after_other_writes_have_used_the_reserve` and
-  `test_table_of_a_lost_coordinator_is_collected` in `tests/session/test_full_store.py`.
+  `test_table_of_a_lost_coordinator_is_collected` in `tests/store/test_full_store.py`.
 
 **A regression**, found by the store tester (a model). Tiny uncommitted tables used up the reserve, so that `DROP TABLE` failed. The collector now takes more than
 its half only for files that exceed the whole reserve. The test is `test_small_orphans_leave_half_of_the_reserve_for_drop_table`.

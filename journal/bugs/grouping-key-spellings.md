@@ -9,4 +9,4 @@
 - **Regression.** The call also enclosed the cast of an array, which was then refused. The SQL tester (a model) found that, and it is fixed.
 - **Open.** PostgreSQL matches keys after its own rewrites and simplifications. So `BETWEEN` contains a key `a >= 1`, `IN (1, 3)` equals `= ANY (ARRAY[1, 3])`, a cast to the same
   type equals its operand ([fixed for columns](redundant-cast-as-grouping-key.md)), and `p AND q AND r` does not contain `p AND q`. Equal results would need a copy of its simplifier. It shows only if the operands are keys too.
-- **Tests.** `test_output_matches_the_same_key_as_in_postgres` in `tests/test_rare_forms.py`, and `tests/known_bugs/test_value_differences.py` for the rest.
+- **Tests.** `test_output_matches_the_same_key_as_in_postgres` in `tests/sql/test_rare_forms.py`, and `tests/known_bugs/test_value_differences.py` for the rest.

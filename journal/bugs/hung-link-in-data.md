@@ -6,4 +6,4 @@
 - **Fix.** `--data` is listed only for a name that is not in the catalog, and only the links that can have that name are examined. The list of all tables
   waits 2 s for a link, and then goes by its name.
 - **Limit.** If `--data` itself hangs, creating a relation and listing relations still fail, since it may hold that name.
-- **Test.** `test_hung_link_in_data_delays_no_other_table_or_its_metadata` in `tests/test_mounts.py`.
+- **Test.** `test_hung_link_in_data_delays_no_other_table_or_its_metadata` in `tests/faults/test_mounts.py`.

@@ -13,4 +13,4 @@ abandoned access to it is in progress. The roots are resolved concurrently.
 
 **Later.** 4,096 different hung paths [exhausted that pool](one-location-fails-other-statements.md).
 
-**Tests.** `test_hung_mount_fails_only_its_own_tables` in `tests/test_storage_faults.py`, and that in `storage/src/blocking.rs`.
+**Tests.** `test_hung_mount_fails_only_its_own_tables` in `tests/faults/test_storage_faults.py`, and that in `storage/src/blocking.rs`.

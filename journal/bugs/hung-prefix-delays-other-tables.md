@@ -11,4 +11,4 @@ tables also made the hung reads retry.
 
 256 hung footer reads also held every permit of the footer cache, as in 73f8706. Each table now has four permits of its own besides those.
 
-**Tests.** `test_hung_prefix_delays_no_other_table` and `test_hung_footer_reads_delay_no_other_table` in `tests/test_storage_faults.py`.
+**Tests.** `test_hung_prefix_delays_no_other_table` and `test_hung_footer_reads_delay_no_other_table` in `tests/faults/test_storage_faults.py`.

@@ -9,4 +9,4 @@
 - **Regression of the fix,** found by its author. `$1 IN (day, at)`, which PostgreSQL refuses, described its parameter as `date`. It has the list's common type again.
 - **Check.** Of 3,000 random lists of times, numbers and text, with subqueries and outer columns, 64 differed from PostgreSQL before, and none afterwards.
   15 others are now errors, as in PostgreSQL.
-- **Test.** `test_in_list` in `tests/test_postgres_values.py`.
+- **Test.** `test_in_list` in `tests/sql/test_postgres_values.py`.

@@ -8,4 +8,4 @@
 - **Discarded attempt.** A check refused the unit in that one position, except in stored views. It would have failed `SELECT now() - INTERVAL '7' DAYS`, an ordinary query whose
   value is the documented one.
 - **Related.** A comparison of all units with DuckDB showed that `INTERVAL '1.5' MILLISECOND` lost its fraction, which is fixed. `INTERVAL '1.5' WEEK` stays ten and a half days, as in 73f8706. DuckDB drops that fraction.
-- **Tests.** `tests/test_rare_forms.py` for the milliseconds, and `tests/known_bugs/test_value_differences.py`, which is expected to fail.
+- **Tests.** `tests/sql/test_rare_forms.py` for the milliseconds, and `tests/known_bugs/test_value_differences.py`, which is expected to fail.

@@ -12,4 +12,4 @@ gets that much and reserves the rest as before. A refusal of the rest is final o
 
 **Cost.** While such a task runs on a small worker, other queries may get no scratch there.
 
-**Test.** `test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_cap` in `tests/test_memory_audit.py`.
+**Test.** `test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_cap` in `tests/execution/test_memory_audit.py`.

@@ -16,5 +16,5 @@ with 53100 (found by the scheduler tester, a model). That rule is deleted, so a 
 
 Waiting for any listed worker delayed the error after a worker was replaced by a smaller one. A lost worker no longer counts once it has a successor.
 
-**Tests.** `tests/test_unequal_workers.py` and `simulation/unequal_workers.rs`. The expected failure had required a wait of over 60 s, which the promise of 60 s rules out.
+**Tests.** `tests/execution/test_unequal_workers.py` and `simulation/unequal_workers.rs`. The expected failure had required a wait of over 60 s, which the promise of 60 s rules out.
 `test_several_small_spill_quotas_are_no_fault` had required the 53400. Its successors still require that no worker is excluded.

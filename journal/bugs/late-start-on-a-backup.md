@@ -6,4 +6,4 @@
 - **Cause.** The number was freed and reused, and only a delay of 1 s ordered the two.
 - **Fix.** No number is freed. Discarded versions are overwritten by empty transactions that follow from their parents alone, so a late coordinator
   writes the same bytes. The delay is gone.
-- **Test.** `test_late_start_on_a_backup_discards_no_new_version` in `tests/session/test_store_recovery.py`.
+- **Test.** `test_late_start_on_a_backup_discards_no_new_version` in `tests/store/test_store_recovery.py`.

@@ -5,4 +5,4 @@
 - **Cause.** An operand that reads no outer column was computed before its join with the outer rows. The first fix moved that join below projections and `UNION ALL` only.
 - **Fix.** Inside a set operation, a volatile relation is rewritten as a correlated one is, whatever its operators. A CTE and an uncorrelated subquery still have one value.
 - **Cost.** Such an operand is evaluated for each outer row.
-- **Test.** `test_lateral_set_operation_draws_as_many_values_as_postgres` in `tests/test_rare_forms.py`.
+- **Test.** `test_lateral_set_operation_draws_as_many_values_as_postgres` in `tests/sql/test_rare_forms.py`.

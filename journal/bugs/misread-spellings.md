@@ -5,4 +5,4 @@
 - **Cause.** The parser library misreads them. Statements were also split with another dialect than the planner's, which took `||--` for an operator.
 - **Fix.** One dialect splits and parses. The two lexical cases are respelled first, and the other two are rewritten as tokens.
 - **Open.** `'today'` needs a cast, and `DateStyle` is fixed. Both are documented, give a clear error, and would be new features.
-- **Test.** `tests/test_spellings.py`.
+- **Test.** `tests/sql/test_spellings.py`.

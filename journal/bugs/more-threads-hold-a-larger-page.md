@@ -7,4 +7,4 @@
   workers that have no more of either than the one that reported it.
 - **Rejected.** One figure for each worker's largest scratch. The query's minimum comes out of the pool but not out of the static scratch, so no order of workers holds for all queries.
 - **Cost.** A row that fits nowhere takes one attempt for each size of worker, which now includes its threads.
-- **Tests.** `test_page_moves_to_the_worker_that_holds_it` and the next in `tests/test_unequal_workers.py`.
+- **Tests.** `test_page_moves_to_the_worker_that_holds_it` and the next in `tests/execution/test_unequal_workers.py`.

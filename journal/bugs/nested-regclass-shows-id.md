@@ -8,7 +8,7 @@
 - **Failed attempt.** A set operation first converted each operand as its first one. The numeric tester (a model) showed that it then compared names with ids.
 - **Deliberate.** In a test for equality, an unknown type equals no other. Clients compare with types such as `json`, which only PostgreSQL has.
 - **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`. That needs a type in the planner. So does the cast of a text column, which fails with 42883.
-- **Tests.** `tests/session/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.
+- **Tests.** `tests/clients/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.
 
 **Also open**, from the tester of this fix (a model): `unnest` and an outer column, because `id_columns.rs` gives up on a relation whose columns it does not know.
 `test_text_of_a_passed_regclass_is_its_name` is expected to fail.

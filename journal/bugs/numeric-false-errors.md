@@ -11,4 +11,4 @@
 **Left.** As a column, such a product still fails with 22003 once it exceeds its type, and so does a float's cast that has over 20 decimals. A smaller scale
 would silently round values that are exact today. Both messages say how to round.
 
-**Test.** `tests/test_numeric.py::test_query`.
+**Test.** `tests/sql/test_numeric.py::test_query`.

@@ -1,6 +1,6 @@
 # A fault of one location failed statements that did not need it
 
-**Found by** reading the code, and then reproduced. The tests are in `tests/test_mounts.py`, and the third in `tests/test_storage_faults.py`.
+**Found by** reading the code, and then reproduced. The tests are in `tests/faults/test_mounts.py`, and the third in `tests/faults/test_storage_faults.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -5,4 +5,4 @@
 - **Cause.** The `regex` crates use Unicode's case folding. PostgreSQL matches the lower and upper case of each character of the pattern, and takes
   `[:upper:]` and `[:lower:]` for `[:alpha:]`.
 - **Fix.** The pattern is expanded by that rule, and compiled without folding.
-- **Test.** `test_pattern_that_ignores_case` and the test after it, in `tests/test_postgres_values.py`.
+- **Test.** `test_pattern_that_ignores_case` and the test after it, in `tests/sql/test_postgres_values.py`.

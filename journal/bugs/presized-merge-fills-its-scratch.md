@@ -9,4 +9,4 @@ which copies the table. If that reservation was refused, two states of one group
 
 **Cost.** Those merges grow by doubling. Not measured.
 
-**Test.** `test_many_states_of_one_group_merge_without_a_reservation` in `tests/test_scratch_retry.py`.
+**Test.** `test_many_states_of_one_group_merge_without_a_reservation` in `tests/execution/test_scratch_retry.py`.

@@ -12,8 +12,8 @@ fallback to the smallest worker's bound is deleted, so every plan is bounded for
 
 **Cost.** Such a query does not use the small workers, and shares no pass. A row that fits nowhere costs one attempt for each size of pool.
 
-**Tests.** `test_a_query_that_exceeds_the_smallest_worker_runs_on_the_others` in `tests/test_scratch_retry.py`, and
-`test_empty_operators_that_exceed_the_smallest_worker_are_reserved_on_a_larger_one` in `tests/test_memory_audit.py`.
+**Tests.** `test_a_query_that_exceeds_the_smallest_worker_runs_on_the_others` in `tests/execution/test_scratch_retry.py`, and
+`test_empty_operators_that_exceed_the_smallest_worker_are_reserved_on_a_larger_one` in `tests/execution/test_memory_audit.py`.
 
 ## Regressions of this fix
 
@@ -25,7 +25,7 @@ The tester of the SQL fixes (a model) found three. None was released.
 | A query failed while another occupied the only larger worker | Occupied workers were removed before the larger ones were chosen | The larger ones are chosen first |
 | A retry waited on a worker that could never give its scratch | The worker granted such a request only when idle | It starts at once, and then moves to a larger worker |
 
-Their tests are in `tests/test_scratch_retry.py`, from `test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost` on.
+Their tests are in `tests/execution/test_scratch_retry.py`, from `test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost` on.
 
 [A later fix](larger-workers-unavailable.md) covers larger workers that are excluded or gone.
 

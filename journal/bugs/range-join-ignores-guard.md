@@ -7,4 +7,4 @@
 - **Failed attempt.** The rewrite did not apply if an operand was partial and another condition on both inputs preceded it. The SQL tester (a model) showed that the usual
   `a.id <> b.id` of a self-join then made a join of 100,000 rows quadratic, which is worse than an error with a workaround. It was undone.
 - **Not tried.** A cell that is NULL where its operand fails would silently drop the rows for which SQL requires the error. Those rows would need a second join that compares all pairs.
-- **Tests.** `tests/known_bugs/test_syntax_issues.py`, which is expected to fail, and `test_range_join_with_a_cast_after_another_condition_has_a_key` in `tests/test_scopes_and_guards.py`.
+- **Tests.** `tests/known_bugs/test_syntax_issues.py`, which is expected to fail, and `test_range_join_with_a_cast_after_another_condition_has_a_key` in `tests/sql/test_scopes_and_guards.py`.

@@ -17,4 +17,4 @@ That tester also found that a volatile `FILTER` did not guard its aggregate's so
 
 The [`IN` list](in-list-types.md), [lateral set operations](lateral-set-operation-shares-random.md) and [other grouping keys](grouping-key-spellings.md) were fixed later.
 
-**Tests.** `tests/test_rare_forms.py`.
+**Tests.** `tests/sql/test_rare_forms.py`.

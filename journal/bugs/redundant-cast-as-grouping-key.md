@@ -7,4 +7,4 @@
 - **Failed attempt.** Dropping it from floats too made `stddev(x)::float8` round as a `numeric`, which an existing test showed.
 - **Cost.** A column that was cast to `varchar` is `text` here, so `ROLLUP (v::text, v)` of it now has one key, where PostgreSQL has two.
 - **Open.** A cast of an expression, or to `numeric` or a float, stays. These belong to [the keys that PostgreSQL rewrites](grouping-key-spellings.md).
-- **Test.** `test_column_and_its_redundant_cast_are_one_grouping_key` in `tests/test_postgres_values.py`.
+- **Test.** `test_column_and_its_redundant_cast_are_one_grouping_key` in `tests/sql/test_postgres_values.py`.

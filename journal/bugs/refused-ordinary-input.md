@@ -11,4 +11,4 @@
 
 **Open.** Most of PostgreSQL's zone abbreviations are unknown. `IST` is Israel's there, which few who write it mean, so no value was guessed. `pg_get_keywords()` does not exist.
 
-**Tests.** `tests/test_postgres_values.py`, and `tests/known_bugs/test_value_differences.py` for the rest.
+**Tests.** `tests/sql/test_postgres_values.py`, and `tests/known_bugs/test_value_differences.py` for the rest.

@@ -10,4 +10,4 @@
 
 A float in exponent form is now formatted twice and parsed once.
 
-**Tests.** `test_fraction_in_an_interval` and `test_float_in_exponent_form` in `tests/test_postgres_values.py`.
+**Tests.** `test_fraction_in_an_interval` and `test_float_in_exponent_form` in `tests/sql/test_postgres_values.py`.

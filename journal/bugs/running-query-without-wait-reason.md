@@ -6,4 +6,4 @@
 
 **Fix.** An execution's metrics say whether it has a queued task or is suspended. After a second without CPU time, that is its `wait_reason`.
 
-**Test.** `tests/test_costly_queries.py::test_query_that_waits_for_threads_has_a_wait_reason`.
+**Test.** `tests/execution/test_costly_queries.py::test_query_that_waits_for_threads_has_a_wait_reason`.

@@ -6,4 +6,4 @@
 - **Fix.** A manifest stores that too, in an optional field.
 - **Exports** had the same fault. A Parquet file now has a footer property for each such column. An external table uses it if all its sampled files agree and the
   column's type is not declared.
-- **Test.** `test_saved_quotient_is_rounded_as_in_its_query` and the test after it, in `tests/session/test_saved_results.py`.
+- **Test.** `test_saved_quotient_is_rounded_as_in_its_query` and the test after it, in `tests/store/test_saved_results.py`.

@@ -13,4 +13,4 @@ A request that timed out because of memory that other queries had borrowed and c
 
 **Cost.** A young query that would have had its memory after 5 to 30 s has a further attempt. A cycle among queries older than 15 s still lasts 30 s.
 
-**Tests.** `test_a_task_that_needs_another_query_to_end_is_retried_early` in `tests/test_scratch_retry.py`, and `scratch_is_contended_by_memory_that_only_other_queries_have_borrowed` in `crates/memory/tests/pool.rs`.
+**Tests.** `test_a_task_that_needs_another_query_to_end_is_retried_early` in `tests/execution/test_scratch_retry.py`, and `scratch_is_contended_by_memory_that_only_other_queries_have_borrowed` in `crates/memory/tests/pool.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** On a worker that never has room, only `statement_timeout` ends such a query.
 
-**Test.** `test_a_query_is_retried_for_as_long_as_others_take_its_room` in `tests/test_scratch_retry.py`.
+**Test.** `test_a_query_is_retried_for_as_long_as_others_take_its_room` in `tests/execution/test_scratch_retry.py`.

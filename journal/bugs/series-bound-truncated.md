@@ -8,4 +8,4 @@
 
 **Fix.** Next to a `date`, a quoted bound or a parameter is `timestamptz`, as in PostgreSQL, and so is the result.
 
-**Test.** `series` in `tests/test_query_semantics.py`.
+**Test.** `series` in `tests/sql/test_query_semantics.py`.

@@ -11,4 +11,4 @@ If most links are slow, as under a large plan for all workers, none is.
 **Cost.** A plan that takes over 6 s to reach healthy workers, and goes to at most half of the workers, looks the same. Their queries move, at most
 three times and without using up attempts.
 
-**Test.** `tests/test_control_link.py::test_worker_with_a_slow_control_link_is_left_out`.
+**Test.** `tests/faults/test_control_link.py::test_worker_with_a_slow_control_link_is_left_out`.

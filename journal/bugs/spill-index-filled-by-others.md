@@ -9,5 +9,5 @@ Without that wait, all such queries could fail and start again together.
 
 **Cost.** On a busy worker the retry [can wait long](large-page-passed-by-later-queries.md).
 
-**Tests.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/test_scratch_retry.py`, and
+**Tests.** `test_a_query_is_retried_if_another_fills_the_spill_index` in `tests/execution/test_scratch_retry.py`, and
 `a_full_index_is_contended_only_if_the_query_would_fit_alone` in `crates/spill/tests/spill.rs`.

@@ -10,4 +10,4 @@
 - **Second failed attempt.** Comparing with the median made the small workers of a mixed cluster faults, one for each attempt (the planner tester, a model).
   [A later fix](larger-workers-unavailable.md) covers several such workers.
 - **Rejected.** A quarter of the disk's size as the query's quota: on an ordinary, half-used disk a runaway would fill it and restart other queries.
-- **Tests.** `test_worker_that_starts_on_a_full_spill_disk_fails_no_query` and `test_runaway_fails_alone_on_nearly_full_disks` in `tests/test_mounts.py`.
+- **Tests.** `test_worker_that_starts_on_a_full_spill_disk_fails_no_query` and `test_runaway_fails_alone_on_nearly_full_disks` in `tests/faults/test_mounts.py`.

@@ -7,5 +7,5 @@ query's minimum, and that query's task waited for the static scratch, outside th
 
 **Fix.** Such tasks hold the static part together, and all queue in the pool. One at a time starts with it.
 
-**Tests.** `test_queries_that_also_need_static_scratch_do_not_wait_for_each_other` in `tests/test_scratch_retry.py`, and
+**Tests.** `test_queries_that_also_need_static_scratch_do_not_wait_for_each_other` in `tests/execution/test_scratch_retry.py`, and
 `tasks_that_need_the_supplement_claim_together_and_start_in_turn` in `crates/worker/src/scheduler/limits.rs`.

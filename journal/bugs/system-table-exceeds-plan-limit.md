@@ -7,4 +7,4 @@
 - **Regressions of the fix,** found by the numeric tester (a model). A query that the coordinator handed on kept its planning memory while it waited for a
   writer's, so eight readers blocked each other for 300 s; it now starts with a new budget. The table was also written as one batch, for which writers had no memory.
 - **Cost.** One more write to the store for such a query.
-- **Test.** `test_large_history_is_read_on_the_workers` in `tests/session/test_coordinator_memory.py`.
+- **Test.** `test_large_history_is_read_on_the_workers` in `tests/clients/test_coordinator_memory.py`.

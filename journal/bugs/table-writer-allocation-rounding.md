@@ -11,4 +11,4 @@ resolved the symbols of its backtrace in the full heap.
 
 **Cost.** Wide tables have smaller row groups.
 
-**Test.** `test_table_is_written_within_its_reservations[arrays_of_half_a_page-0]` in `tests/session/test_created_tables.py`.
+**Test.** `test_table_is_written_within_its_reservations[arrays_of_half_a_page-0]` in `tests/store/test_created_tables.py`.

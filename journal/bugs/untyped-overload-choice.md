@@ -8,4 +8,4 @@
 
 **Fix.** As in PostgreSQL, the typed arguments choose first.
 
-**Test.** `syntax` in `tests/test_query_semantics.py`, and `tests/session/test_parameter_types.py`.
+**Test.** `syntax` in `tests/sql/test_query_semantics.py`, and `tests/clients/test_parameter_types.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `log_internal_errors` is off, so such a line is dropped. Not done: the coordinator's tick task and the workers' connection tasks are still not supervised against other panics.
 
-**Test.** `tests/test_logging.py`, with pipes whose readers have closed.
+**Test.** `tests/operations/test_logging.py`, with pipes whose readers have closed.

@@ -33,6 +33,6 @@ PostgreSQL rounds to `real` after each row, so its value depends on their order:
 answer is independent of the plan can match that.
 
 **Failed attempt.** Rounding the exact sum to `real` matched PostgreSQL's type, and its value for two rows. But larger sums then matched no reference:
-`tests/test_value_boundaries.py` got 111679840 for DuckDB's exact 111679836. It was undone. `sum(x)::real` gives that result.
+`tests/execution/test_value_boundaries.py` got 111679840 for DuckDB's exact 111679836. It was undone. `sum(x)::real` gives that result.
 
-**Tests.** `test_variance_of_exact_numbers_is_rounded_as_a_numeric` in `tests/test_postgres_values.py`, and `tests/known_bugs/test_value_differences.py` for the rest.
+**Tests.** `test_variance_of_exact_numbers_is_rounded_as_a_numeric` in `tests/sql/test_postgres_values.py`, and `tests/known_bugs/test_value_differences.py` for the rest.

@@ -5,4 +5,4 @@
 - **Cause.** A view stores its text, which is planned with the reader's settings.
 - **Fix.** It also stores its creator's `TimeZone`, in which its quoted literals are read. Casts, `date_trunc` and `'today'` keep the reader's, and a view that it reads keeps its own.
 - **No fix is possible** for a view of an earlier release, which recorded no zone. It behaves as before until it is replaced.
-- **Test.** `test_literal_in_a_view_has_the_time_zone_of_its_creator` in `tests/test_postgres_values.py`.
+- **Test.** `test_literal_in_a_view_has_the_time_zone_of_its_creator` in `tests/sql/test_postgres_values.py`.

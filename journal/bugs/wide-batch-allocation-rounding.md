@@ -9,4 +9,4 @@
 
 **Cost.** A long pipeline of wide rows runs in more steps. Not measured.
 
-**Test.** `test_batches_whose_arrays_just_exceed_half_a_page` in `tests/test_memory_audit.py`.
+**Test.** `test_batches_whose_arrays_just_exceed_half_a_page` in `tests/execution/test_memory_audit.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The accumulator counts the allocation's size.
 
-**Test.** `tests/test_memory_audit.py::test_wide_float_sums`.
+**Test.** `tests/execution/test_memory_audit.py::test_wide_float_sums`.

@@ -17,7 +17,7 @@ from harness.store_documents import encode_document
 
 
 def write_store(directory, sql):
-    shutil.copytree(REPOSITORY_ROOT / "tests/session/released_store", directory)
+    shutil.copytree(REPOSITORY_ROOT / "tests/store/released_store", directory)
     definition = {"kind": "view", "sql": sql, "column_names": [], "dependencies": []}
     change = {"change": "set_relation", "name": "v", "relation": {"owner": "admin", "definition": definition}}
     document = encode_document("catalog", {"nonce": 1, "changes": [change]})

@@ -27,7 +27,7 @@ def test_export_through_a_very_slow_buffering_proxy(minio, tmp_path):
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_damage_to_a_table_before_it_has_checksums_is_noticed(tmp_path):
-    released_store = REPOSITORY_ROOT / "tests/session/released_store_73f8706"
+    released_store = REPOSITORY_ROOT / "tests/store/released_store_73f8706"
     shutil.copytree(released_store, tmp_path / "store", ignore=shutil.ignore_patterns("manifests", "results"))
     path = max(tmp_path.glob("store/tables/*/*.parquet"), key=lambda path: path.stat().st_size)
     path.write_bytes(path.read_bytes()[:100] + b"\x7f" + path.read_bytes()[101:])

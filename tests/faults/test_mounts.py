@@ -161,7 +161,7 @@ def test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start(
         with Cluster(config, tmp_path / "earlier"):
             wait_until((config.store / "probe").exists, "the store has been used")
     elif local_content == "a store of 7eb0671":
-        shutil.copytree(REPOSITORY_ROOT / "tests/session/released_store", config.store)
+        shutil.copytree(REPOSITORY_ROOT / "tests/store/released_store", config.store)
     with start_with_mount(tmp_path, config) as cluster:
         [coordinator] = cluster.coordinators
         cluster.execute("CREATE VIEW earlier AS SELECT 1")
