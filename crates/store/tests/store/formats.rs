@@ -1,4 +1,4 @@
-//! `tests/tables/fixtures/format-1` was written by the first release of that format. Every later build must read it.
+//! `tests/fixtures/format-1` was written by the first release of that format. Every later build must read it.
 
 use plimsoll_protocol::ErrorKind;
 use plimsoll_store::{Definition, Outcome, Role};
@@ -15,7 +15,7 @@ fn copy_directory(source: &Path, target: &Path) {
 
 fn copy_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/tables/fixtures/format-1"), directory.path());
+    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"), directory.path());
     directory
 }
 

@@ -16,12 +16,12 @@ use plimsoll_storage::{is_local, limit_file_request, run_file_access};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use crate::clock::is_expired;
-use crate::document::{Document, skip_unreadable};
-use crate::layout::EXPORT_INTENT_PREFIX;
+use crate::collection::reserve::is_store_full;
+use crate::exports::upload::STAGING_NAME_PREFIX;
+use crate::objects::clock::is_expired;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::EXPORT_INTENT_PREFIX;
 use crate::objects::skip_missing;
-use crate::reserve::is_store_full;
-use crate::upload::STAGING_NAME_PREFIX;
 use crate::{FileUpload, Store};
 
 /// An export withdraws its intent for a random time after each conflict, so that one of two succeeds.

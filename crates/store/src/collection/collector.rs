@@ -16,13 +16,13 @@ use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
 use tokio::time::Instant;
 
-use crate::activity::StoredActivity;
-use crate::clock::is_expired;
-use crate::document::skip_unreadable;
-use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
+use crate::collection::activity::StoredActivity;
+use crate::collection::reserve::{ReserveUser, is_store_full};
 use crate::objects::READ_CONCURRENCY;
-use crate::part_file::get_attempt_prefix;
-use crate::reserve::{ReserveUser, is_store_full};
+use crate::objects::clock::is_expired;
+use crate::objects::document::skip_unreadable;
+use crate::objects::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
+use crate::results::part_file::get_attempt_prefix;
 use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);

@@ -1,5 +1,11 @@
 //! Access to the store's objects. Every request has a deadline in a directory, and times out on silence in a bucket.
 
+pub(crate) mod boundary;
+pub(crate) mod clock;
+pub(crate) mod commit;
+pub(crate) mod document;
+pub(crate) mod layout;
+
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,11 +28,13 @@ use plimsoll_storage::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::claims::Claim;
-use crate::document::{Document, FORMAT_VERSION};
-use crate::layout::{EXPORT_PREFIX, FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX, list_reserved_names};
-use crate::part_upload::UploadQueue;
-use crate::reserve::is_store_full;
+use crate::collection::claims::Claim;
+use crate::collection::reserve::is_store_full;
+use crate::objects::document::{Document, FORMAT_VERSION};
+use crate::objects::layout::{
+    EXPORT_PREFIX, FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX, list_reserved_names,
+};
+use crate::results::part_upload::UploadQueue;
 use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -82,7 +90,7 @@ impl Store {
             is_initialized: Arc::default(),
             upload_queue: Arc::default(),
             fetcher: Arc::default(),
-            part_read_permits: Arc::new(Semaphore::new(crate::reader::READ_PERMIT_COUNT)),
+            part_read_permits: Arc::new(Semaphore::new(crate::results::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
             commit_lock: Arc::default(),
             catalog_error: Arc::default(),

@@ -11,8 +11,8 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Store;
-use crate::layout::COMMIT_QUEUE_PREFIX;
 use crate::objects::Marker;
+use crate::objects::layout::COMMIT_QUEUE_PREFIX;
 
 /// A transaction takes a ticket after losing this many rounds, or when it finds others.
 const MAX_UNQUEUED_ROUND_COUNT: usize = 2;

@@ -9,9 +9,9 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_storage::block_checksums::{encode_checksums, get_checksum_path};
 use rand::seq::SliceRandom;
 
-use crate::document::skip_unreadable;
-use crate::parquet_footer::MAGIC;
-use crate::part_file::get_part_key;
+use crate::objects::document::skip_unreadable;
+use crate::results::parquet_footer::MAGIC;
+use crate::results::part_file::get_part_key;
 use crate::{Definition, Outcome, Store};
 
 pub struct ChecksumMigration {

@@ -15,10 +15,10 @@ use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio_util::sync::CancellationToken;
 
 use crate::Store;
-use crate::directory_file::{DirectoryFile, MAX_WRITE_BYTES};
-use crate::document::FORMAT_VERSION;
-use crate::layout::{RESULT_PREFIX, TABLE_PREFIX};
-use crate::part_upload::StagedPart;
+use crate::objects::document::FORMAT_VERSION;
+use crate::objects::layout::{RESULT_PREFIX, TABLE_PREFIX};
+use crate::results::directory_file::{DirectoryFile, MAX_WRITE_BYTES};
+use crate::results::part_upload::StagedPart;
 
 const BUFFER_BYTES: usize = 32 << 10;
 /// Only the leading partitions store a part inline, which bounds a manifest's size.

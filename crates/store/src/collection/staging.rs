@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use plimsoll_protocol::Result;
 
 use crate::Store;
-use crate::clock::is_expired;
+use crate::objects::clock::is_expired;
 use crate::objects::skip_missing;
 
 /// If a paused writer's staging file is deleted, another writer can reuse the name, and the first would then

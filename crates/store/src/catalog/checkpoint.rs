@@ -13,8 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use plimsoll_protocol::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::document::{Document, skip_unreadable};
-use crate::layout::CHECKPOINT_KEY;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::CHECKPOINT_KEY;
 use crate::{Catalog, Store};
 
 /// For how many versions an ended query without files is remembered. A paused worker may still write some.

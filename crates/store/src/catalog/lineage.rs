@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use plimsoll_protocol::Result;
 
-use crate::catalog_log::{Head, Transaction, get_version_key};
-use crate::history_keys::convert_to_microseconds;
-use crate::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
+use crate::catalog::log::{Head, Transaction, get_version_key};
+use crate::history::keys::convert_to_microseconds;
+use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
 use crate::{Catalog, Store};
 
 /// That of modification times in a bucket.

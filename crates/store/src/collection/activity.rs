@@ -13,12 +13,12 @@ use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::result::ResultTarget;
 use serde::{Deserialize, Serialize};
 
-use crate::document::{Document, skip_unreadable};
-use crate::history::Records;
-use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
+use crate::collection::reserve::is_store_full;
+use crate::history::records::Records;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
 use crate::objects::{Marker, skip_missing};
-use crate::part_file::get_attempt_prefix;
-use crate::reserve::is_store_full;
+use crate::results::part_file::get_attempt_prefix;
 use crate::{QueryRecord, Store};
 
 #[derive(Clone, Debug, Default)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use plimsoll_protocol::{Error, Result, error};
 
-use crate::claims::Claim;
+use crate::collection::claims::Claim;
 use crate::{Catalog, Change, Relation, Store};
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;

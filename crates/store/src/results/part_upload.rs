@@ -18,8 +18,8 @@ use plimsoll_storage::access::AccessTracker;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::part_file::{CANCELLATION_TIMEOUT, Destination};
-use crate::upload_probe::{IncompleteUpload, probe_uploads};
+use crate::results::part_file::{CANCELLATION_TIMEOUT, Destination};
+use crate::results::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
 const CHUNK_BYTES: u64 = 5 << 20;

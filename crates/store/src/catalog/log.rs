@@ -17,12 +17,12 @@ use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::commit_queue::QueuePosition;
-use crate::document::{Document, skip_unreadable};
-use crate::history_keys::convert_to_microseconds;
-use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY};
+use crate::catalog::commit_queue::QueuePosition;
+use crate::collection::reserve::ReserveUser;
+use crate::history::keys::convert_to_microseconds;
 use crate::objects::READ_CONCURRENCY;
-use crate::reserve::ReserveUser;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY};
 use crate::{Catalog, Change, Definition, Store};
 
 #[derive(Default, Serialize, Deserialize)]

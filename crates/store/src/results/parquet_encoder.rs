@@ -20,7 +20,7 @@ use parquet::schema::types::SchemaDescPtr;
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
 
-use crate::parquet_footer::{MAGIC, ParquetFooter};
+use crate::results::parquet_footer::{MAGIC, ParquetFooter};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 const PAGE_BYTES: usize = 128 << 10;

@@ -9,11 +9,11 @@ use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::is_expired;
-use crate::document::{Document, skip_unreadable};
-use crate::history_keys::{LISTING_PAGE_LENGTH, convert_to_microseconds};
-use crate::layout::HISTORY_PREFIX;
+use crate::history::keys::{LISTING_PAGE_LENGTH, convert_to_microseconds};
 use crate::objects::READ_CONCURRENCY;
+use crate::objects::clock::is_expired;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::HISTORY_PREFIX;
 use crate::{Store, Timeline};
 
 /// A query's figures over all its attempts.

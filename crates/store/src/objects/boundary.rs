@@ -8,7 +8,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::{MAX_LINK_COUNT, limit_file_request, normalize_url, resolve_links, run_file_access};
 
 use crate::Store;
-use crate::layout::{EXPORT_PREFIX, list_reserved_names};
+use crate::objects::layout::{EXPORT_PREFIX, list_reserved_names};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overlap {

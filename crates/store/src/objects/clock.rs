@@ -10,7 +10,7 @@ use plimsoll_protocol::Result;
 use tokio::time::Instant;
 
 use crate::Store;
-use crate::layout::PROBE_KEY;
+use crate::objects::layout::PROBE_KEY;
 
 /// Returns whether an object is older than `retention`. Both times must be from the store's clock.
 pub(crate) fn is_expired(modified: impl Into<SystemTime>, now: SystemTime, retention: Duration) -> bool {

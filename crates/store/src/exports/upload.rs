@@ -20,8 +20,8 @@ use plimsoll_storage::{
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::Store;
-use crate::conditional_upload::ConditionalUploadConnector;
-use crate::part_file::get_attempt_prefix;
+use crate::exports::conditional_upload::ConditionalUploadConnector;
+use crate::results::part_file::get_attempt_prefix;
 
 pub(crate) const STAGING_NAME_PREFIX: &str = ".plimsoll-";
 const CHUNK_BYTES: usize = 8 << 20;

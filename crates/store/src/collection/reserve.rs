@@ -5,8 +5,8 @@ use object_store::path::Path;
 use plimsoll_protocol::{Error, Result};
 
 use crate::Store;
-use crate::layout::{PROBE_KEY, RESERVE_PREFIX};
 use crate::objects::Marker;
+use crate::objects::layout::{PROBE_KEY, RESERVE_PREFIX};
 
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCK_COUNT: usize = 6;

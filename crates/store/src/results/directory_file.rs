@@ -14,7 +14,7 @@ use plimsoll_storage::spawn_file_access;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::Store;
-use crate::layout::FORMAT_KEY;
+use crate::objects::layout::FORMAT_KEY;
 
 /// The copies take the place of a bucket's upload buffer in a worker's memory budget.
 pub(crate) const MAX_WRITE_BYTES: usize = 256 << 10;

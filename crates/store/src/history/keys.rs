@@ -14,7 +14,7 @@ use object_store::path::Path;
 use plimsoll_protocol::Result;
 
 use crate::Store;
-use crate::layout::HISTORY_PREFIX;
+use crate::objects::layout::HISTORY_PREFIX;
 
 /// The most keys that S3 returns for one request.
 pub(crate) const LISTING_PAGE_LENGTH: usize = 1000;

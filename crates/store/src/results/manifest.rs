@@ -15,9 +15,9 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
-use crate::document::Document;
-use crate::layout::MANIFEST_PREFIX;
-use crate::part_file::get_part_key;
+use crate::objects::document::Document;
+use crate::objects::layout::MANIFEST_PREFIX;
+use crate::results::part_file::get_part_key;
 
 /// The result stays, even past its retention, while an `Arc<Manifest>` from a [`Store`] exists.
 #[derive(Clone, Debug, PartialEq)]

@@ -21,9 +21,9 @@ use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::catalog::Definition;
-use crate::layout::FORMAT_KEY;
-use crate::part_file::{get_attempt_prefix, get_part_key, get_part_name};
+use crate::catalog::model::Definition;
+use crate::objects::layout::FORMAT_KEY;
+use crate::results::part_file::{get_attempt_prefix, get_part_key, get_part_name};
 use crate::{Manifest, Outcome, Store};
 
 /// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.

@@ -24,9 +24,9 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Store;
-use crate::manifest::check_quota;
-use crate::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
-use crate::part_file::{Destination, PartFile, get_attempt_prefix};
+use crate::results::manifest::check_quota;
+use crate::results::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
+use crate::results::part_file::{Destination, PartFile, get_attempt_prefix};
 
 /// A coordinator holds whole Arrow parts in memory while it delivers them.
 const ARROW_PART_BYTES: u64 = 8 << 20;

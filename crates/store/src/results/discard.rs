@@ -11,7 +11,7 @@ use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 
 use crate::Store;
-use crate::part_file::{get_attempt_prefix, get_part_key, get_parts_root};
+use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root};
 
 impl Store {
     /// Deletes the parts of a query that has ended without a call of [`Self::publish`].

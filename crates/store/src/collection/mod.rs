@@ -1,0 +1,7 @@
+//! The deletion of what nothing needs, and the claims that prevent it.
+
+pub(crate) mod activity;
+pub(crate) mod claims;
+pub(crate) mod collector;
+pub(crate) mod reserve;
+pub(crate) mod staging;

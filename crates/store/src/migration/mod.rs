@@ -1,0 +1,3 @@
+//! Converts what earlier releases wrote.
+
+pub(crate) mod checksums;

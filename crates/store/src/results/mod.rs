@@ -1,0 +1,12 @@
+//! The parts that workers write for a result or a table, and their publication.
+
+pub(crate) mod directory_file;
+pub(crate) mod discard;
+pub(crate) mod manifest;
+pub(crate) mod parquet_encoder;
+pub(crate) mod parquet_footer;
+pub(crate) mod part_file;
+pub(crate) mod part_upload;
+pub(crate) mod reader;
+pub(crate) mod upload_probe;
+pub(crate) mod writer;
