@@ -33,7 +33,7 @@ pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, mes
             shared.store.find_missing_part_error(target, attempt_id, &part).await
         };
         let failure = timeout(CHECK_TIMEOUT, check).await.ok().flatten().map(|error| {
-            WorkerMessage::Event(execution_id, StageEvent::Failed { error, stage: Some(stage), peer: None })
+            WorkerMessage::Event(execution_id, StageEvent::Failed { error, stage: Some(stage) })
         });
         deliver(&shared, failure.unwrap_or(message));
     });

@@ -88,9 +88,9 @@ impl QueryInfo {
             Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
             Some(_) => QueryState::Failed,
         };
-        self.record.error = error.map(|Error { kind, message }| Error {
-            kind,
-            message: message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into(),
+        self.record.error = error.map(|mut error| {
+            error.message = error.message[..error.message.floor_char_boundary(MAX_ERROR_BYTES)].into();
+            error
         });
         self.record.statistics.wait_reason = None;
         if self.state == QueryState::Finished {

@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::exchange::{SENDER_STATE_BYTES, get_guaranteed_bytes};
-use plimsoll_protocol::execution::WorkerId;
 use plimsoll_spill::SpillSpace;
 
 use crate::ExchangeId;
@@ -124,11 +123,6 @@ impl Inbox {
             .endpoint
             .update_state(|endpoint| endpoint.complete_inbox(self.state.exchange_id, expected_row_count));
     }
-
-    /// Returns the worker whose failure failed this inbox.
-    pub fn get_failed_peer(&self) -> Option<WorkerId> {
-        self.state.status.get_failed_peer()
-    }
 }
 
 impl Drop for Inbox {
@@ -139,7 +133,7 @@ impl Drop for Inbox {
 
 impl InboxCore {
     fn record_failure<T>(&self, result: Result<T>) -> Result<T> {
-        result.inspect_err(|error| self.status.set_failure(error.clone(), None))
+        result.inspect_err(|error| self.status.set_failure(error.clone()))
     }
 
     fn spill_frames(&self) -> Result<()> {

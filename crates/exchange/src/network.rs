@@ -104,9 +104,7 @@ impl Network {
                 if let Err(error) = task.await
                     && error.is_panic()
                 {
-                    outbox
-                        .status
-                        .set_failure(error!(Internal, "reloading an exchange's backlog panicked"), None);
+                    outbox.status.set_failure(error!(Internal, "reloading an exchange's backlog panicked"));
                     return;
                 }
             }

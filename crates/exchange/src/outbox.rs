@@ -15,7 +15,7 @@ use std::time::Duration;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_page::{EncodedPages, Pages};
 use plimsoll_protocol::exchange::{DESTINATION_STATE_BYTES, MAX_FRAME_BYTES, get_guaranteed_bytes};
-use plimsoll_protocol::execution::{Peer, Traffic, WorkerId};
+use plimsoll_protocol::execution::{Peer, Traffic};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_spill::SpillSpace;
 use tokio::sync::Notify;
@@ -173,11 +173,6 @@ impl Outbox {
     pub fn get_traffic(&self) -> Traffic {
         self.state.endpoint.update_state(|endpoint| endpoint.get_traffic(self.state.exchange_id))
     }
-
-    /// Returns the worker whose failure failed this outbox.
-    pub fn get_failed_peer(&self) -> Option<WorkerId> {
-        self.state.status.get_failed_peer()
-    }
 }
 
 impl Drop for Outbox {
@@ -284,7 +279,7 @@ impl OutboxCore {
     ) -> Result<()> {
         let result = self.overflow.append_records(records);
         self.has_spilled.notify_one();
-        result.inspect_err(|error| self.status.set_failure(error.clone(), None))
+        result.inspect_err(|error| self.status.set_failure(error.clone()))
     }
 
     /// Waits until [`Self::reload_extent`] has something to read, and room for it.
@@ -307,7 +302,7 @@ impl OutboxCore {
         });
         match result {
             Ok(is_complete) => self.was_reload_refused.store(!is_complete, SeqCst),
-            Err(error) => self.status.set_failure(error, None),
+            Err(error) => self.status.set_failure(error),
         }
         if self.was_reload_refused.load(SeqCst) || self.overflow.is_empty() {
             self.seal_all();

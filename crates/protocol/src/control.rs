@@ -24,7 +24,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::execution::{AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent};
+use crate::execution::{
+    AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
+};
+use crate::failure::Resource;
 use crate::partition_map::Weight;
 use crate::result::ResultSpec;
 use crate::speed::Speeds;
@@ -40,6 +43,7 @@ pub struct ConnectionId(pub u64);
 pub struct SlotRequest {
     pub execution_id: ExecutionId,
     pub priority: Priority,
+    pub user_id: UserId,
     /// The plan's minimum reservation, plus the memory that the plan itself takes.
     pub minimum_bytes: u64,
     /// The scratch of one task, which must fit beside the minimums of all slots. It is 0 unless an attempt lacked it.
@@ -83,6 +87,8 @@ pub struct ExecutionStart {
     pub peers: Arc<[Peer]>,
     pub weights: Vec<Weight>,
     pub priority: Priority,
+    pub user_id: UserId,
+    pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
 }
@@ -112,7 +118,7 @@ pub struct Registration {
     pub status: WorkerStatus,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
@@ -121,7 +127,8 @@ pub struct WorkerStatus {
     pub query_spill_quota_bytes: u64,
     /// The worker exits when its executions have ended.
     pub is_draining: bool,
-    pub is_storage_stalled: bool,
+    /// The resources that do not answer, in ascending order.
+    pub outages: Vec<Resource>,
     /// See [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
 }

@@ -3,6 +3,8 @@
 use arrow_schema::ArrowError;
 use serde::{Deserialize, Serialize};
 
+use crate::failure::Failure;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -10,11 +12,13 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
+    #[serde(default)]
+    pub(crate) failure: Option<Box<Failure>>,
 }
 
 macro_rules! define_error_kinds {
     ($($(#[$attribute:meta])* $kind:ident = $sqlstate:literal,)*) => {
-        /// The class of an error. It decides the SQLSTATE, and whether a query is retried.
+        /// The class of an error. It decides the SQLSTATE.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
         pub enum ErrorKind {
             $($(#[$attribute])* $kind,)*
@@ -110,7 +114,12 @@ define_error_kinds! {
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), failure: None }
+    }
+
+    /// Puts `context` before the message, and keeps the kind and the failure.
+    pub fn with_context(self, context: std::fmt::Arguments) -> Self {
+        Self { message: format!("{context}: {}", self.message), ..self }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The messages that drive one execution on one worker.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,6 +31,16 @@ pub struct AttemptId {
 /// Identifies one worker process. It is drawn at random at start-up, so a restart has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
+
+/// A hash of a user's name. A worker divides its CPU between these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UserId(pub u64);
+
+impl UserId {
+    pub fn from_name(user_name: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(user_name))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
@@ -69,6 +80,8 @@ pub struct ExecutionSpec {
     /// This worker's index in `peers`.
     pub partition: u32,
     pub priority: Priority,
+    pub user_id: UserId,
+    pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
 }
@@ -140,9 +153,8 @@ pub enum StageEvent {
         /// Empty unless this is the last stage.
         parts: Vec<ResultPart>,
     },
-    /// `peer` is the worker that could not be reached, if that is the cause. With a `stage`, the stages that do not
-    /// depend on it can go on.
-    Failed { error: Error, stage: Option<StageId>, peer: Option<WorkerId> },
+    /// [`Error::get_failure`] names the resource. With a `stage`, the stages that do not depend on it can go on.
+    Failed { error: Error, stage: Option<StageId> },
 }
 
 /// The exchange frames that one partition of a stage sent to other workers, and their payload.

@@ -8,6 +8,7 @@ pub mod error;
 pub mod exchange;
 pub mod execution;
 pub mod expr;
+pub mod failure;
 mod id;
 pub mod partition_map;
 pub mod plan;

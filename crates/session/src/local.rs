@@ -127,6 +127,8 @@ impl LocalExecutor {
             peers: Arc::new([]),
             partition: 0,
             priority,
+            user_id: Default::default(),
+            user_priority: Default::default(),
             results: vec![Some((attempt_id, result))],
         };
         let (sender, mut events) = mpsc::unbounded_channel();

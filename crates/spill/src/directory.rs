@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use plimsoll_protocol::execution::FULL_SPILL_INDEX_SHARE;
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::access::AccessTracker;
 
@@ -18,6 +19,7 @@ use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
 use crate::run_queue::measure_run_queue_delay;
 use crate::{DiskShare, find_memory_file_system};
 
+pub const DISK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A query's quota is divided into this many files, so that space returns while it runs.
 const FILES_PER_QUOTA: u64 = 128;
 /// Indexes move to disk while more than this fraction of [`SpillConfig::max_extent_count`] is in memory.
@@ -116,9 +118,9 @@ impl SpillDirectory {
         self.used_bytes.load(Relaxed)
     }
 
-    /// Returns how long the oldest disk access in progress has taken, which reveals a hung disk.
-    pub fn get_stall_duration(&self) -> Duration {
-        self.accesses.get_stall_duration()
+    /// Whether an access has outlasted [`DISK_OUTAGE_TIMEOUT`]. That access is the probe: its return ends the outage.
+    pub fn has_outage(&self) -> bool {
+        self.accesses.get_stall_duration() > DISK_OUTAGE_TIMEOUT
     }
 
     pub fn get_counters(&self) -> DiskCounters {
@@ -161,7 +163,11 @@ impl SpillDirectory {
     fn check_quotas(&self, query_bytes: u64, worker_bytes: u64) -> Result<()> {
         let (query_quota_bytes, worker_quota_bytes) = self.get_quotas();
         if query_bytes > query_quota_bytes {
-            bail!(QuotaExceeded, "query exceeds its spill quota of {query_quota_bytes} bytes per worker");
+            let error = error!(
+                QuotaExceeded,
+                "query exceeds its spill quota of {query_quota_bytes} bytes per worker"
+            );
+            return Err(error.with_failure(Resource::SpillDisk, Cause::QuotaExceeded));
         }
         if worker_bytes > worker_quota_bytes {
             bail!(DiskFull, "queries together exceed the worker's spill quota of {worker_quota_bytes} bytes");
@@ -259,7 +265,8 @@ impl SpillSpace {
         let (query, directory) = (&self.query, &self.query.directory);
         let config = &directory.config;
         if config.query_quota_bytes == 0 {
-            bail!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
+            let error = error!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
+            return Err(error.with_failure(Resource::SpillDisk, Cause::QuotaExceeded));
         }
         let mut open_file = self.open_file.lock();
         let file_bytes = directory.get_quotas().0 / FILES_PER_QUOTA;

@@ -14,7 +14,7 @@ mod read_ahead;
 mod run_queue;
 
 pub use buffers::DiskBuffers;
-pub use directory::{DiskCounters, SpillConfig, SpillDirectory, SpillSpace};
+pub use directory::{DISK_OUTAGE_TIMEOUT, DiskCounters, SpillConfig, SpillDirectory, SpillSpace};
 pub use disk_share::{DiskShare, QUERY_QUOTA_DIVISOR};
 pub use extent::Extent;
 pub use extent_queue::ExtentQueue;

@@ -6,6 +6,7 @@ pub mod access;
 pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
+mod errors;
 mod fetcher;
 mod file_system;
 mod http_client;
@@ -22,14 +23,18 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig, RetryError};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::failure::Cause;
+use plimsoll_protocol::{Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::access::{Access, AccessTracker};
 pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
+pub use crate::errors::{
+    convert_read_error, convert_storage_error, find_cause, identify_location, name_file,
+};
 pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{
     add_checksum, describe_link_target, follow_links, open_version, read_local_range, resolve_links,
@@ -42,7 +47,6 @@ pub use crate::timer::{limit_running_time, sleep_while_running};
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
-const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 /// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a small request within 22 seconds.
 /// Only time limits the retries: a server that throttles a whole cluster refuses some requests many times.
@@ -204,41 +208,13 @@ pub async fn limit_file_request<T>(url: &str, request: impl Future<Output = T>) 
 
 async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
     let response = limit_running_time(METADATA_TIMEOUT, request).await;
-    response.ok_or_else(|| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
-}
-
-pub fn convert_storage_error(source: object_store::Error) -> Error {
-    use object_store::Error::{PermissionDenied, Unauthenticated};
-    match source {
-        PermissionDenied { .. } | Unauthenticated { .. } => error!(PermissionDenied, "{source}"),
-        _ => error!(Io, "{source}"),
-    }
-}
-
-/// Converts the error of a request for one version of a listed file.
-pub fn convert_read_error(source: object_store::Error) -> Error {
-    match source {
-        object_store::Error::NotFound { .. } => {
-            error!(SourceChanged, "the file was removed during the query")
-        }
-        object_store::Error::Precondition { .. } => {
-            error!(SourceChanged, "the file was replaced during the query")
-        }
-        object_store::Error::Generic { source, .. }
-            if source
-                .downcast_ref()
-                .and_then(RetryError::status)
-                .is_some_and(|status| status == RANGE_NOT_SATISFIABLE) =>
-        {
-            error!(SourceChanged, "the file was truncated during the query")
-        }
-        other => convert_storage_error(other),
-    }
-}
-
-/// Adds the file's URL to an error.
-pub fn name_file(url: &str, error: Error) -> Error {
-    Error::new(error.kind, format!("cannot read {url}: {error}"))
+    response.ok_or_else(|| {
+        error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}").with_failure_after(
+            identify_location(url),
+            Cause::Unresponsive,
+            METADATA_TIMEOUT,
+        )
+    })
 }
 
 /// Returns the bucket and the key of a normalized URL, unless it is in the file system.

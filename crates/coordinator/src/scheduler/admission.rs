@@ -8,7 +8,7 @@ use std::time::Duration;
 use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, SlotRequest, TICK_INTERVAL,
 };
-use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, QueryId, UserId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
 
@@ -308,6 +308,7 @@ impl Scheduler {
         let request = SlotRequest {
             execution_id,
             priority,
+            user_id: UserId::from_name(&query.submission.user_name),
             minimum_bytes,
             scratch_bytes: query.restart.scratch.task_bytes,
             spill_index_share: query.restart.scratch.spill_index_share,

@@ -5,8 +5,9 @@ use std::time::Duration;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStart};
 use plimsoll_protocol::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent,
+    AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent, UserId,
 };
+use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
@@ -78,6 +79,8 @@ impl Scheduler {
         };
         let Placement { execution_id, ref connections, .. } = *placement;
         let start = ExecutionStart {
+            user_id: UserId::from_name(&query.submission.user_name),
+            user_priority: query.submission.user_priority,
             execution_id,
             plan: plan.encoded.clone(),
             peers: connections
@@ -157,7 +160,11 @@ impl Scheduler {
     ) {
         let Some((query_id, _, partition)) = self.find_partition(execution_id, from) else { return };
         match event {
-            StageEvent::Failed { error, stage, peer } => {
+            StageEvent::Failed { error, stage } => {
+                let peer = match error.get_failure().map(|failure| failure.resource) {
+                    Some(Resource::Peer(peer)) => Some(peer),
+                    _ => None,
+                };
                 self.handle_failure(query_id, from, stage, error, peer, now);
                 self.revisit_waiting(now);
             }

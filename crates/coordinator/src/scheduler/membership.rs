@@ -136,13 +136,13 @@ impl Member {
     }
 
     fn get_capacity(&self) -> Capacity {
-        let Registration { pool_bytes, thread_count, status, .. } = self.registration;
+        let Registration { pool_bytes, thread_count, ref status, .. } = self.registration;
         Capacity { pool_bytes, thread_count, spill_quota_bytes: status.query_spill_quota_bytes }
     }
 
     fn is_healthy(&self) -> bool {
         let status = &self.registration.status;
-        !status.is_draining && !status.is_storage_stalled && !self.is_unresponsive
+        !status.is_draining && status.outages.is_empty() && !self.is_unresponsive
     }
 
     fn build_info(&self, is_used: bool) -> WorkerInfo {
@@ -260,7 +260,7 @@ impl Membership {
     }
 
     pub fn is_stalled(&self, connection: ConnectionId) -> bool {
-        self.members[&connection].registration.status.is_storage_stalled
+        !self.members[&connection].registration.status.outages.is_empty()
     }
 
     pub fn has_member(&self, connection: ConnectionId) -> bool {
@@ -283,7 +283,7 @@ impl Membership {
             member.unanswered_tick = (tick < self.heartbeat_tick).then_some(unanswered_tick);
             member.is_unresponsive &= member.count_unanswered_ticks(self.tick) >= UNRESPONSIVE_TICK_COUNT;
         }
-        previous != (member.is_healthy(), status.is_occupied)
+        previous != (member.is_healthy(), member.registration.status.is_occupied)
     }
 
     /// Restarts the timeout of a heartbeat that other messages delay. Returns whether the worker was unresponsive.
@@ -387,7 +387,7 @@ impl Membership {
     }
 
     pub fn has_stalled_worker(&self) -> bool {
-        self.members.values().any(|member| member.registration.status.is_storage_stalled)
+        self.members.values().any(|member| !member.registration.status.outages.is_empty())
     }
 
     pub fn get_weight(&self, connection: ConnectionId) -> Weight {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, Peer, StageEvent, WorkerId};
+use plimsoll_protocol::failure::{Cause, LocationId, Resource};
 use plimsoll_protocol::speed::Speed;
 use plimsoll_worker::control::state::{ControlState, Effect};
 use rand::Rng;
@@ -110,8 +111,11 @@ impl Worker {
     fn measure_status(&self, environment: &Environment) -> WorkerStatus {
         WorkerStatus {
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
-            is_storage_stalled: environment
-                .has_lasted(Fault::StallDisk(self.index), STALL_DETECTION_DURATION),
+            outages: Vec::from_iter(
+                environment
+                    .has_lasted(Fault::StallDisk(self.index), STALL_DETECTION_DURATION)
+                    .then_some(Resource::SpillDisk),
+            ),
             ..WorkerStatus::default()
         }
     }
@@ -226,9 +230,9 @@ impl Worker {
                 Vec::new()
             } else if let Some((cut, peer)) = cut.or(sender_cut.zip(receiver_id)) {
                 let failure = StageEvent::Failed {
-                    error: error!(ConnectionFailure, "no reply"),
+                    error: error!(ConnectionFailure, "no reply")
+                        .with_failure(Resource::Peer(peer), Cause::Failed),
                     stage: None,
-                    peer: Some(peer),
                 };
                 let is_noticed = environment.has_lasted(cut, CUT_DETECTION_DURATION)
                     && environment.now >= self.next_cut_report_time;
@@ -237,25 +241,24 @@ impl Worker {
                 }
                 Vec::from_iter(is_noticed.then_some(failure))
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
-                vec![StageEvent::Failed {
-                    error: error!(DiskFull, "the disk is full"),
-                    stage: None,
-                    peer: None,
-                }]
+                vec![StageEvent::Failed { error: error!(DiskFull, "the disk is full"), stage: None }]
             } else if environment.has_fault(Fault::FailStorage { worker: self.index, is_denied: true }) {
                 vec![StageEvent::Failed {
-                    error: error!(PermissionDenied, "access is denied"),
+                    error: error!(PermissionDenied, "access is denied")
+                        .with_failure(Resource::Location(LocationId(0)), Cause::Denied),
                     stage: None,
-                    peer: None,
                 }]
             } else if environment.has_fault(Fault::FailStorage { worker: self.index, is_denied: false }) {
                 vec![StageEvent::Failed {
-                    error: error!(Io, "the request timed out"),
+                    error: error!(Io, "the request timed out")
+                        .with_failure(Resource::Location(LocationId(0)), Cause::Failed),
                     stage: None,
-                    peer: None,
                 }]
             } else if environment.has_fault(Fault::StoreOutage) && environment.random.random_bool(0.02) {
-                vec![StageEvent::Failed { error: error!(Io, "the store is down"), stage: None, peer: None }]
+                vec![StageEvent::Failed {
+                    error: error!(Io, "the store is down").with_failure(Resource::Store, Cause::Failed),
+                    stage: None,
+                }]
             } else {
                 execution.advance(&mut environment.exchanges, &mut environment.random)
             };

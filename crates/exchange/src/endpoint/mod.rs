@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 use plimsoll_protocol::execution::{ExecutionId, Peer, QueryClass, WorkerId};
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 pub(crate) use receiving::InboxPoll;
 use receiving::{InboxState, IssuedGrant, Request};
@@ -66,27 +67,20 @@ pub struct TransportMetrics {
     pub contended_duration: Duration,
 }
 
-/// Why an outbox or inbox failed, and which peer is the cause.
-pub(crate) type Failure = OnceLock<(Error, Option<WorkerId>)>;
-
 /// The part of an outbox's or inbox's state that its handle reads without the endpoint's lock.
 pub(crate) struct Status {
-    pub(crate) failure: Failure,
+    pub(crate) failure: OnceLock<Error>,
     pub(crate) changed: Arc<Notify>,
 }
 
 impl Status {
     pub(crate) fn check_failure(&self) -> Result<()> {
-        self.failure.get().map_or(Ok(()), |(error, _)| Err(error.clone()))
-    }
-
-    pub(crate) fn get_failed_peer(&self) -> Option<WorkerId> {
-        self.failure.get()?.1
+        self.failure.get().map_or(Ok(()), |error| Err(error.clone()))
     }
 
     /// Records the first failure only.
-    pub(crate) fn set_failure(&self, error: Error, peer: Option<WorkerId>) {
-        self.failure.get_or_init(|| (error, peer));
+    pub(crate) fn set_failure(&self, error: Error) {
+        self.failure.get_or_init(|| error);
         self.changed.notify_waiters();
     }
 }
@@ -433,7 +427,8 @@ impl Endpoint {
         let error = error!(
             ConnectionFailure,
             "exchange with worker {:016x} failed: {cause}", connection_id.worker_id.0
-        );
+        )
+        .with_failure(Resource::Peer(connection_id.worker_id), Cause::Failed);
         self.resize_budgets();
         self.fail_outboxes(connection_id, &connection, &error);
         self.fail_inboxes(connection_id, *connection, &error);

@@ -400,7 +400,7 @@ impl Endpoint {
             let request_count = inbox.requests.len();
             inbox.requests.retain(|request| request.get_connection_id() != connection_id);
             if inbox.requests.len() < request_count || waiting_ids.contains(exchange_id) {
-                inbox.status.set_failure(error.clone(), Some(connection_id.worker_id));
+                inbox.status.set_failure(error.clone());
             }
         }
         self.grant_budget.used_bytes -= connection.grant_budget.used_bytes;

@@ -187,7 +187,7 @@ impl Endpoint {
         let count = self.limits.max_connection_count;
         let error =
             error!(OutOfMemory, "a worker's --memory-cap allows connections to only {count} other workers");
-        outbox.status.set_failure(error, None);
+        outbox.status.set_failure(error);
     }
 
     /// Removes all queued segments of an outbox so that they can be spilled, each with its destination.
@@ -274,7 +274,7 @@ impl Endpoint {
                     repeated_ids
                         .extend(channel.peek_segment().map(|_| ChannelId { exchange_id, destination }));
                 } else if !channel.is_closed {
-                    outbox.status.set_failure(error.clone(), Some(connection_id.worker_id));
+                    outbox.status.set_failure(error.clone());
                     channel.close();
                 }
                 (channel.announcement_count, channel.grant_count) = (0, 0);

@@ -62,13 +62,13 @@ impl Fixture {
     /// Opens an exchange towards `worker_id`, and queues `segment_count` segments.
     fn open_outbox(&mut self, producer: u32, worker_id: WorkerId, class: QueryClass, segment_count: usize) {
         let peer = Peer { worker_id, exchange_address: ([127, 0, 0, 1], 0).into() };
-        let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
+        let status = Arc::new(Status { failure: OnceLock::new(), changed: Arc::default() });
         self.endpoint.add_outbox(create_channel_id(producer).exchange_id, &[peer], class, status).unwrap();
         self.enqueue_segments(producer, segment_count);
     }
 
     fn open_inbox(&mut self, producer: u32) {
-        let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
+        let status = Arc::new(Status { failure: OnceLock::new(), changed: Arc::default() });
         let exchange_id = create_channel_id(producer).exchange_id;
         self.endpoint.add_inbox(exchange_id, QueryClass::Long, status, self.reservation.clone()).unwrap();
     }

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::FutureExt;
 use plimsoll_exchange::{Inbox, Outbox};
 use plimsoll_link::{Link, LinkConfig};
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::failure::Resource;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -68,7 +70,10 @@ async fn transfer_rows(sender: &Worker, receiver: &Worker, peer: &Peer, stage: u
 
 async fn assert_outbox_fails(outbox: &Outbox, worker_id: WorkerId, cause: &str) {
     let error = run_with_timeout(outbox.finish()).await.unwrap_err();
-    assert_eq!((error.kind, outbox.get_failed_peer()), (ErrorKind::ConnectionFailure, Some(worker_id)));
+    assert_eq!(
+        (error.kind, error.get_failure().unwrap().resource),
+        (ErrorKind::ConnectionFailure, Resource::Peer(worker_id))
+    );
     assert!(error.message.contains(cause), "{error}");
     assert!(outbox.is_congested() && outbox.push(&encode_rows(0..1, 1, 1)).is_err());
 }
@@ -94,8 +99,8 @@ async fn stopped_sender_fails_the_inbox() {
     workers.pop();
     let error = run_with_timeout(receive_keys(&inbox, 1000)).await.unwrap_err();
     assert_eq!(
-        (error.kind, inbox.get_failed_peer()),
-        (ErrorKind::ConnectionFailure, Some(peers[1].worker_id))
+        (error.kind, error.get_failure().unwrap().resource),
+        (ErrorKind::ConnectionFailure, Resource::Peer(peers[1].worker_id))
     );
 }
 
@@ -188,7 +193,9 @@ async fn silent_peer_absorbs_neither_budget() {
     }
     transfer_rows(&workers[0], &workers[2], &peers[2], 100, 5000).await;
     transfer_rows(&workers[2], &workers[0], &peers[0], 101, 5000).await;
-    assert!(exchanges.iter().all(|(_, outbox)| outbox.get_failed_peer().is_none()));
+    assert!(
+        exchanges.iter().all(|(_, outbox)| !matches!(outbox.wait_until_ready().now_or_never(), Some(Err(_))))
+    );
 }
 
 #[tokio::test]

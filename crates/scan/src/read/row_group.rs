@@ -10,7 +10,7 @@ use arrow::compute::take;
 use plimsoll_expr::{MAX_ROW_BYTES, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width};
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
-use plimsoll_protocol::{Error, Result, bail};
+use plimsoll_protocol::{Result, bail};
 use std::time::{Duration, Instant};
 
 use super::Scanner;
@@ -359,8 +359,7 @@ fn access_column<'a, 'b, T>(
     reader: &mut ColumnReader<'a, 'b>,
     access: impl FnOnce(&mut ColumnReader<'a, 'b>) -> Result<T>,
 ) -> Result<T> {
-    access(reader)
-        .map_err(|error| Error::new(error.kind, format!("column \"{}\": {error}", reader.column.name)))
+    access(reader).map_err(|error| error.with_context(format_args!("column \"{}\"", reader.column.name)))
 }
 
 fn repeat_value(value: &ArrayRef, row_count: usize) -> Result<ArrayRef> {

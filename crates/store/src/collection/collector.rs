@@ -12,8 +12,9 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::result::ResultTarget;
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, ErrorKind, Result};
 use tokio::time::Instant;
 
 use crate::collection::activity::StoredActivity;
@@ -34,11 +35,18 @@ const EMPTY_TABLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For how long a query that was reported as lost may be found to have gone on, and among how many recent records.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const RESUMPTION_RECORD_COUNT: usize = 32;
-const LOST_MESSAGE: &str = "the query's coordinator was lost";
+
+fn build_lost_error(kind: ErrorKind, detail: &str) -> Error {
+    Error::new(kind, format!("the query's coordinator was lost{detail}"))
+        .with_failure(Resource::Coordinator, Cause::Unresponsive)
+}
 
 /// Returns the outcome of a query whose coordinator is lost between its publication and the end of its first delivery.
 pub fn build_lost_delivery_error() -> Error {
-    error!(ConnectionFailure, "{LOST_MESSAGE} before it had delivered the rows; query_result returns them")
+    build_lost_error(
+        ErrorKind::ConnectionFailure,
+        " before it had delivered the rows; query_result returns them",
+    )
 }
 
 fn get_end_us(record: &QueryRecord) -> u64 {
@@ -296,14 +304,14 @@ impl Collector {
         {
             self.store.has_committed_table(&catalog, query_id).await?
         } else if is_writing {
-            return Ok(Some(error!(
-                CommitOutcomeUnknown,
-                "{LOST_MESSAGE} before it confirmed the statement, which takes effect whole or not at all"
+            return Ok(Some(build_lost_error(
+                ErrorKind::CommitOutcomeUnknown,
+                " before it confirmed the statement, which takes effect whole or not at all",
             )));
         } else {
             matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
         };
-        Ok((!has_succeeded).then(|| error!(ConnectionFailure, "{LOST_MESSAGE}")))
+        Ok((!has_succeeded).then(|| build_lost_error(ErrorKind::ConnectionFailure, "")))
     }
 
     /// Returns the records that coordinators have saved of queries that were reported as lost.
@@ -314,7 +322,7 @@ impl Collector {
         }
         let mut records = self.store.read_history_page(None, RESUMPTION_RECORD_COUNT).await?.queries;
         records.retain(|record| {
-            record.error.as_ref().is_none_or(|error| !error.message.starts_with(LOST_MESSAGE))
+            record.error.as_ref().and_then(Error::get_failure).is_none_or(|failure| failure.resource != Resource::Coordinator)
                 // The history may have a record from before the query's delivery.
                 && self.resumable_ids.get(&record.query_id).is_some_and(|(_, end_us)| get_end_us(record) >= *end_us)
                 && self.resumable_ids.remove(&record.query_id).is_some()

@@ -2,6 +2,7 @@
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result};
 
 use crate::Store;
@@ -12,9 +13,6 @@ const BLOCK_BYTES: usize = 256 << 10;
 const BLOCK_COUNT: usize = 6;
 /// Other writes use up what a probe releases, so the remaining blocks are kept for the writes that free files.
 const COLLECTOR_BLOCK_COUNT: usize = 3;
-/// ENOSPC and EDQUOT, and their equivalents on S3 servers. `object_store` has no variant for them.
-const FULL_STORE_MESSAGES: [&str; 4] =
-    ["space left on device", "(os error 122)", "507 Insufficient Storage", "QuotaExceeded</Code>"];
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReserveUser {
@@ -27,7 +25,7 @@ pub(crate) enum ReserveUser {
 }
 
 pub(crate) fn is_store_full(error: &Error) -> bool {
-    FULL_STORE_MESSAGES.iter().any(|message| error.message.contains(message))
+    error.has_cause(Cause::Full)
 }
 
 fn get_block_key(index: usize) -> String {

@@ -20,6 +20,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
     Fetcher, Location, Storage, check_mount, check_new_store_mount, limit_file_request, limit_running_time,
@@ -346,7 +347,7 @@ impl Store {
         self.check_attached().await.map(|()| value)
     }
 
-    pub(crate) async fn run_request<T, E: std::fmt::Display>(
+    pub(crate) async fn run_request<T, E: std::error::Error + 'static>(
         &self,
         key: &str,
         request: impl Future<Output = Result<T, E>>,
@@ -354,7 +355,7 @@ impl Store {
         self.run_attached(self.limit_request(key, request)).await
     }
 
-    async fn limit_request<T, E: std::fmt::Display>(
+    async fn limit_request<T, E: std::error::Error + 'static>(
         &self,
         key: &str,
         request: impl Future<Output = Result<T, E>>,
@@ -362,13 +363,21 @@ impl Store {
         let _access = self.storage.start_access();
         let timeout = if self.directory.is_some() { REQUEST_TIMEOUT } else { Duration::MAX };
         match limit_running_time(timeout, request).await {
-            Some(response) => response.map_err(|source| self.build_error(key, source)),
-            None => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),
+            Some(response) => response.map_err(|source| self.convert_error(key, &source)),
+            None => Err(self
+                .build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))
+                .with_failure_after(Resource::Store, Cause::Unresponsive, REQUEST_TIMEOUT)),
         }
     }
 
     pub(crate) fn build_error(&self, key: &str, cause: impl std::fmt::Display) -> Error {
         error!(Io, "cannot access {key} in store {}: {cause}", self.url)
+            .with_failure(Resource::Store, Cause::Failed)
+    }
+
+    /// Like [`Self::build_error`], with the [`Cause`] of `source`.
+    pub(crate) fn convert_error(&self, key: &str, source: &(dyn std::error::Error + 'static)) -> Error {
+        self.build_error(key, source).with_failure(Resource::Store, plimsoll_storage::find_cause(source))
     }
 
     /// Returns whether the object was created.

@@ -42,7 +42,7 @@ impl Store {
             _ = sender.send(operation(&path));
         }));
         let outcome = receiver.await.unwrap_or_else(|source| Err(io::Error::other(source)));
-        outcome.map_err(|source| self.build_error(key, source))
+        outcome.map_err(|source| self.convert_error(key, &source))
     }
 }
 

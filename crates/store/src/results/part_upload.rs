@@ -12,7 +12,8 @@ use futures::future::BoxFuture;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_memory::audit::Owner;
-use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use plimsoll_protocol::failure::{Cause, Resource};
+use plimsoll_protocol::{Error, Result, error};
 use plimsoll_storage::Location;
 use plimsoll_storage::access::AccessTracker;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -26,14 +27,11 @@ const CHUNK_BYTES: u64 = 5 << 20;
 /// After a longer wait, an upload's own timeout of up to 42 s would end over a minute after the store began to hang.
 const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
 
-/// A part of the HTTP client's error for a timeout. `object_store` has no variant for it.
-const TIMEOUT_MESSAGE: &str = "no answer within";
-/// The start of a worker's error for an upload that has timed out.
-const UPLOAD_TIMEOUT_PREFIX: &str = "an upload timed out: ";
-
 /// Returns whether `error` reports that the store did not answer a worker's upload.
 pub fn is_upload_timeout(error: &Error) -> bool {
-    error.kind == ErrorKind::Io && error.message.starts_with(UPLOAD_TIMEOUT_PREFIX)
+    error
+        .get_failure()
+        .is_some_and(|failure| (failure.resource, failure.cause) == (Resource::Store, Cause::Unresponsive))
 }
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
@@ -94,10 +92,7 @@ impl Upload {
             source = probes => Err(source),
         };
         if let Err(source) = outcome {
-            let mut error = destination.store.build_error(location.path.as_ref(), source);
-            if error.message.contains(TIMEOUT_MESSAGE) {
-                error.message.insert_str(0, UPLOAD_TIMEOUT_PREFIX);
-            }
+            let error = destination.store.convert_error(location.path.as_ref(), &source);
             **last_failure = Some((Instant::now(), error.clone()));
             return Err(error);
         }

@@ -35,7 +35,7 @@ impl ExecutionTask {
             let send_event =
                 |event| _ = frames.send(encode_message(&WorkerMessage::Event(execution_id, event)));
             if let Err(error) = run_execution(&worker, start, minimum_bytes, commands, send_event).await {
-                send_event(StageEvent::Failed { error, stage: None, peer: None });
+                send_event(StageEvent::Failed { error, stage: None });
             }
         });
         Self { commands: sender, _task: AbortOnDropHandle::new(task) }
@@ -57,7 +57,8 @@ async fn run_execution(
     mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
     send_event: impl Fn(StageEvent),
 ) -> Result<()> {
-    let ExecutionStart { execution_id, plan, peers, weights, priority, results } = start;
+    let ExecutionStart { execution_id, plan, peers, weights, priority, user_id, user_priority, results } =
+        start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
         bail!(
             ProtocolViolation,
@@ -81,7 +82,17 @@ async fn run_execution(
 
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let partition = partition as u32;
-    let spec = ExecutionSpec { execution_id, plan, peers, weights, partition, priority, results };
+    let spec = ExecutionSpec {
+        execution_id,
+        plan,
+        peers,
+        weights,
+        partition,
+        priority,
+        user_id,
+        user_priority,
+        results,
+    };
     let execution =
         worker.get_executor().start_execution(spec, memory, move |event| _ = event_sender.send(event));
     let report_metrics = || {

@@ -12,6 +12,8 @@ use plimsoll_protocol::control::{
 };
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
+use plimsoll_protocol::failure::{Cause, Resource};
+use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 
 use super::slots::Slots;
 
@@ -100,7 +102,7 @@ impl ControlState {
             CoordinatorMessage::Heartbeat { tick, cluster_time } => {
                 lease.heartbeat_age = 0;
                 self.clock.observe_time(cluster_time, now);
-                let (cluster_time, status) = (self.clock.convert_time(now), self.status);
+                let (cluster_time, status) = (self.clock.convert_time(now), self.status.clone());
                 let heartbeat = WorkerMessage::Heartbeat { tick, cluster_time, status };
                 return self.effects.push(Effect::Send(connection, heartbeat));
             }
@@ -180,14 +182,16 @@ impl ControlState {
         }
         self.set_status(status);
         self.effects.extend(self.slots.advance_tick());
-        // Any execution may be waiting for the storage, or for memory that a stalled write holds.
-        for slot in self.slots.list_slots().filter(|slot| status.is_storage_stalled && slot.is_running()) {
-            let error =
-                error!(SpillFailure, "a worker's spill disk, store or table storage does not respond");
-            let event = WorkerMessage::Event(
-                slot.request.execution_id,
-                StageEvent::Failed { error, stage: None, peer: None },
+        // Any execution may be waiting for the spill disk, or for memory that a hung write holds.
+        let has_disk_outage = self.status.outages.contains(&Resource::SpillDisk);
+        for slot in self.slots.list_slots().filter(|slot| has_disk_outage && slot.is_running()) {
+            let error = error!(SpillFailure, "a worker's spill disk does not respond").with_failure_after(
+                Resource::SpillDisk,
+                Cause::Unresponsive,
+                DISK_OUTAGE_TIMEOUT,
             );
+            let event =
+                WorkerMessage::Event(slot.request.execution_id, StageEvent::Failed { error, stage: None });
             self.effects.push(Effect::Send(slot.connection, event));
         }
         self.update_slots();
@@ -196,13 +200,12 @@ impl ControlState {
     /// Sets the status that heartbeats carry, and reports it at once if a flag has changed.
     pub fn set_status(&mut self, mut status: WorkerStatus) {
         status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying);
-        let get_flags =
-            |status: WorkerStatus| (status.is_draining, status.is_storage_stalled, status.is_occupied);
-        if get_flags(std::mem::replace(&mut self.status, status)) != get_flags(status) {
-            let connections = self.leases.keys();
-            self.effects.extend(
-                connections.map(|&connection| Effect::Send(connection, WorkerMessage::Status(status))),
-            );
+        let previous = std::mem::replace(&mut self.status, status);
+        let get_flags = |status: &WorkerStatus| (status.is_draining, status.is_occupied);
+        if get_flags(&previous) != get_flags(&self.status) || previous.outages != self.status.outages {
+            let build_effect =
+                |&connection| Effect::Send(connection, WorkerMessage::Status(self.status.clone()));
+            self.effects.extend(self.leases.keys().map(build_effect));
         }
     }
 
@@ -212,7 +215,7 @@ impl ControlState {
     }
 
     fn update_slots(&mut self) {
-        self.set_status(self.status);
+        self.set_status(self.status.clone());
         let is_silent = |connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT;
         for effect in self.slots.decide_grants(is_silent) {
             if let Effect::Command(id, StageCommand::SetSuspended(false)) = effect {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
+use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::speed::Speed;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, TableStorage};
@@ -27,8 +28,6 @@ use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
 use crate::execution::{Executor, ExecutorConfig};
 
-/// A spill disk counts as stalled while one access has taken longer than this.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The input cache's index takes at most this fraction of the unreserved heap.
 const CACHE_INDEX_DIVISOR: usize = 16;
 
@@ -179,11 +178,17 @@ impl Worker {
             spill_bytes: self.spill_directory.get_used_bytes(),
             query_spill_quota_bytes: self.spill_directory.get_quotas().0,
             is_draining: self.draining.is_cancelled(),
-            is_storage_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
-                || self.cache_directory.get_stall_duration() > DISK_STALL_TIMEOUT
-                || self.executor.get().is_some_and(|(_, executor)| executor.is_storage_stalled()),
+            outages: self.list_outages(),
             is_occupied: false,
         }
+    }
+
+    fn list_outages(&self) -> Vec<Resource> {
+        // A hung access to any storage blocks a compute thread, as one to the spill disk does.
+        let is_blocked = self.spill_directory.has_outage()
+            || self.cache_directory.has_outage()
+            || self.executor.get().is_some_and(|(_, executor)| executor.is_storage_stalled());
+        Vec::from_iter(is_blocked.then_some(Resource::SpillDisk))
     }
 
     pub fn report_speeds(&self, meter: &mut SpeedMeter) {

@@ -357,10 +357,6 @@ impl ExecutionState {
     }
 
     fn report_failure(&self, error: Error, stage: Option<StageId>) {
-        let peer = self.stages.iter().find_map(|stage| {
-            let inbox_peer = stage.inbox.lock().as_ref().and_then(|inbox| inbox.get_failed_peer());
-            inbox_peer.or_else(|| stage.outbox.lock().as_ref().and_then(|outbox| outbox.get_failed_peer()))
-        });
-        (self.report)(StageEvent::Failed { error, stage, peer });
+        (self.report)(StageEvent::Failed { error, stage });
     }
 }
