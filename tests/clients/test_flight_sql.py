@@ -141,3 +141,9 @@ def test_parameter_that_no_literal_can_hold_is_refused(flight_client, value, val
         assert cursor.fetchall() == [("1970-01-01 00:00:00.000002",)]
         with pytest.raises(flight_sql.Error, match=sqlstate):
             cursor.execute("SELECT $1 IS NULL", pa.record_batch([pa.array([value], value_type)], ["1"]))
+
+
+def test_list_of_only_nulls_has_no_type(flight_client):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT 1 = ANY($1)", pa.record_batch([pa.array([[None, None]])], ["1"]))
+        assert cursor.fetchall() == [(None,)]

@@ -6,7 +6,7 @@ import re
 import psycopg
 import pytest
 
-from harness.postgres import run_postgres
+from harness.postgres import fetch_text_or_sqlstate, run_postgres
 from sql_fuzz.probes import DOMAINS, GROUPS, PLACEHOLDER, TEMPLATES
 
 TABLE_SQL = (
@@ -104,3 +104,29 @@ def test_functions_and_operators_give_the_types_of_postgres(connection, referenc
 )
 def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, values, expected):
     assert [value for (value,) in connection.execute(sql, values)] == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "type_name", "text"),
+    [
+        ("SELECT date '2026-03-01' = $1, timestamp '2026-03-01' = $1", None, "2026-03-01 10:00"),
+        ("SELECT id + $1, $1 || 'x' FROM t", None, "007"),
+        ("SELECT weight * $1, 0.1::float8 = $1 FROM t", None, "0.1"),
+        ("SELECT price + $1, 7 / $1 = 3.5 FROM t", None, "2"),
+        ("SELECT id + $1, price + $1 FROM t", None, "1.5"),
+        ("SELECT id FROM t WHERE id = $1 OR $1 IS NULL", None, "1"),
+        ("SELECT id = ANY ($1), 2 = ANY ($1) FROM t", None, "{1,3}"),
+        ("SELECT $1 = 'a', city = $1, $1 || 'x', length($1), city IN ($1, 'z') FROM t", "bpchar", "a  "),
+        ("SELECT $1, $1 = 'a  ', upper($1) FROM t", "bpchar", "a"),
+        ("SELECT $1 = 'a', city = $1, $1 || 'x', length($1) FROM t", "varchar", "a  "),
+        ("SELECT 'a ' = ANY ($1)", None, "{b,a\\ }"),
+        (
+            """SELECT $1 = ANY ('{"a,\\"b", c}'), 'NULL' = ANY ('{"NULL"}'), 'c ' = ANY ('{c\\ }')""",
+            "text",
+            'a,"b',
+        ),
+    ],
+)
+def test_parameter_has_the_value_that_it_has_in_postgres(connection, reference, sql, type_name, text):
+    arguments = (sql, [(type_name, text)])
+    assert fetch_text_or_sqlstate(connection, *arguments) == fetch_text_or_sqlstate(reference, *arguments)

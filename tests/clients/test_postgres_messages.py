@@ -10,6 +10,7 @@ from decimal import Decimal
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.session import raises_sqlstate
 from harness.wire import STARTUP, SYNC, RawSession, build_message, build_parse, list_sqlstates
 
 BIND = build_message(b"B", b"\0\0" + bytes(6))
@@ -235,3 +236,28 @@ def test_concurrent_conditional_tables_do_not_conflict(cluster):
             for session in sessions:
                 session.socket.sendall(parse + BIND + build_execute() + SYNC)
             assert [session.exchange_messages(b"") for session in sessions] == [[]] * 4
+
+
+def test_error_in_a_pipeline_does_not_undo_discard_all(connection):
+    connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+    with raises_sqlstate("22012"), connection.pipeline():
+        connection.execute("DISCARD ALL")
+        connection.execute("SELECT 1 / 0")
+    assert connection.execute("SHOW TimeZone").fetchall() == [("UTC",)]
+
+
+def test_discard_all_is_refused_after_another_statement_of_a_pipeline(connection):
+    with raises_sqlstate("25001"), connection.pipeline():
+        connection.execute("CREATE VIEW uncommitted AS SELECT 1 AS one")
+        connection.execute("DISCARD ALL")
+    with raises_sqlstate("42P01"):
+        connection.execute("SELECT * FROM uncommitted")
+
+
+@pytest.mark.parametrize("sql", [b"DEALLOCATE ALL", b"DISCARD ALL"])
+def test_unnamed_statement_is_not_deallocated(connection, sql):
+    connection.pgconn.prepare(b"deallocation", sql)
+    connection.pgconn.prepare(b"", b"SELECT 7")
+    assert connection.pgconn.exec_prepared(b"deallocation", []).command_status == sql
+    assert connection.pgconn.exec_prepared(b"", []).get_value(0, 0) == b"7"
+    assert b"does not exist" in connection.pgconn.exec_prepared(b"deallocation", []).error_message

@@ -5,10 +5,14 @@ import secrets
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+import psycopg
+from psycopg.pq import DiagnosticField
+
+from harness.cluster import Row
 from harness.process import find_free_port
 
 PG_CTL_PATH = "/usr/lib/postgresql/15/bin/pg_ctl"
@@ -47,3 +51,16 @@ def run_postgres() -> Iterator[str]:
             yield f"host=127.0.0.1 port={port} user=postgres password={password}"
         finally:
             run_pg_ctl("stop", "--mode=immediate")
+
+
+def fetch_text_or_sqlstate(
+    connection: psycopg.Connection[Row], sql: str, parameters: Sequence[tuple[str | None, str | None]] = ()
+) -> list[list[bytes | None]] | str:
+    """Return the rows as the server sends them. A parameter is a type name, or None, and its text."""
+    type_ids = [psycopg.postgres.types[name].oid if name else 0 for name, _ in parameters]
+    values = [None if text is None else text.encode() for _, text in parameters]
+    result = connection.pgconn.exec_params(sql.encode(), values, type_ids)
+    if sqlstate := result.error_field(DiagnosticField.SQLSTATE):
+        return sqlstate.decode()
+    columns = range(result.nfields)
+    return [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]

@@ -41,6 +41,7 @@ pub use types::{
     build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,
     is_lossless_cast,
 };
+pub use values::array_input::parse_array;
 pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
 pub use values::datetime_input::FieldOrder;
 pub use values::interval::generate_timestamps;

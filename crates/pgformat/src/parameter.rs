@@ -3,7 +3,7 @@
 use arrow::array::{Array, AsArray, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
-use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
+use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format, parse_array};
 use plimsoll_protocol::{Result, bail, error};
 use postgres_types::{Kind, Type};
 
@@ -48,11 +48,12 @@ impl Parameter {
     pub fn from_array(array: &dyn Array) -> Result<Self> {
         let list = convert_to_list(array)?;
         let array = list.as_ref().map_or(array, |list| list);
-        check_scalar_values(list.as_ref().map_or(array, |list| list.values()))?;
+        let values = list.as_ref().map_or(array, |list| list.values());
+        check_scalar_values(values)?;
         let (column, mut text) = (Column::new(array, Zone::UTC)?, Vec::new());
         let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
         let value_type =
-            if array.data_type().is_null() { Type::UNKNOWN } else { get_postgres_type(array.data_type()) };
+            if values.data_type().is_null() { Type::UNKNOWN } else { get_postgres_type(array.data_type()) };
         Self::decode(value_type, ValueFormat::Text, content)
     }
 
@@ -63,20 +64,8 @@ impl Parameter {
             Kind::Array(element_type) => element_type.clone(),
             _ => Type::UNKNOWN,
         };
-        let build_error = || error!(InvalidText, "malformed array literal: \"{text}\"");
-        let body = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-        let mut rest = body.ok_or_else(build_error)?.trim_ascii();
-        let mut elements = Vec::new();
-        while !rest.is_empty() {
-            let (text, tail) = parse_element(rest).ok_or_else(build_error)?;
-            elements.push(Self { value_type: value_type.clone(), text });
-            rest = match tail.trim_ascii_start().strip_prefix(',').map(str::trim_ascii_start) {
-                Some(next) if !next.is_empty() => next,
-                None if tail.trim_ascii().is_empty() => "",
-                _ => bail!(InvalidText, "{}", build_error()),
-            };
-        }
-        Ok(Some(elements))
+        let elements = parse_array(text)?.into_iter();
+        Ok(Some(elements.map(|text| Self { value_type: value_type.clone(), text }).collect()))
     }
 }
 
@@ -130,39 +119,6 @@ fn check_scalar_values(array: &dyn Array) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Returns the array element at the start of `text`, and what follows it.
-fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
-    let Some(quoted) = text.strip_prefix('"') else { return parse_unquoted_element(text) };
-    let (mut value, mut characters) = (String::new(), quoted.chars());
-    loop {
-        match characters.next()? {
-            '"' => return Some((Some(value), characters.as_str())),
-            '\\' => value.push(characters.next()?),
-            character => value.push(character),
-        }
-    }
-}
-
-/// Trailing spaces do not count, and `NULL` is no value, unless they have an escape.
-fn parse_unquoted_element(text: &str) -> Option<(Option<String>, &str)> {
-    let (mut value, mut characters, mut escaped_length) = (String::new(), text.chars(), 0);
-    while !characters.as_str().starts_with(',')
-        && let Some(character) = characters.next()
-    {
-        match character {
-            '{' | '}' | '"' => return None,
-            '\\' => {
-                value.push(characters.next()?);
-                escaped_length = value.len();
-            }
-            _ => value.push(character),
-        }
-    }
-    value.truncate(value.trim_ascii_end().len().max(escaped_length));
-    let is_null = escaped_length == 0 && value.eq_ignore_ascii_case("null");
-    (!value.is_empty()).then(|| ((!is_null).then_some(value), characters.as_str()))
 }
 
 fn take_bytes<const N: usize>(content: &mut &[u8]) -> Option<[u8; N]> {

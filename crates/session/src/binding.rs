@@ -3,6 +3,7 @@
 //! A bound query therefore has exactly the types, pruning and plan of one that was written with literals.
 //! Values never pass through SQL text.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::common::TableReference;
@@ -29,7 +30,6 @@ use crate::released_names::{Release, apply_released_names};
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
-const MAX_DECIMAL_PRECISION: usize = 38;
 /// Bounds how far repeated references to large parameters expand a query.
 const MAX_BOUND_BYTES: usize = 16 << 20;
 const LITERAL_OVERHEAD_BYTES: usize = 128;
@@ -54,6 +54,11 @@ impl Statement {
     pub fn count_parameters(&self) -> usize {
         self.command.get_query().map_or(0, |query| query.parameter_count)
     }
+
+    /// Such a parameter must get a type before it is bound. As a quoted literal, it could have another at each use.
+    pub fn has_repeated_parameter(&self) -> bool {
+        self.command.get_query().is_some_and(|query| query.has_repeated_parameter)
+    }
 }
 
 pub fn count_parameters(tree: &impl ast::Visit) -> usize {
@@ -63,6 +68,15 @@ pub fn count_parameters(tree: &impl ast::Visit) -> usize {
         ControlFlow::<()>::Continue(())
     });
     parameter_count
+}
+
+pub fn has_repeated_parameter(tree: &impl ast::Visit) -> bool {
+    let mut numbers = HashSet::new();
+    let search = ast::visit_expressions(tree, |expr| match get_parameter_number(expr) {
+        Some(number) if !numbers.insert(number) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -355,10 +369,9 @@ impl<'a> Binder<'a> {
         }
         let value = text.clone().map_or(Value::Null, Value::SingleQuotedString);
         let data_type = match *value_type {
-            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR if text.is_none() => {
-                DataType::Text
-            }
-            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+            Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
+            Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR if text.is_none() => DataType::Text,
+            Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
                 return Ok(Expr::value(value));
             }
             Type::BOOL => DataType::Boolean,
@@ -367,7 +380,7 @@ impl<'a> Binder<'a> {
             Type::INT8 | Type::OID => DataType::BigInt(None),
             Type::FLOAT4 => DataType::Real,
             Type::FLOAT8 => DataType::DoublePrecision,
-            Type::NUMERIC => get_decimal_type(text.as_deref().unwrap_or("0"))?,
+            Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
             Type::DATE => DataType::Date,
             Type::TIME => DataType::Time(None, TimezoneInfo::None),
             Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
@@ -461,18 +474,4 @@ fn find_direct_type(array_type: &Type, target: &DataType) -> Option<Type> {
 
 pub fn build_cast(operand: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, array: false, format: None }
-}
-
-/// Returns the smallest decimal type that holds the number in `text` exactly.
-fn get_decimal_type(text: &str) -> Result<DataType> {
-    let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let exponent: isize =
-        exponent.parse::<i16>().map_err(|_| error!(InvalidText, "invalid number \"{text}\""))?.into();
-    let scale = fraction.len().saturating_add_signed(-exponent);
-    let precision = whole.trim_start_matches(['-', '+', '0']).len().saturating_add_signed(exponent) + scale;
-    if precision > MAX_DECIMAL_PRECISION {
-        bail!(NumericOverflow, "numeric parameter {text} has more than {MAX_DECIMAL_PRECISION} digits");
-    }
-    Ok(DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.max(1) as u64, scale as i64)))
 }

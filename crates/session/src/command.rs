@@ -71,6 +71,7 @@ pub enum Command {
 pub struct Query {
     pub(crate) sql: Arc<str>,
     pub(crate) parameter_count: usize,
+    pub(crate) has_repeated_parameter: bool,
     pub(crate) parameterized_columns: ParameterizedColumns,
 }
 

@@ -209,6 +209,21 @@ impl Session {
         Ok(())
     }
 
+    /// The session's part of `DISCARD ALL`, which is a transaction of its own, so that no later error undoes it.
+    pub fn discard_state(&mut self) -> Result<()> {
+        let is_pipeline = match self.transaction {
+            None => false,
+            Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }) => true,
+            Some(_) => bail!(ActiveTransaction, "DISCARD ALL cannot run inside a transaction block"),
+        };
+        self.transaction = None;
+        self.reset_settings();
+        if is_pipeline {
+            self.begin_transaction(TransactionScope::Pipeline);
+        }
+        Ok(())
+    }
+
     /// Restores the settings with which the session started. An open transaction keeps its mode.
     pub fn reset_settings(&mut self) {
         let (defaults, is_read_only) = (&self.default_settings, self.settings.current.is_read_only());

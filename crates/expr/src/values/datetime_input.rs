@@ -23,18 +23,28 @@ pub enum FieldOrder {
 impl FieldOrder {
     /// Returns `text`, whose date has this order, with its numbers in the default order. Any other text is unchanged.
     pub fn reorder_fields(self, text: &str) -> Cow<'_, str> {
-        let Ok(Fields { numbers, named_month, .. }) = Fields::parse(text, "date") else { return text.into() };
+        let Ok(Fields { numbers, named_month, is_month_last, is_order_fixed: false, .. }) =
+            Fields::parse(text, "date")
+        else {
+            return text.into();
+        };
+        // A first number with over two digits would be taken for the year.
+        let shorten = |digits: &str| {
+            digits.parse::<u32>().map_or_else(|_| digits.into(), |value| format!("{value:02}"))
+        };
         let reordered = match (self, named_month, &numbers[..]) {
             (_, _, [first, ..]) if first.len() > 2 => return text.into(),
-            (Self::DayFirst, None, &[day, month, year]) => vec![month, day, year],
-            (Self::YearFirst, None, &[year, month, day]) => vec![month, day, year],
-            (Self::YearFirst, Some(_), &[year, day]) if day.len() <= 2 => vec![day, year],
+            (Self::DayFirst, None, &[day, month, year]) => vec![shorten(month), day.into(), year.into()],
+            (Self::YearFirst, None, &[year, month, day]) => vec![shorten(month), day.into(), year.into()],
+            (Self::YearFirst, Some(_), &[year, day]) if day.len() <= 2 || is_month_last => {
+                vec![shorten(day), year.into()]
+            }
             _ => return text.into(),
         };
         let (mut output, mut offset) = (String::new(), 0);
         for (number, replacement) in numbers.iter().zip(reordered) {
             let start = number.as_ptr().addr() - text.as_ptr().addr();
-            output.extend([&text[offset..start], replacement]);
+            output.extend([&text[offset..start], &replacement]);
             offset = start + number.len();
         }
         (output + &text[offset..]).into()
@@ -61,9 +71,10 @@ pub(crate) fn parse_timestamp(text: &str, default_zone: Option<Zone>) -> Result<
     default_zone.map_or(Ok(local), |default_zone| fields.zone.unwrap_or(default_zone).convert_to_utc(local))
 }
 
-/// Parses `H:MM[:SS[.fraction]]` as hours, minutes and microseconds.
+/// Parses `H:MM[:SS[.fraction]]` or `MM:SS.fraction` as hours, minutes and microseconds.
 pub(crate) fn parse_clock(text: &str) -> Option<[i64; 3]> {
-    let mut fields = text.split(':');
+    let omitted_hours = (text.contains('.') && text.matches(':').count() == 1).then_some("0");
+    let mut fields = omitted_hours.into_iter().chain(text.split(':'));
     let (hours, minutes) = (fields.next()?.parse::<u32>().ok()?, fields.next()?.parse::<u32>().ok()?);
     let seconds = fields.next().map_or(Some(0.0), |seconds| seconds.parse::<f64>().ok())?;
     let microseconds = (seconds * 1e6).round_ties_even() as i64;
@@ -103,7 +114,10 @@ struct Fields<'a> {
     type_name: &'a str,
     /// The digit strings of the date, in order.
     numbers: Vec<&'a str>,
+    /// Whether `numbers` is independent of `DateStyle`, as for `YYMMDD`.
+    is_order_fixed: bool,
     named_month: Option<i64>,
+    is_month_last: bool,
     clock: Option<[i64; 3]>,
     is_afternoon: Option<bool>,
     is_before_christ: bool,
@@ -115,7 +129,7 @@ impl<'a> Fields<'a> {
         let mut fields = Self { text, type_name, ..Self::default() };
         let mut rest = text;
         while let Some(first) = rest.bytes().next() {
-            let is_date_complete = fields.clock.is_some() || fields.numbers.len() >= 3;
+            let is_date_complete = fields.clock.is_some() || fields.count_date_fields() >= 3;
             rest = match first {
                 b'0'..=b'9' => fields.read_number(rest),
                 b'+' | b'-' if is_date_complete => {
@@ -137,6 +151,10 @@ impl<'a> Fields<'a> {
         build_datetime_syntax_error(self.type_name, self.text)
     }
 
+    fn count_date_fields(&self) -> usize {
+        self.numbers.len() + usize::from(self.named_month.is_some())
+    }
+
     /// Consumes a date field or a time, and returns the rest of `text`.
     fn read_number(&mut self, text: &'a str) -> Option<&'a str> {
         let (digits, rest) = split_prefix(text, |byte| byte.is_ascii_digit());
@@ -145,8 +163,11 @@ impl<'a> Fields<'a> {
                 split_prefix(text, |byte| byte.is_ascii_digit() || byte == b':' || byte == b'.');
             return self.clock.replace(parse_clock(clock)?).is_none().then_some(rest);
         }
-        let field_count = self.numbers.len() + usize::from(self.named_month.is_some());
-        match (field_count, digits.len()) {
+        match (self.count_date_fields(), digits.len()) {
+            (0, 6) if !rest.starts_with(['-', '/', '.']) => {
+                self.numbers.extend([&digits[2..4], &digits[4..], &digits[..2]]);
+                self.is_order_fixed = true;
+            }
             (0, 8) => self.numbers.extend([&digits[..4], &digits[4..6], &digits[6..]]),
             (3, 6) if self.clock.is_none() => {
                 self.clock = parse_clock(&format!("{}:{}:{}", &digits[..2], &digits[2..4], &digits[4..]));
@@ -161,6 +182,7 @@ impl<'a> Fields<'a> {
         let (word, rest) = split_prefix(text, |byte| byte.is_ascii_alphabetic());
         let is = |name: &str| word.eq_ignore_ascii_case(name);
         if let Some(index) = find_name(&MONTH_NAMES, word) {
+            self.is_month_last = self.numbers.len() == 2;
             return Ok(self.named_month.replace(index as i64 + 1).is_none().then_some(rest));
         } else if is("am") || is("pm") {
             self.is_afternoon = Some(is("pm"));

@@ -48,7 +48,11 @@ impl Totals {
         carry = months.fract() * DAYS_PER_MONTH as f64;
         days += carry;
         microseconds += days.fract() * MICROSECONDS_PER_DAY as f64;
-        for (total, part) in self.0.iter_mut().zip([months, days, microseconds.round_ties_even()]) {
+        // A tie rounds toward zero.
+        if microseconds.fract().abs() > 0.5 {
+            microseconds = microseconds.round();
+        }
+        for (total, part) in self.0.iter_mut().zip([months, days, microseconds]) {
             *total += part as i128;
         }
         Some(())

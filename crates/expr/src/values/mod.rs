@@ -1,5 +1,6 @@
 //! Arithmetic and input for single values, by PostgreSQL's rules.
 
+pub(crate) mod array_input;
 pub(crate) mod calendar;
 pub(crate) mod datetime_input;
 

@@ -138,26 +138,14 @@ fn check_row_lengths(left: &[Expr], right: &[Expr]) -> Result<()> {
 
 /// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
 pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
-    let text = match remove_parentheses(expr) {
-        Expr::Array(array) => return Ok(Some(array.elem.clone())),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim_ascii(),
-        _ => return Ok(None),
-    };
-    let Some(list) = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')) else {
-        bail!(InvalidText, "malformed array literal: it must be enclosed in braces")
-    };
-    if list.contains(['"', '\\', '{']) {
-        bail!(
-            Unsupported,
-            "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
-        );
-    }
-    if !list.trim_ascii().is_empty() && list.split(',').any(|element| element.trim_ascii().is_empty()) {
-        bail!(InvalidText, "malformed array literal: an element is empty");
-    }
-    let convert_element =
-        |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
-    Ok(Some(list.trim_ascii().split_terminator(',').map(str::trim_ascii).map(convert_element).collect()))
+    Ok(match remove_parentheses(expr) {
+        Expr::Array(array) => Some(array.elem.clone()),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+            let elements = plimsoll_expr::parse_array(text)?;
+            Some(elements.iter().map(|text| text.as_deref().map_or_else(build_null, build_text)).collect())
+        }
+        _ => None,
+    })
 }
 
 /// Joins `terms` in a balanced tree, so that a long list does not nest deeply.

@@ -158,7 +158,7 @@ impl Connection {
             values.iter().zip(&prepared.parameter_types).any(|((format, content), value_type)| {
                 *format == ValueFormat::Binary && content.is_some() && *value_type == Type::UNKNOWN
             });
-        if needs_types {
+        if needs_types || prepared.statement.as_deref().is_some_and(Statement::has_repeated_parameter) {
             self.infer_parameter_types(&mut prepared).await?;
         }
         let parameters = values.into_iter().zip(prepared.parameter_types);

@@ -296,20 +296,21 @@ impl Connection {
                 "CLOSE CURSOR ALL"
             }
             ConnectionCommand::Deallocate(None) => {
-                self.statements.clear();
+                self.deallocate_named_statements();
                 "DEALLOCATE ALL"
             }
             ConnectionCommand::DiscardAll => {
-                if self.session.get_transaction_status() != TransactionStatus::Idle {
-                    bail!(ActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
-                }
+                self.session.discard_state()?;
                 self.close_portals(|_| true).await;
-                (self.portals, self.statements) = Default::default();
-                self.session.reset_settings();
+                self.deallocate_named_statements();
                 "DISCARD ALL"
             }
         };
         self.queue_description(output.0, None, &[]).map(|()| tag.into())
+    }
+
+    fn deallocate_named_statements(&mut self) {
+        self.statements.retain(|name, _| name.is_empty());
     }
 
     async fn fetch_rows(

@@ -15,7 +15,7 @@ use plimsoll_planner::parse_sql;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
 use self::tokens::Tokens;
-use crate::binding::count_parameters;
+use crate::binding::{count_parameters, has_repeated_parameter};
 use crate::command::{Command, Query, Statement};
 use crate::parameter_types::ParameterizedColumns;
 use crate::settings::parse_boolean;
@@ -77,11 +77,12 @@ fn parse_query(sql: &str) -> Result<Query> {
     }
     let tree = parse_tree(sql)?;
     let parameter_count = count_parameters(&*tree);
+    let has_repeated_parameter = parameter_count > 0 && has_repeated_parameter(&*tree);
     let parameterized_columns = match parameter_count {
         0 => ParameterizedColumns::default(),
         _ => ParameterizedColumns::analyze_query(tree),
     };
-    Ok(Query { sql: sql.into(), parameter_count, parameterized_columns })
+    Ok(Query { sql: sql.into(), parameter_count, has_repeated_parameter, parameterized_columns })
 }
 
 fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result<()> {
