@@ -11,15 +11,18 @@ import pytest
 
 from faults import release, rules
 from faults.checker import list_fault_names
-from faults.clients import FAILING_SQL, Request
+from faults.consistency import Access, describe_wrong_members, list_stale_reads
 from faults.injection import list_open_files
+from faults.record import Request
 from faults.rules import Fault
+from faults.statements import FAILING_SQL
 from faults.testbed import NAMESPACE_COMMAND
 from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems")
-SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02"]
+# Other tests share the cores, so a cancellation has the limit of the release.
+SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02", "--cancellation-seconds=30"]
 
 
 def run_fault_check(directory, *options):
@@ -41,8 +44,10 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
         "spilled_count",
         "overlapping_count",
         "reshared_answer_count",
+        "reread_count",
     ):
         assert summary[name] > 0, name
+    assert min(summary["confirmed_write_counts"].values()) > 0
 
 
 @needs_root
@@ -159,3 +164,46 @@ def test_only_the_first_wait_counts_from_an_earlier_querys_end(
     request = Request("SELECT 1", "coordinator-0", 1, end_time=100, attempt_times=attempt_times)
     other_request = Request("SELECT 2", "coordinator-0", other_start_time, end_time=51)
     assert rules.compute_stall_seconds(request, [other_request, request], []) == expected_seconds
+
+
+def build_access(version, start_time, end_time, sqlstate=None):
+    request = Request("", "coordinator-0", start_time, end_time=end_time, sqlstate=sqlstate, error=sqlstate)
+    return Access(request, version)
+
+
+WRITES = [
+    build_access(1, 0, 1),
+    build_access(2, 10, 20),
+    build_access(3, 30, 31, "57014"),
+    build_access(4, 40, 41, "40003"),
+]
+
+
+@pytest.mark.parametrize(
+    ("reads", "stale_count"),
+    [
+        ([(1, 11, 12), (2, 13, 14), (2, 50, 51), (4, 52, 53)], 0),
+        ([(1, 21, 22)], 1),
+        ([(2, 2, 3)], 1),
+        ([(2, 11, 12), (1, 13, 14)], 1),
+        ([(3, 32, 33)], 1),
+    ],
+    ids=["linearizable", "superseded", "not yet written", "older than an earlier read", "failed"],
+)
+def test_stale_read_is_found(reads, stale_count):
+    assert len(list(list_stale_reads(WRITES, [build_access(*read) for read in reads]))) == stale_count
+
+
+@pytest.mark.parametrize(
+    ("versions", "start_time", "is_wrong"),
+    [
+        ([1], 11, False),
+        ([1, 2, 4], 50, False),
+        ([1], 21, True),
+        ([1, 2], 2, True),
+        ([1, 2, 3], 50, True),
+        ([1, 2, 2], 50, True),
+    ],
+)
+def test_lost_early_failed_or_doubled_append_is_found(versions, start_time, is_wrong):
+    assert bool(describe_wrong_members(WRITES, versions, start_time, start_time + 1)) == is_wrong

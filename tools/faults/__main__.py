@@ -39,6 +39,14 @@ def parse_options() -> argparse.Namespace:
     add("--lasting", type=float, default=0.4, help="the share that last until recovery (default: 0.4)")
     add("--cancelling", type=float, default=0.2, help="the share that cancel all queries (default: 0.2)")
     add("--overlapping", type=float, default=0.3, help="the share that the next overlaps (default: 0.3)")
+    add("--workers", type=int, default=4, help="(default: 4)")
+    add("--coordinators", type=int, default=2, help="at least 2 (default: 2)")
+    add(
+        "--cancellation-seconds",
+        type=float,
+        default=2,
+        help="the limit for a cancellation, which needs idle cores (default: 2)",
+    )
     add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
     add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
 
@@ -84,7 +92,7 @@ def run_faults(checker: Checker, options: argparse.Namespace) -> None:
 
 def summarize_run(checker: Checker) -> dict[str, object]:
     requests = checker.clients.requests
-    answered = [request for request in requests if request.digest]
+    answered = [request for request in checker.analysts.queries if request.digest]
     return {
         "fault_count": len(checker.faults),
         "overlapping_count": sum(
@@ -94,6 +102,12 @@ def summarize_run(checker: Checker) -> dict[str, object]:
         "shared_answer_count": sum(request.is_last_attempt_shared() for request in answered),
         "interrupted_pass_answer_count": sum(request.has_interrupted_pass() for request in answered),
         "reshared_answer_count": count_reshared_answers(requests),
+        "reread_count": sum(bool(reread.digest) for _, reread in checker.analysts.rereads),
+        "confirmed_write_counts": {
+            name: sum(write.request.has_succeeded() for write in load.writes if write.request.start_time)
+            for name, load in checker.write_loads.items()
+        },
+        "longest_cancellation_seconds": round(checker.compute_max_cancellation_seconds(), 1),
         "separated_count": sum(request.is_separated for request in requests),
         "errors": Counter(request.sqlstate or "connection" for request in requests if request.error),
         "retried_count": sum(len(request.attempt_times) > 1 for request in requests),
@@ -112,7 +126,7 @@ def write_record(checker: Checker, path: Path) -> None:
         "requests": checker.clients.requests,
         "violations": checker.violations,
     }
-    path.write_text(json.dumps(record, default=vars))
+    path.write_text(json.dumps(record, default=lambda value: getattr(value, "__dict__", str(value))))
 
 
 def check_under_load(options: argparse.Namespace, data_directory: Path, directory: Path) -> int:
@@ -121,11 +135,12 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
     release.write_repeated_keys(data_directory)
     config = ClusterConfig(
         data=data_directory,
-        worker_count=4,
+        worker_count=options.workers,
         worker_arguments=[f"--refusal-probability={options.refusal_probability}"],
     )
     with ExitStack() as stack:
-        checker = Checker(Testbed(config, directory, stack, options.store), data_directory, options.seed)
+        testbed = Testbed(config, directory, stack, options.store, coordinator_count=options.coordinators)
+        checker = Checker(testbed, data_directory, options.seed)
         stack.callback(write_record, checker, directory / "record.json")
         try:
             release.check_member_release(checker.testbed)
@@ -135,9 +150,13 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
         with ExitStack() as monitors:
             checker.start_monitors(monitors)
             run_faults(checker, options)
+        checker.check_answers()
         checker.check_record()
         checker.check_shared_passes()
-        checker.check_saved_results()
+        checker.check_collection()
+        checker.check_lost_queries()
+        if (seconds := checker.compute_max_cancellation_seconds()) > options.cancellation_seconds:
+            checker.report_violation(f"a cancellation took {seconds:.1f} s")
         print(json.dumps(summarize_run(checker)))
         return len(checker.violations)
 

@@ -11,19 +11,14 @@ from typing import Literal
 
 import psycopg
 
-from faults import injection, release, rules
-from faults.clients import (
-    FAILING_SQL,
-    Clients,
-    Request,
-    compute_expected_digests,
-    create_request,
-    draw_variant_statements,
-    draw_workload_statements,
-    send_request,
-)
+from faults import injection, release, rules, writers
+from faults.analysts import Analysts
+from faults.clients import Clients
+from faults.cluster_faults import select_coordinator_faults, select_store_faults
 from faults.injection import Injection
+from faults.record import Request
 from faults.rules import PASS_FAULT, RECOVERY_SECONDS, Fault
+from faults.statements import FAILING_SQL
 from faults.testbed import Testbed
 from faults.worker_faults import select_worker_faults
 from harness.cluster import Coordinator
@@ -33,6 +28,8 @@ from harness.sharing import SEPARATION_REASON, list_merge_failures, list_pass_er
 Ending = Literal["brief", "lasting", "cancelling"]
 
 LEASE_EXPIRY_SECONDS = 13
+# Three times the default `--orphan-timeout`.
+COLLECTION_SECONDS = 90
 POLL_SECONDS = 0.3
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
 
@@ -41,10 +38,8 @@ def list_fault_names(store_kind: str) -> list[str]:
     return [
         *select_worker_faults(store_kind, has_s3_tables=False),
         PASS_FAULT,
-        "kill coordinator",
-        "pause coordinator",
-        "hang store",
-        "kill store" if store_kind == "s3" else "corrupt results",
+        *select_coordinator_faults(store_kind),
+        *select_store_faults(store_kind),
     ]
 
 
@@ -52,13 +47,21 @@ class Checker:
     def __init__(self, testbed: Testbed, data_directory: Path, seed: int) -> None:
         self.testbed, self.cluster, self.rng = testbed, testbed.cluster, random.Random(seed)
         self.worker_faults = select_worker_faults(testbed.store_kind, has_s3_tables=False)
-        workload, variants = draw_workload_statements(self.rng), draw_variant_statements(random.Random(seed))
-        self.expected_digests = compute_expected_digests(data_directory, workload + variants)
-        self.clients = Clients(self.cluster.coordinators, workload, variants, seed)
+        self.clients = Clients(self.cluster.coordinators, seed)
+        self.analysts = Analysts(self.clients, data_directory, self.rng)
+        self.cluster.execute(writers.AppendedTable.CREATION_SQL)
+        self.write_loads = {
+            "table": writers.ReplacedTables(["replaced"], data_directory),
+            "transaction": writers.ReplacedTables(["pair_left", "pair_right"], data_directory),
+            "append": writers.AppendedTable(),
+            "file": writers.GrowingDirectory(data_directory),
+            "export": writers.Exports(testbed.store, data_directory),
+        }
+        for load in self.write_loads.values():
+            load.start_clients(self.clients)
         self.faults: list[Fault] = []
         self.targets: list[Process] = []
         """Those of the faults that are in place."""
-        self.corrupted_query_ids: set[str] = set()
         self.violations: list[str] = []
         self.peak_rss_bytes = 0
         self.release_seconds = 0.0
@@ -82,12 +85,14 @@ class Checker:
             self.refresh_statistics(coordinator)
 
     def refresh_statistics(self, coordinator: Coordinator) -> None:
-        columns = "query_id, attempt_count, spilled_bytes, retry_reason, shared_with_count"
+        columns = "query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count"
         rows = coordinator.fetch_rows(f"SELECT {columns} FROM system.queries")
         requests = {request.query_id: request for request in self.clients.requests}
         with self.statistics_lock:
-            for query_id, attempt_count, spilled_bytes, retry_reason, shared_with_count in rows:
+            for query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count in rows:
                 if request := requests.get(query_id):
+                    if request.coordinator == coordinator.log_path.stem:
+                        request.last_state = state
                     request.record_attempts(attempt_count, retry_reason)
                     request.spilled_bytes = max(request.spilled_bytes, spilled_bytes)
                     request.is_separated |= retry_reason == SEPARATION_REASON
@@ -105,20 +110,12 @@ class Checker:
         return max(self.rng.sample(workers, len(workers)), key=lambda worker: (worker.pid,) in busy_rows)
 
     def build_injection(self, name: str) -> Injection:
-        minio, store_disk = self.testbed.minio, self.testbed.store_disk
-        match name:
-            case "kill coordinator":
-                return injection.kill_process(self.rng.choice(self.cluster.coordinators))
-            case "pause coordinator":
-                return injection.pause_process(self.rng.choice(self.cluster.coordinators))
-            case "hang store":
-                return injection.pause_process(minio) if minio else injection.freeze_disk(store_disk, None)
-            case "kill store" if minio:
-                return injection.kill_minio(minio)
-            case "corrupt results":
-                return injection.corrupt_results(store_disk, self.corrupted_query_ids)
-            case _ if name == PASS_FAULT:
-                return self.kill_worker_in_pass()
+        if name == PASS_FAULT:
+            return self.kill_worker_in_pass()
+        if store_fault := select_store_faults(self.testbed.store_kind).get(name):
+            return store_fault(self.testbed)
+        if coordinator_fault := select_coordinator_faults(self.testbed.store_kind).get(name):
+            return coordinator_fault(self.testbed, self.rng.choice(self.cluster.coordinators))
         return self.worker_faults[name](self.testbed, self.choose_worker())
 
     def kill_worker_in_pass(self) -> Injection:
@@ -264,9 +261,13 @@ class Checker:
         for coordinator in self.cluster.coordinators:
             self.refresh_statistics(coordinator)
         for request in self.clients.requests:
-            if request.digest not in (None, self.expected_digests.get(request.sql)):
-                self.report_violation(f"wrong answer: {request}")
-            if request.error and not rules.is_error_allowed(request, self.faults, self.corrupted_query_ids):
+            if request.digest and request.last_state in ("failed", "cancelled"):
+                self.report_violation(f"system.queries contradicts the reply: {request}")
+            if len(request.attempt_times) > 1 and not request.retry_reason:
+                self.report_violation(f"a retry has no retry_reason: {request}")
+            if request.error and not rules.is_error_allowed(
+                request, self.faults, self.testbed.corrupted_query_ids
+            ):
                 self.report_violation(
                     f"query {request.query_id} failed with {request.sqlstate}: {request.error}"
                 )
@@ -288,13 +289,44 @@ class Checker:
         if has_pass_fault and not rules.count_reshared_answers(self.clients.requests):
             self.report_violation("no member of an interrupted pass got its answer from another shared pass")
 
-    def check_saved_results(self) -> None:
-        """A delivered result must still be there. Any other must be whole or absent."""
-        accepted = [request for request in self.clients.requests if request.query_id]
+    def check_answers(self) -> None:
+        """End the load. Read every table from every coordinator, and a sample of the saved results."""
+        self.clients.join_clients(RECOVERY_SECONDS)
+        accepted = [query for query in self.analysts.queries if query.query_id]
         sample_count = min(len(accepted), SAVED_RESULT_SAMPLES_PER_FAULT * len(self.faults))
-        for request in self.rng.sample(accepted, sample_count):
-            coordinator = self.rng.choice(self.cluster.coordinators)
-            saved = send_request(coordinator, create_request(coordinator, request.sql), "", request.query_id)
-            may_be_absent = not request.digest or request.query_id in self.corrupted_query_ids
-            if saved.digest != self.expected_digests.get(request.sql) and not (saved.error and may_be_absent):
-                self.report_violation(f"the saved result of {request.query_id} is wrong or lost: {saved}")
+        for query in self.rng.sample(accepted, sample_count):
+            with self.clients.open_session(self.rng.choice(self.cluster.coordinators)) as session:
+                self.analysts.read_saved_result(query, session, self.rng)
+        violations = [*self.clients.exceptions, *self.analysts.list_violations()]
+        for load in self.write_loads.values():
+            for coordinator in self.cluster.coordinators:
+                with self.clients.open_session(coordinator) as session:
+                    load.run_read(session, self.rng)
+            violations += load.list_violations()
+        for violation in violations:
+            self.report_violation(violation)
+
+    def check_collection(self) -> None:
+        """Once the tables are dropped, no file remains of any version, failed write or lost coordinator."""
+        self.cluster.execute("DROP TABLE IF EXISTS replaced, pair_left, pair_right, appended")
+        try:
+            wait_until(
+                lambda: not self.testbed.store.list_keys("tables"),
+                "the files of dropped tables are deleted",
+                COLLECTION_SECONDS,
+            )
+        except TimeoutError as error:
+            self.report_violation(str(error))
+
+    def check_lost_queries(self) -> None:
+        """The queries that a killed coordinator had reported to the store are in the history."""
+        for request in rules.list_lost_queries(self.clients.requests, self.faults):
+            sql = f"SELECT 1 FROM system.queries WHERE query_id = '{request.query_id}'"
+            if not self.cluster.fetch_rows(f"{sql} AND state NOT IN ('queued', 'running')"):
+                self.report_violation(f"a lost coordinator's query is not in the history: {request}")
+
+    def compute_max_cancellation_seconds(self) -> float:
+        cancellations = self.analysts.cancellation_times.items()
+        return max(
+            (rules.compute_cancellation_seconds(*each, self.faults) for each in cancellations), default=0
+        )

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, closing, suppress
 from pathlib import Path
 
 from faults.network import PrivateNetwork
@@ -14,7 +14,8 @@ from harness.minio import Minio
 from harness.process import Process, run_command
 
 Injection = Generator[Process | None, None, None]
-CORRUPTION_INTERVAL_BYTES = 4096
+Damage = Callable[[bytes], bytes]
+BLOCK_BYTES = 4096
 # Longer than a worker's default `--drain-timeout`.
 EXIT_TIMEOUT_SECONDS = 120
 
@@ -34,6 +35,20 @@ def kill_process(process: Process) -> Injection:
         process.start()
 
 
+def replace_disk(worker: Process, disk: Path, old_file_count: int) -> Injection:
+    """Kill `worker`. It returns to an empty `disk`, or to one with files that it did not write."""
+    with closing(kill_process(worker)) as killing:
+        next(killing)
+        try:
+            yield worker
+        finally:
+            worker.popen.wait()
+            if not old_file_count:
+                run_command("find", disk, "-mindepth", 1, "-delete")
+            for index in range(old_file_count):
+                (disk / f".tmpOld{index}").write_bytes(os.urandom(10_000))
+
+
 def pause_process(process: Process) -> Injection:
     process.pause()
     try:
@@ -42,14 +57,14 @@ def pause_process(process: Process) -> Injection:
         process.resume()
 
 
-def drain_worker(worker: Process) -> Injection:
-    worker.popen.terminate()
+def stop_process(process: Process) -> Injection:
+    process.popen.terminate()
     try:
-        yield worker
+        yield process
     finally:
-        if status := worker.popen.wait(EXIT_TIMEOUT_SECONDS):
-            raise RuntimeError(f"{worker.log_path.stem} exited with status {status} after SIGTERM")
-        worker.start()
+        if status := process.popen.wait(EXIT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"{process.log_path.stem} exited with status {status} after SIGTERM")
+        process.start()
 
 
 def restart_with_wrong_credentials(worker: Process) -> Injection:
@@ -129,8 +144,25 @@ def repeat_action(
             repetition.result()
 
 
-def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
-    """Overwrite one byte in every few thousand of each file that still exists on `disk`."""
+def overwrite_bytes(content: bytes) -> bytes:
+    """Overwrite one byte in each block."""
+    damaged = bytearray(content)
+    damaged[100::BLOCK_BYTES] = b"\xa5" * len(damaged[100::BLOCK_BYTES])
+    return bytes(damaged)
+
+
+def zero_bytes(content: bytes) -> bytes:
+    return bytes(len(content))
+
+
+def rotate_blocks(content: bytes) -> bytes:
+    """Each block stays intact, at another offset."""
+    offset = len(content) // (2 * BLOCK_BYTES) * BLOCK_BYTES
+    return content[offset:] + content[:offset]
+
+
+def corrupt_files(paths: Iterable[Path], disk: Path, damage: Damage | None = overwrite_bytes) -> None:
+    """Damage the start of each file that still exists on `disk`. Without `damage`, halve its length."""
     for path in paths:
         with suppress(OSError):
             # A path in /proc can come to name another file, so pin the file before checking its device.
@@ -139,11 +171,10 @@ def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
                 status = os.fstat(descriptor)
                 if status.st_dev == disk.stat().st_dev:
                     with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
-                        # One write, because each system call waits for the GIL behind all clients.
-                        content = bytearray(file.read(8 << 20))
-                        for offset in range(100, len(content), CORRUPTION_INTERVAL_BYTES):
-                            content[offset] = 0xA5
-                        os.pwrite(file.fileno(), content, 0)
+                        if damage:
+                            os.pwrite(file.fileno(), damage(file.read(8 << 20)), 0)
+                        else:
+                            file.truncate(status.st_size // 2)
             finally:
                 os.close(descriptor)
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 
-from faults.injection import Injection, cut_process, drain_worker, kill_process, pause_process
+from faults.injection import Injection, cut_process, kill_process, pause_process, stop_process
 from faults.network import PrivateNetwork
 from harness.cluster import Cluster
 from harness.process import Process, wait_until
@@ -122,7 +122,7 @@ class FaultDriver:
             if self.has_load_ended.is_set():
                 return
             self.record_event("drain", worker)
-            list(drain_worker(worker))
+            list(stop_process(worker))
             self.wait_until_connected()
 
 

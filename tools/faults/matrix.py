@@ -20,10 +20,12 @@ from pathlib import Path
 
 import duckdb
 
-from faults.clients import Request, compute_expected_digests, create_request, send_request
-from faults.injection import drain_worker
+from faults.clients import Session
+from faults.injection import stop_process
+from faults.record import Request
 from faults.release import RELEASE_SECONDS, wait_for_release
 from faults.rules import RECOVERY_SECONDS
+from faults.statements import compute_expected_digests
 from faults.testbed import NAMESPACE_COMMAND, Testbed
 from faults.worker_faults import (
     PAIR_FAULT,
@@ -141,7 +143,7 @@ class CaseRunner:
         def restart_workers() -> None:
             for worker in self.cluster.workers:
                 self.faulty_workers = [worker]
-                list(drain_worker(worker))
+                list(stop_process(worker))
                 self.cluster.wait_for_workers([worker])
 
         with ThreadPoolExecutor(1) as executor:
@@ -152,10 +154,9 @@ class CaseRunner:
             restart.result()
 
     def start_query(self) -> Request:
-        coordinator = self.cluster.coordinators[0]
-        request = create_request(coordinator, self.sql)
-        self.requests.append(request)
-        start_thread(send_request, coordinator, request, "SET force_distribution = hash")
+        session = Session(self.cluster.coordinators[0], self.requests.append)
+        request = session.begin_request(self.sql)
+        start_thread(session.run_query, request, "SET force_distribution = hash")
         return request
 
     def refresh_attempts(self, request: Request) -> int:

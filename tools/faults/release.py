@@ -8,8 +8,8 @@ from pathlib import Path
 
 import duckdb
 
-from faults.clients import Request
 from faults.injection import list_open_files
+from faults.record import Request
 from faults.rules import RECOVERY_SECONDS, Fault
 from faults.testbed import Testbed
 from harness.cluster import Coordinator

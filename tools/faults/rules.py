@@ -5,11 +5,20 @@ import re
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from faults.clients import DIVISION_BY_ZERO, FAILING_SQL, Request
-from faults.worker_faults import S3_FAULTS, STORE_FAULTS, TABLE_MOUNT_FAULTS
+from faults.record import Request
+from faults.statements import FAILING_SQL
+from faults.worker_faults import (
+    DISK_REPLACEMENT_FAULTS,
+    S3_FAULTS,
+    SPILL_DAMAGE_FAULTS,
+    STORE_FAULTS,
+    TABLE_MOUNT_FAULTS,
+)
 
 RECOVERY_SECONDS = 60
 MAX_ATTEMPT_COUNT = 4
+DIVISION_BY_ZERO = "22012"
+STORE_ERRORS: set[str | None] = {"40003", "53000", "58030"}
 QUERY_CANCELED = "57014"
 # A query may fail this long after a fault's repair, because a timeout had already started.
 REPAIR_GRACE_SECONDS = 2
@@ -19,6 +28,8 @@ MIN_OUTAGE_SECONDS = 10
 OUTAGE_GRACE_SECONDS = 15
 # The default `--orphan-timeout`, less the age that a coordinator's claims can have when it is paused.
 MIN_ORPHANING_SECONDS = 15
+# Within this time, a coordinator has reported a new query to the store.
+ACTIVITY_REPORT_SECONDS = 2
 PASS_FAULT = "kill worker in a shared pass"
 STORAGE_FAULTS = {*STORE_FAULTS["directory"], *STORE_FAULTS["s3"], *TABLE_MOUNT_FAULTS, *S3_FAULTS}
 # Only these faults of a worker count towards `MAX_ATTEMPT_COUNT`. Pauses, cuts, drains and slowness do not.
@@ -27,7 +38,8 @@ CHARGED_FAULTS = {
     PASS_FAULT,
     "fill spill disk",
     "hang spill disk",
-    "corrupt spill files",
+    *SPILL_DAMAGE_FAULTS,
+    *DISK_REPLACEMENT_FAULTS,
     *STORAGE_FAULTS,
 }
 # The errors of a shared pass for which a fault lets its members run again alone.
@@ -59,7 +71,8 @@ def list_concurrent_faults(faults: list[Fault], start_time: float, end_time: flo
 
 def is_outage(fault: Fault) -> bool:
     return (
-        fault.name in ("hang store", "kill store") and fault.end_time - fault.start_time >= MIN_OUTAGE_SECONDS
+        fault.name in ("hang store", "kill store", "lose store's replies")
+        and fault.end_time - fault.start_time >= MIN_OUTAGE_SECONDS
     )
 
 
@@ -72,8 +85,16 @@ def list_permitted_sqlstates(
     match fault.name:
         case "corrupt results" if request.query_id in corrupted_query_ids:
             return {"XX001"}
+        case "fill store":
+            return {*STORE_ERRORS, "53100"}
+        case "cut coordinator from S3" if is_own_coordinator and seconds >= MIN_OUTAGE_SECONDS:
+            return STORE_ERRORS | ({"40001"} if seconds >= MIN_ORPHANING_SECONDS else set())
+        case "cut coordinator from workers" if is_own_coordinator and seconds >= MIN_OUTAGE_SECONDS:
+            return {"53000"}
+        case "stop coordinator" if is_own_coordinator:
+            return {None, "57P01", "57P03"}
         case _ if is_outage(fault) and request.get_end_time() <= fault.end_time + OUTAGE_GRACE_SECONDS:
-            return {"40003", "53000", "58030"}
+            return STORE_ERRORS
         case "kill coordinator" if is_own_coordinator:
             return {None}
         case "pause coordinator" if is_own_coordinator and not request.query_id:
@@ -90,7 +111,12 @@ def is_error_allowed(request: Request, faults: list[Fault], corrupted_query_ids:
         return request.sql == FAILING_SQL
     if request.sqlstate == QUERY_CANCELED:
         return request.is_cancelled
-    faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
+    if request.expected_error and re.search(request.expected_error, f"{request.sqlstate}: {request.error}"):
+        return True
+    if request.sqlstate == "XX001" and request.source_query_id in corrupted_query_ids:
+        return True
+    start_time = min(request.start_time, request.connection_time)
+    faults = list_concurrent_faults(faults, start_time, request.get_end_time())
     # A worker's fault ends one attempt. An outage that the query survives can end all but the last.
     charge_count = sum(
         MAX_ATTEMPT_COUNT - 1 if is_outage(fault) else fault.name in CHARGED_FAULTS for fault in faults
@@ -128,11 +154,33 @@ def compute_stall_seconds(request: Request, requests: list[Request], faults: lis
     if times[1] - times[0] > RECOVERY_SECONDS:
         earlier_end_times = (each.end_time or 0 for each in requests if each.start_time < request.start_time)
         times += [each for each in earlier_end_times if times[0] < each < min(times[1], end_time)]
-    pauses = [fault for fault in faults if fault.target == request.coordinator]
+    pauses = [
+        fault for fault in faults if (fault.name, fault.target) == ("pause coordinator", request.coordinator)
+    ]
     return max(
         end - start - sum(max(0, min(end, each.end_time) - max(start, each.start_time)) for each in pauses)
         for start, end in pairwise(sorted(times))
     )
+
+
+def compute_cancellation_seconds(request: Request, cancellation_time: float, faults: list[Fault]) -> float:
+    """A fault of a coordinator or of the store may delay a cancellation, which then counts as immediate."""
+    faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
+    if all(str(fault.target).startswith("worker") for fault in faults):
+        return max(0, request.get_end_time() - cancellation_time)
+    return 0
+
+
+def list_lost_queries(requests: list[Request], faults: list[Fault]) -> list[Request]:
+    """Return those that had been live for `ACTIVITY_REPORT_SECONDS` when their coordinator was killed."""
+    return [
+        request
+        for fault in faults
+        for request in requests
+        if (fault.name, fault.target) == ("kill coordinator", request.coordinator)
+        and request.query_id_time + ACTIVITY_REPORT_SECONDS < fault.start_time < request.get_end_time()
+        and request.error
+    ]
 
 
 def count_reshared_answers(requests: list[Request]) -> int:

@@ -13,6 +13,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_command
 from harness.proxy import Proxy, SharedRateLimit
+from harness.session import Store
 
 DISK_BYTES = 8 << 30
 STORE_KINDS = ("directory", "s3")
@@ -39,6 +40,7 @@ class Testbed:
         stack: ExitStack,
         store_kind: str,
         table_limit: SharedRateLimit | None = None,
+        coordinator_count: int = 2,
     ) -> None:
         """With `table_limit`, the tables are in S3, and it limits what all workers receive from there."""
         if os.getpid() != 1:
@@ -46,6 +48,7 @@ class Testbed:
         self.network = PrivateNetwork()
         self.store_disk = mount_disk(directory / "store", stack)
         self.store_kind = store_kind
+        self.corrupted_query_ids: set[str] = set()
         self.minio: Minio | None = None
         self.worker_s3_port = 0
         if store_kind == "s3" or table_limit:
@@ -60,10 +63,11 @@ class Testbed:
                 config = replace(config, data=self.minio.upload_directory(Path(str(config.data)), "tables"))
                 proxy = stack.enter_context(Proxy(self.minio.port))
                 proxy.reply_limit, self.worker_s3_port = table_limit, proxy.port
+        self.store = Store.create(self.store_disk, self.minio if store_kind == "s3" else None)
         disks = [
             mount_disk(directory / f"spill/worker-{index}", stack) for index in range(config.worker_count)
         ]
-        self.cluster = stack.enter_context(Cluster(config, directory, coordinator_count=2))
+        self.cluster = stack.enter_context(Cluster(config, directory, coordinator_count))
         self.spill_disks = dict(zip(self.cluster.workers, disks, strict=True))
         for worker in self.cluster.workers:
             worker.command[:0] = ["unshare", "--mount"]

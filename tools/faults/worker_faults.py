@@ -60,11 +60,15 @@ def slow_spill_disk(testbed: Testbed, worker: Process) -> Injection:
     return repeat_action(stall_briefly, worker)
 
 
-def corrupt_spill_files(testbed: Testbed, worker: Process) -> Injection:
+def corrupt_spill_files(damage: injection.Damage | None, testbed: Testbed, worker: Process) -> Injection:
     disk = testbed.spill_disks[worker]
     return repeat_action(
-        lambda: injection.corrupt_files(injection.list_open_files(worker, disk), disk), worker
+        lambda: injection.corrupt_files(injection.list_open_files(worker, disk), disk, damage), worker
     )
+
+
+def replace_disk(old_file_count: int, testbed: Testbed, worker: Process) -> Injection:
+    return injection.replace_disk(worker, testbed.spill_disks[worker], old_file_count)
 
 
 def break_store_mount(fault: MountFault, testbed: Testbed, worker: Process) -> Injection:
@@ -84,10 +88,20 @@ LINK_LIMIT_FAULTS: dict[str, WorkerFault] = {
     "slow worker's link": partial(limit_link, bytes_per_second=2e5, limits_received=True),
     "slow what a worker sends": partial(limit_link, bytes_per_second=2e4, limits_received=False),
 }
+SPILL_DAMAGE_FAULTS: dict[str, WorkerFault] = {
+    "corrupt spill files": partial(corrupt_spill_files, injection.overwrite_bytes),
+    "zero spill files": partial(corrupt_spill_files, injection.zero_bytes),
+    "reorder spill files": partial(corrupt_spill_files, injection.rotate_blocks),
+    "truncate spill files": partial(corrupt_spill_files, None),
+}
+DISK_REPLACEMENT_FAULTS: dict[str, WorkerFault] = {
+    "restart worker on an empty disk": partial(replace_disk, 0),
+    "restart worker on an old disk": partial(replace_disk, 5),
+}
 COMMON_FAULTS: dict[str, WorkerFault] = {
     "kill worker": lambda _, worker: injection.kill_process(worker),
     "pause worker": lambda _, worker: injection.pause_process(worker),
-    "drain worker": lambda _, worker: injection.drain_worker(worker),
+    "drain worker": lambda _, worker: injection.stop_process(worker),
     "slow worker": lambda _, worker: injection.slow_process(worker),
     "cut worker off": cut_worker,
     "cut what a worker sends": partial(cut_worker, received=False),
@@ -108,7 +122,8 @@ COMMON_FAULTS: dict[str, WorkerFault] = {
     "fill spill disk": lambda testbed, worker: injection.fill_disk(testbed.spill_disks[worker], worker),
     "slow spill disk": slow_spill_disk,
     "hang spill disk": lambda testbed, worker: injection.freeze_disk(testbed.spill_disks[worker], worker),
-    "corrupt spill files": corrupt_spill_files,
+    **SPILL_DAMAGE_FAULTS,
+    **DISK_REPLACEMENT_FAULTS,
 }
 RECURRING_FAULTS: dict[str, WorkerFault] = {
     f"{name} repeatedly": partial(repeat_fault, name)
