@@ -20,6 +20,7 @@ mod properties;
 mod ranking;
 mod row;
 mod scalar;
+mod sql_type;
 mod text_writer;
 mod types;
 mod values;
@@ -35,16 +36,18 @@ pub use kernels::bits::{pack_bits, retain_rows};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_partial, is_volatile_name};
 pub use ranking::{find_tile, interpolate_interval, interpolate_percentile};
-pub use scalar::{build_array, get_scalar};
+pub use scalar::{build_array, build_numeric_array, get_scalar};
+pub use sql_type::SqlType;
 pub use text_writer::BATCH_BUDGET_BYTES;
 pub use types::{
     build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,
-    is_lossless_cast,
+    is_exact_number, is_lossless_cast, is_number,
 };
 pub use values::array_input::parse_array;
 pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
 pub use values::datetime_input::FieldOrder;
 pub use values::interval::generate_timestamps;
+pub use values::numeric::Numeric;
 pub use values::zone::Zone;
 
 pub use plimsoll_page::MAX_ROW_BYTES;

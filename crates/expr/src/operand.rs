@@ -12,6 +12,7 @@ use plimsoll_page::vectorize;
 use plimsoll_protocol::Result;
 
 use crate::element::{Element, match_width};
+use crate::kernels::numeric::get_encoded_values;
 use crate::text_writer::TextBudget;
 
 /// The values of an expression for the rows of a batch.
@@ -48,7 +49,7 @@ impl Operand {
         if self.is_scalar { 0 } else { row }
     }
 
-    /// Returns the values of a primitive array, or the views of a string array.
+    /// Returns the values of a primitive array, or the views of a string or per-value `numeric` array.
     pub fn get_values<T: Element>(&self) -> &[T] {
         // SAFETY: every bit pattern is a valid `Element`.
         let (prefix, values, _) = unsafe { self.get_buffer().align_to() };
@@ -61,6 +62,7 @@ impl Operand {
         downcast_primitive_array!(
             array => array.values().inner(),
             DataType::Utf8View => array.as_string_view().views().inner(),
+            DataType::Struct(_) => get_encoded_values(array).views().inner(),
             _ => array.as_binary_view().views().inner()
         )
     }

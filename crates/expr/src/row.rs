@@ -13,11 +13,13 @@ use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, error};
 
 use crate::functions::TokenCache;
+use crate::kernels::numeric::get_encoded_values;
 use crate::operand::{Call, Kernel, Operand, build_primitive_array};
 use crate::text_writer::{TextWriter, count_buffer_bytes};
 use crate::types::{get_scale, get_type_name};
 use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
+use crate::values::numeric::Numeric;
 use crate::values::zone::Zone;
 
 /// A function of one row, classified by the representation of its result.
@@ -28,6 +30,8 @@ pub(crate) enum RowFunction {
     Integer(fn(&Row) -> Result<i64>),
     /// The value is rounded to the scale of the result type.
     Decimal(fn(&Row) -> Result<Decimal>),
+    /// Gives a `numeric` of either representation. The value has the static scale of the result type, if there is one.
+    Numeric(fn(&Row) -> Result<Numeric>),
     Float(fn(&Row) -> Result<f64>),
     Interval(fn(&Row) -> Result<Interval>),
     Text(fn(&Row, &mut TextWriter) -> Result<()>),
@@ -82,6 +86,7 @@ impl<'a> Row<'a> {
             DataType::Interval(_) => Values::Interval(operand.get_values()),
             DataType::Utf8View => Values::Text(operand.array.as_string_view()),
             DataType::BinaryView => Values::Binary(operand.array.as_binary_view()),
+            DataType::Struct(_) => Values::Binary(get_encoded_values(&operand.array)),
             _ => Values::I64(operand.get_values()),
         };
         Self {
@@ -102,6 +107,16 @@ impl<'a> Row<'a> {
     });
     define_getter!(get_decimal(index) -> Decimal {
         Values::Decimal(values, scale) => Decimal::new(values[index], *scale),
+    });
+    define_getter!(get_numeric(index) -> Numeric {
+        Values::I16(values) => Numeric::from_decimal(values[index].into(), 0),
+        Values::I32(values) => Numeric::from_decimal(values[index].into(), 0),
+        Values::I64(values) => values[index].into(),
+        Values::Decimal(values, scale) => Numeric::from_decimal(values[index], *scale),
+        Values::Binary(values) => match Decimal::decode_inline(values.views()[index]) {
+            Some(value) => Numeric::from_decimal(value.unscaled, value.scale),
+            None => Numeric::decode(values.value(index)),
+        },
     });
     define_getter!(get_float(index) -> f64 {
         Values::F32(values) => values[index].into(),
@@ -204,6 +219,20 @@ impl RowFunction {
             Self::Decimal(function) => {
                 let scale = get_scale(call.data_type);
                 build_values!(|row| function(row)?.rescale(scale))
+            }
+            Self::Numeric(function) if let &DataType::Decimal128(precision, scale) = call.data_type => {
+                build_values!(|row| function(row)?.to_decimal(precision, scale))
+            }
+            Self::Numeric(function) => {
+                let mut writer = TextWriter::new(call.row_count, call.budget);
+                let nulls = visit_rows(call, rows, |row| {
+                    let value = row.map_or(Ok(Numeric::default()), function)?;
+                    match value.to_small() {
+                        Some((unscaled, scale)) => writer.write_small_numeric(Decimal::new(unscaled, scale)),
+                        None => writer.write_numeric(&value),
+                    }
+                })?;
+                writer.finish(nulls, call.data_type)
             }
             Self::Float(function) if call.data_type == &DataType::Float32 => {
                 build_values!(|row| Ok(function(row)? as f32))

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Float64Array, IntervalMonthDayNanoArray,
-    StringViewArray, new_null_array,
+    Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, Float64Array,
+    IntervalMonthDayNanoArray, StringViewArray, new_null_array,
 };
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit};
-use plimsoll_page::{Column, get_decoded_width, match_physical_type, match_values};
+use plimsoll_page::{Column, get_decoded_width, match_physical_type, match_values, wrap_numeric_array};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, error};
 
+use crate::kernels::numeric::get_encoded_values;
 use crate::operand::build_primitive_array;
+use crate::values::numeric::Numeric;
 
 /// Builds an array of `data_type` that holds `scalars`.
 pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef> {
@@ -44,6 +46,10 @@ pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef>
         DataType::BinaryView => {
             Arc::new(collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes).gc())
         }
+        DataType::Struct(_) => wrap_numeric_array(
+            collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes).gc(),
+            data_type,
+        ),
         _ => {
             let integers = collect_values!(Vec<_>, Scalar::Integer(value) => *value);
             let nulls = Some(integers.iter().map(Option::is_some).collect());
@@ -56,6 +62,20 @@ pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef>
             )
         }
     })
+}
+
+/// Builds an array of `data_type`, which is a per-value `numeric`.
+pub fn build_numeric_array(
+    values: impl Iterator<Item = Result<Option<Numeric>>>,
+    data_type: &DataType,
+) -> Result<ArrayRef> {
+    let (mut builder, mut bytes) = (BinaryViewBuilder::with_capacity(values.size_hint().0), Vec::new());
+    for value in values {
+        bytes.clear();
+        let encoded = value?.map(|value| value.encode(&mut bytes)).transpose()?;
+        builder.append_option(encoded.map(|()| &bytes));
+    }
+    Ok(wrap_numeric_array(builder.finish(), data_type))
 }
 
 /// Returns the value of `array` at `row`.
@@ -79,6 +99,7 @@ pub fn get_scalar(array: &dyn Array, row: usize) -> Scalar {
             Scalar::Interval { months, days, nanoseconds }
         }
         DataType::Utf8View => Scalar::Text(array.as_string_view().value(0).to_owned()),
+        DataType::Struct(_) => Scalar::Binary(get_encoded_values(&array).value(0).to_vec()),
         data_type => {
             let value_mask = match data_type.is_unsigned_integer() {
                 true => (1 << (8 * get_decoded_width(data_type))) - 1,

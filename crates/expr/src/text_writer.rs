@@ -7,9 +7,13 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
-use plimsoll_page::{MAX_INLINE_LENGTH, build_view};
+use plimsoll_page::{MAX_INLINE_LENGTH, build_view, wrap_numeric_array};
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
+use crate::kernels::numeric::get_encoded_values;
+use crate::values::decimal::Decimal;
+use crate::values::numeric::Numeric;
 use crate::{MAX_ROW_BYTES, format};
 
 /// The bytes of computed strings that may exist at once while several rows are evaluated together.
@@ -47,6 +51,7 @@ pub(crate) fn count_buffer_bytes(array: &dyn Array) -> usize {
     match array.data_type() {
         DataType::Utf8View => sum_lengths(array.as_string_view().data_buffers()),
         DataType::BinaryView => sum_lengths(array.as_binary_view().data_buffers()),
+        DataType::Struct(_) => sum_lengths(get_encoded_values(array).data_buffers()),
         _ => 0,
     }
 }
@@ -59,11 +64,20 @@ pub(crate) struct TextWriter<'a> {
     /// Whether every write was a `str`.
     is_text: bool,
     budget: &'a TextBudget,
+    /// Holds one encoded `numeric`, whose length is not known in advance.
+    numeric_bytes: Vec<u8>,
 }
 
 impl<'a> TextWriter<'a> {
     pub fn new(row_count: usize, budget: &'a TextBudget) -> Self {
-        Self { views: Vec::with_capacity(row_count), data: Vec::new(), value_start: 0, is_text: true, budget }
+        Self {
+            views: Vec::with_capacity(row_count),
+            data: Vec::new(),
+            value_start: 0,
+            is_text: true,
+            budget,
+            numeric_bytes: Vec::new(),
+        }
     }
 
     /// Makes room for `additional_bytes` in the current value, or fails if that would pass a limit.
@@ -186,6 +200,30 @@ impl<'a> TextWriter<'a> {
         fmt::write(&mut adapter, arguments).or(adapter.1)
     }
 
+    /// Writes `value` as one whole value of a per-value `numeric`.
+    pub fn write_numeric(&mut self, value: &Numeric) -> Result<()> {
+        let mut bytes = std::mem::take(&mut self.numeric_bytes);
+        bytes.clear();
+        value.encode(&mut bytes)?;
+        // Computing and encoding a value take quadratic time.
+        report_steps(bytes.len().pow(2) / 8)?;
+        self.push_bytes(&bytes)?;
+        self.finish_value();
+        self.numeric_bytes = bytes;
+        Ok(())
+    }
+
+    /// Like [`Self::write_numeric`].
+    #[inline(always)]
+    pub fn write_small_numeric(&mut self, value: Decimal) -> Result<()> {
+        match value.encode_inline() {
+            Some(view) => self.views.push(view),
+            None => self.write_numeric(&Numeric::from_decimal(value.unscaled, value.scale))?,
+        }
+        self.is_text = false;
+        Ok(())
+    }
+
     /// Ends the current value.
     #[inline]
     pub fn finish_value(&mut self) {
@@ -206,6 +244,7 @@ impl<'a> TextWriter<'a> {
         let array = unsafe { BinaryViewArray::new_unchecked(self.views.into(), buffers, nulls) };
         Ok(match data_type {
             DataType::BinaryView => Arc::new(array),
+            DataType::Struct(_) => wrap_numeric_array(array, data_type),
             // SAFETY: each value is a concatenation of `str`s.
             _ if self.is_text => Arc::new(unsafe { array.to_string_view_unchecked() }),
             _ => Arc::new(array.to_string_view()?),

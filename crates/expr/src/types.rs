@@ -2,7 +2,10 @@
 
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{IntervalUnit, TimeUnit};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{build_numeric_type, get_static_scale, is_numeric_type};
+
+use crate::sql_type::{Category, SqlType};
 
 pub(crate) const MAX_PRECISION: u8 = 38;
 pub(crate) const TIME: DataType = Time64(TimeUnit::Microsecond);
@@ -16,53 +19,22 @@ pub fn build_timestamptz_type() -> DataType {
 
 /// Returns the type in which the engine computes on values of `data_type`.
 pub fn get_engine_type(data_type: &DataType) -> Result<DataType> {
-    Ok(match data_type {
-        Null | Boolean | Int32 | Int64 | Float64 => data_type.clone(),
-        Int8 | UInt8 | Int16 => Int16,
-        UInt16 => Int32,
-        UInt32 => Int64,
-        UInt64 => Decimal128(20, 0),
-        Float16 | Float32 => Float32,
-        Decimal32(precision, scale)
-        | Decimal64(precision, scale)
-        | Decimal128(precision, scale)
-        | Decimal256(precision, scale)
-            if *scale <= MAX_PRECISION as i8 =>
-        {
-            build_decimal_type(i32::from(*precision) - i32::from(*scale), (*scale).max(0))
-        }
-        Date32 | Date64 => Date32,
-        Time32(_) | Time64(_) => TIME,
-        Timestamp(_, None) => TIMESTAMP,
-        Timestamp(_, Some(_)) => build_timestamptz_type(),
-        Interval(_) | Duration(_) => INTERVAL,
-        Utf8 | LargeUtf8 | Utf8View => Utf8View,
-        Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => BinaryView,
-        Dictionary(_, value_type) => get_engine_type(value_type)?,
-        List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
-        other => bail!(Unsupported, "values of type {other} are not supported"),
-    })
+    SqlType::from_arrow(data_type).map(SqlType::get_physical_type)
 }
 
 /// Returns PostgreSQL's name for an engine type.
 pub fn get_type_name(data_type: &DataType) -> &'static str {
-    match data_type {
-        Boolean => "boolean",
-        Int16 => "smallint",
-        Int32 => "integer",
-        Int64 => "bigint",
-        Float32 => "real",
-        Float64 => "double precision",
-        Decimal128(..) => "numeric",
-        Date32 => "date",
-        Time64(_) => "time without time zone",
-        Timestamp(_, None) => "timestamp without time zone",
-        Timestamp(_, Some(_)) => "timestamp with time zone",
-        Interval(_) => "interval",
-        Utf8View => "text",
-        BinaryView => "bytea",
-        _ => "unknown",
-    }
+    SqlType::from_arrow(data_type).unwrap_or(SqlType::Unknown).get_name()
+}
+
+/// Returns whether `data_type` is an integer, a float, or a `numeric` of either representation.
+pub fn is_number(data_type: &DataType) -> bool {
+    data_type.is_numeric() || is_numeric_type(data_type)
+}
+
+/// Returns whether `data_type` is an integer, or a `numeric` of either representation.
+pub fn is_exact_number(data_type: &DataType) -> bool {
+    is_number(data_type) && !data_type.is_floating()
 }
 
 /// Returns the decimal type with these digits before and after the point, within [`MAX_PRECISION`].
@@ -81,24 +53,18 @@ pub fn get_exact_digits(data_type: &DataType) -> Option<(i32, i8)> {
     }
 }
 
+/// Returns the decimal type that holds an integer type, or any other `data_type` itself.
+pub(crate) fn convert_integer_to_decimal(data_type: &DataType) -> DataType {
+    get_exact_digits(data_type)
+        .map_or_else(|| data_type.clone(), |(digits, scale)| build_decimal_type(digits, scale))
+}
+
 pub(crate) fn get_scale(data_type: &DataType) -> i8 {
     get_exact_digits(data_type).map_or(0, |(_, scale)| scale)
 }
 
-/// Returns a category and a rank in it. A type converts implicitly to the higher ranks of its category.
-pub(crate) fn get_conversion_rank(data_type: &DataType) -> Option<(u8, u8)> {
-    Some(match data_type {
-        Int16 => (0, 0),
-        Int32 => (0, 1),
-        Int64 => (0, 2),
-        Decimal128(..) => (0, 3),
-        Float32 => (0, 4),
-        Float64 => (0, 5),
-        Date32 => (1, 0),
-        Timestamp(_, None) => (1, 1),
-        Timestamp(_, Some(_)) => (1, 2),
-        _ => return None,
-    })
+pub(crate) fn get_conversion_rank(data_type: &DataType) -> Option<(Category, u8)> {
+    SqlType::from_arrow(data_type).ok()?.get_conversion_rank()
 }
 
 /// Returns the type in which an operator compares or combines values of two types.
@@ -121,6 +87,9 @@ pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
             let (lower, higher) = (get_exact_digits(&lower)?, get_exact_digits(&higher)?);
             build_decimal_type(lower.0.max(higher.0), lower.1.max(higher.1))
         }
+        _ if is_numeric_type(&higher) && get_static_scale(&lower) != get_static_scale(&higher) => {
+            build_numeric_type()
+        }
         other => other,
     })
 }
@@ -135,6 +104,10 @@ pub fn is_lossless_cast(source: &DataType, target: &DataType) -> bool {
         (_, Decimal128(..)) => get_exact_digits(source)
             .zip(get_exact_digits(target))
             .is_some_and(|(source, target)| source.0 <= target.0 && source.1 <= target.1),
+        _ if is_numeric_type(target) => {
+            is_exact_number(source)
+                && get_static_scale(target).is_none_or(|scale| get_static_scale(source) == Some(scale))
+        }
         _ => false,
     }
 }

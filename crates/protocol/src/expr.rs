@@ -1,10 +1,49 @@
 //! Scalar expressions over the columns of one batch.
 //!
 //! Expressions are fully typed: the planner inserts every cast. Text is `Utf8View` and binary data is
-//! `BinaryView`. Every other column is `Null`, `Boolean` or an Arrow primitive of at most 16 bytes.
+//! `BinaryView`. Every other column is `Null`, `Boolean`, a [per-value `numeric`](build_numeric_type) or an Arrow primitive of
+//! at most 16 bytes.
 
-use arrow_schema::DataType;
+use arrow_schema::{DataType, Field};
 use serde::{Deserialize, Serialize};
+
+const NUMERIC_FIELD_NAME: &str = "numeric";
+
+/// Returns the type of a *per-value* `numeric`, whose values are byte strings that each hold a number and its scale.
+/// The struct around them distinguishes the type from `bytea`.
+pub fn build_numeric_type() -> DataType {
+    wrap_bytes_type(NUMERIC_FIELD_NAME.into())
+}
+
+/// Returns the type of a per-value `numeric` whose finite values all have `scale`.
+pub fn build_scaled_numeric_type(scale: i32) -> DataType {
+    wrap_bytes_type(format!("{NUMERIC_FIELD_NAME}{scale}"))
+}
+
+fn wrap_bytes_type(field_name: String) -> DataType {
+    DataType::Struct(vec![Field::new(field_name, DataType::BinaryView, true)].into())
+}
+
+/// Returns the text of the static scale, which may be empty, if `data_type` is a per-value `numeric`.
+fn get_scale_text(data_type: &DataType) -> Option<&str> {
+    let DataType::Struct(fields) = data_type else { return None };
+    let [field] = &fields[..] else { return None };
+    field.name().strip_prefix(NUMERIC_FIELD_NAME).filter(|_| field.data_type() == &DataType::BinaryView)
+}
+
+/// Returns whether `data_type` is a per-value `numeric`, with or without a static scale.
+pub fn is_numeric_type(data_type: &DataType) -> bool {
+    get_scale_text(data_type).is_some()
+}
+
+/// Returns the scale that all finite values of an integer or `numeric` type have, if there is one.
+pub fn get_static_scale(data_type: &DataType) -> Option<i32> {
+    match data_type {
+        DataType::Decimal128(_, scale) => Some((*scale).into()),
+        _ if data_type.is_integer() => Some(0),
+        _ => get_scale_text(data_type)?.parse().ok(),
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr<Column = usize> {
@@ -33,6 +72,7 @@ pub enum Scalar {
         nanoseconds: i64,
     },
     Text(String),
+    /// A `bytea`, or an encoded per-value `numeric`.
     Binary(Vec<u8>),
 }
 

@@ -11,7 +11,7 @@ mod variable_scale;
 mod wide;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 pub use self::date_input::{DateInput, LiteralSource};
@@ -80,12 +80,15 @@ fn build_named_call<C: ColumnReference>(name: &str, arguments: Vec<Expr<C>>, dat
     Expr::build_call(Function::Named(name.to_owned()), arguments, data_type)
 }
 
-/// Returns a value that has the same bits for equal values of `expr`, as a hash key needs. Only intervals
-/// need one, since 1 day equals 24 hours.
+/// Returns a value that has the same bits for equal values of `expr`, as a hash key needs. 1 day equals
+/// 24 hours, and 1.0 equals 1.00.
 pub fn build_equality_key<C: ColumnReference>(expr: Expr<C>, input_types: &[DataType]) -> Expr<C> {
     match expr.get_type(input_types) {
         DataType::Interval(_) => {
             build_named_call("get_interval_length", vec![expr], DataType::Decimal128(38, 0))
+        }
+        data_type if is_numeric_type(&data_type) => {
+            build_named_call("get_numeric_key", vec![expr], DataType::BinaryView)
         }
         _ => expr,
     }
@@ -160,7 +163,7 @@ impl Binder<'_> {
                 }
                 Some(_) => build_decimal_type(digits + 1, scale),
             },
-            (Type::Numeric, _) => DataType::Decimal128(38, 0),
+            (Type::Fixed, _) => DataType::Decimal128(38, 0),
             (Type::WidestArgument, _) => {
                 types.into_iter().max_by_key(DataType::primitive_width).unwrap_or(first_type)
             }

@@ -8,7 +8,7 @@ use arrow::datatypes::{Int64Type, IntervalMonthDayNano, i256};
 use num_bigint::BigInt;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Boolean, Bytes, Float, Interval as IntervalType, Numeric};
+use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType};
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
@@ -45,11 +45,11 @@ pub(super) const OVERLOADS: &[Overload] = &[
         finish_float_covariance(row, [1, 2, 3, 4])
     })
     .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Boolean, Boolean], |row| {
+    define_float("finish_decimal_variance", &[Bigint, Fixed, Fixed, Boolean, Boolean], |row| {
         finish_decimal_variance(row, row.get_decimal(2).unscaled.into())
     })
     .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Numeric, Boolean, Boolean], |row| {
+    define_float("finish_decimal_variance", &[Bigint, Fixed, Fixed, Fixed, Boolean, Boolean], |row| {
         finish_decimal_variance(row, join_words(row, 2..4))
     })
     .mark_overflowing(),
@@ -57,7 +57,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     // of `finish_exact_variance`.
     define_float(
         "finish_split_variance",
-        &[Bigint, Bigint, Numeric, Numeric, Numeric, Numeric, Numeric, Numeric, Boolean, Boolean],
+        &[Bigint, Bigint, Fixed, Fixed, Fixed, Fixed, Fixed, Fixed, Boolean, Boolean],
         |row| {
             let unit = BigInt::from(10).pow(2 * row.get_integer(1) as u32);
             finish_exact_variance(row, join_words(row, 2..4), join_words(row, 4..8), unit)
@@ -65,14 +65,14 @@ pub(super) const OVERLOADS: &[Overload] = &[
     )
     .mark_overflowing(),
     // The second argument is the index of an unsigned 64-bit word, from the lowest.
-    define_vectorized("get_square_word", &[Numeric, Bigint], Numeric, |call| {
+    define_vectorized("get_square_word", &[Fixed, Bigint], Fixed, |call| {
         call.map_binary_exact(|value: i128, index: i64| {
             let square = i256::from_i128(value).wrapping_mul(i256::from_i128(value));
             Ok(i128::from((square >> (64 * index) as u8).as_i128() as u64))
         })
     })
     .mark_infallible(),
-    define_vectorized("divide_sum", &[Numeric, Numeric], Numeric, divide_sums).mark_partial_in(&[1]),
+    define_vectorized("divide_sum", &[Fixed, Fixed], Fixed, divide_sums).mark_partial_in(&[1]),
     define_text("add_float_sums", &[Bytes, Bytes], |row, output| {
         let (mut sum, mut bytes) = (ExactSum::default(), Vec::new());
         (0..2).for_each(|argument| sum.merge_serialized(row.get_bytes(argument)));
@@ -82,20 +82,20 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .with_result(Bytes)
     .mark_overflowing(),
     // An unscaled decimal is `(high << 64) + low`. Both words are signed, so a small value has no high word.
-    define_vectorized("get_high_word", &[Numeric], Bigint, |call| {
+    define_vectorized("get_high_word", &[Fixed], Bigint, |call| {
         call.map_total(|value: Halves| value.high.wrapping_sub(value.low >> 63))
     })
     .mark_infallible(),
-    define_vectorized("get_low_word", &[Numeric], Bigint, |call| call.map_total(|value: Halves| value.low))
+    define_vectorized("get_low_word", &[Fixed], Bigint, |call| call.map_total(|value: Halves| value.low))
         .mark_infallible(),
-    define_vectorized("join_word_sums", &[Numeric, Numeric], Numeric, |call| {
+    define_vectorized("join_word_sums", &[Fixed, Fixed], Fixed, |call| {
         call.map_binary_exact(|high: i128, low: i128| {
             let sum = (i256::from_i128(high) << 64u8).wrapping_add(i256::from_i128(low));
             Decimal::new(sum.to_i128().ok_or_else(build_overflow_error)?, 0).rescale(0)
         })
     })
     .mark_overflowing(),
-    define_vectorized("rescale_saturating", &[Numeric], Numeric, |call| {
+    define_vectorized("rescale_saturating", &[Fixed], Fixed, |call| {
         let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
         call.map_total(|value: i128| Decimal::new(value, source_scale).rescale_saturating(scale))
     })
@@ -135,14 +135,14 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .mark_infallible(),
     define_float("decode_identity", &[Bigint], |row| Ok(f64::from_bits(row.get_integer(0) as u64)))
         .mark_infallible(),
-    define_vectorized("encode_identity", &[IntervalType], Numeric, |call| {
+    define_vectorized("encode_identity", &[IntervalType], Fixed, |call| {
         call.map_total(|interval: IntervalMonthDayNano| {
             let Interval { months, days, microseconds } = interval.into();
             i128::from(microseconds) << 64 | i128::from(months as u32) << 32 | i128::from(days as u32)
         })
     })
     .mark_infallible(),
-    define_vectorized("decode_identity", &[Numeric], IntervalType, |call| {
+    define_vectorized("decode_identity", &[Fixed], IntervalType, |call| {
         call.map_total(|bits: i128| {
             IntervalMonthDayNano::new(
                 (bits >> 32) as i32,
@@ -152,7 +152,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
         })
     })
     .mark_infallible(),
-    define_interval("build_interval", &[Numeric, Numeric, Numeric], |row| {
+    define_interval("build_interval", &[Fixed, Fixed, Fixed], |row| {
         let [months, days, microseconds] = [0, 1, 2].map(|argument| row.get_decimal(argument).unscaled);
         Interval::from_wide(months, days, microseconds)
     })

@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano};
 use plimsoll_protocol::{Error, Result, error};
 
-use super::Type::{self, Date, Numeric, Text, Time, Timestamp, TimestampTz};
+use super::Type::{self, Date, Fixed, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_vectorized};
 use crate::element::{Halves, Word};
 use crate::operand::{Call, Operand, concatenate_arrays};
@@ -20,15 +20,13 @@ use crate::values::unit::Unit;
 use crate::values::zone::Zone;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_vectorized("extract", &[Text, Date], Numeric, |call| apply_unit(call, extract_from_dates))
+    define_vectorized("extract", &[Text, Date], Fixed, |call| apply_unit(call, extract_from_dates))
         .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Timestamp], Numeric, |call| {
-        apply_unit(call, extract_from_timestamps)
-    })
-    .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Time], Numeric, |call| apply_unit(call, extract_from_timestamps))
+    define_vectorized("extract", &[Text, Timestamp], Fixed, |call| apply_unit(call, extract_from_timestamps))
         .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Type::Interval], Numeric, |call| {
+    define_vectorized("extract", &[Text, Time], Fixed, |call| apply_unit(call, extract_from_timestamps))
+        .mark_partial_in(&[0]),
+    define_vectorized("extract", &[Text, Type::Interval], Fixed, |call| {
         apply_unit(call, extract_from_intervals)
     })
     .mark_partial_in(&[0]),

@@ -1,4 +1,4 @@
-//! Numeric functions.
+//! Fixed functions.
 
 use std::f64::consts::PI;
 
@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, i256};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{FirstArgument, Float, Integer, Numeric, OnlyFloat, Rounded, WidestArgument};
+use super::Type::{FirstArgument, Fixed, Float, Integer, OnlyFloat, Rounded, WidestArgument};
 use super::{Overload, define_decimal, define_float, define_integer, define_vectorized};
 use crate::conditional::merge_operands;
 use crate::kernels::arithmetic::check_float;
@@ -51,7 +51,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("abs", &[Integer], |row| narrow_unsigned(row.get_integer(0).unsigned_abs().into()))
         .with_result(FirstArgument)
         .mark_overflowing(),
-    define_decimal("abs", &[Numeric], |row| {
+    define_decimal("abs", &[Fixed], |row| {
         let value = row.get_decimal(0);
         Ok(Decimal::new(value.unscaled.abs(), value.scale))
     })
@@ -65,17 +65,17 @@ pub(super) const OVERLOADS: &[Overload] = &[
     } else {
         0.0
     }),
-    define_decimal("sign", &[Numeric], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
+    define_decimal("sign", &[Fixed], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
         .with_result(Rounded)
         .mark_overflowing(),
     define_total!("round", f64::round_ties_even),
-    define_vectorized("round", &[Numeric, Integer], Rounded, round_decimals)
+    define_vectorized("round", &[Fixed, Integer], Rounded, round_decimals)
         .with_optional(1)
         .mark_overflowing(),
     define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, round_product)))
         .mark_overflowing(),
     define_total!("trunc", f64::trunc),
-    define_decimal("trunc", &[Numeric, Integer], |row| {
+    define_decimal("trunc", &[Fixed, Integer], |row| {
         Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0)))
     })
     .with_optional(1)
@@ -86,17 +86,15 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .mark_overflowing(),
     define_total!("floor", f64::floor),
-    define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down()))
+    define_decimal("floor", &[Fixed], |row| Ok(row.get_decimal(0).round_down()))
         .with_result(Rounded)
         .mark_overflowing(),
     define_total!("ceil", f64::ceil),
-    define_decimal("ceil", &[Numeric], |row| Ok(row.get_decimal(0).negate().round_down().negate()))
+    define_decimal("ceil", &[Fixed], |row| Ok(row.get_decimal(0).negate().round_down().negate()))
         .with_result(Rounded)
         .mark_overflowing(),
-    define_decimal("div", &[Numeric, Numeric], |row| {
-        row.get_decimal(0).divide_to_integer(row.get_decimal(1))
-    })
-    .mark_partial_in(&[1]),
+    define_decimal("div", &[Fixed, Fixed], |row| row.get_decimal(0).divide_to_integer(row.get_decimal(1)))
+        .mark_partial_in(&[1]),
     define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into()))
         .with_result(WidestArgument)
         .mark_overflowing(),
@@ -156,7 +154,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
         })
     })
     .mark_partial(),
-    define_integer("width_bucket", &[Numeric, Numeric, Numeric, Integer], |row| {
+    define_integer("width_bucket", &[Fixed, Fixed, Fixed, Integer], |row| {
         let scale = (0..3).map(|argument| row.get_decimal(argument).scale).max().unwrap_or(0);
         let [value, start, end] =
             [0, 1, 2].map(|argument| row.get_decimal(argument).rescale(scale).map(i256::from_i128));

@@ -9,6 +9,7 @@ pub(crate) mod fields;
 pub(crate) mod like;
 mod math;
 mod number_template;
+mod numeric;
 pub(crate) mod numeric_cast;
 mod regex;
 mod string;
@@ -20,7 +21,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 pub(crate) use datetime_template::TokenCache;
 use hashbrown::HashMap;
-use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::expr::{Expr, build_numeric_type};
 use plimsoll_protocol::{Result, error};
 pub use regex::clear_pattern_cache;
 
@@ -31,10 +32,11 @@ use crate::row::{Row, RowFunction};
 use crate::text_writer::TextWriter;
 use crate::types::{
     INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_conversion_rank,
-    get_exact_digits, get_type_name,
+    get_exact_digits, get_type_name, is_exact_number,
 };
 use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
+use crate::values::numeric::Numeric;
 
 /// The type of a parameter or a result.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,6 +46,8 @@ pub(crate) enum Type {
     Integer,
     Bigint,
     /// As a parameter, a decimal of any scale. As a result, a decimal of scale 0.
+    Fixed,
+    /// As a parameter, an integer or a `numeric` of either representation. As a result, a per-value `numeric`.
     Numeric,
     Float,
     /// A float parameter to which integers and decimals do not convert.
@@ -117,7 +121,8 @@ macro_rules! define_constructor {
 }
 define_constructor!(define_boolean, Boolean, fn(&Row) -> Result<bool>, Boolean);
 define_constructor!(define_integer, Integer, fn(&Row) -> Result<i64>, Integer);
-define_constructor!(define_decimal, Decimal, fn(&Row) -> Result<Decimal>, Numeric);
+define_constructor!(define_decimal, Decimal, fn(&Row) -> Result<Decimal>, Fixed);
+define_constructor!(define_numeric, Numeric, fn(&Row) -> Result<Numeric>, Numeric);
 define_constructor!(define_float, Float, fn(&Row) -> Result<f64>, Float);
 define_constructor!(define_interval, Interval, fn(&Row) -> Result<Interval>, Interval);
 define_constructor!(define_text, Text, fn(&Row, &mut TextWriter) -> Result<()>, Text);
@@ -203,10 +208,11 @@ impl Type {
             Self::Boolean => DataType::Boolean,
             Self::Integer => DataType::Int32,
             Self::Bigint => DataType::Int64,
-            Self::Numeric | Self::Rounded => {
+            Self::Fixed | Self::Rounded => {
                 let (digits, scale) = get_exact_digits(argument_type).unwrap_or((38, 0));
                 build_decimal_type(digits, scale)
             }
+            Self::Numeric => build_numeric_type(),
             Self::Float | Self::OnlyFloat => DataType::Float64,
             Self::Text | Self::SessionZone => DataType::Utf8View,
             Self::Bytes => DataType::BinaryView,
@@ -229,8 +235,13 @@ impl Type {
         if matches!(self, Self::Integer | Self::Bigint) && argument_type.is_integer() {
             return Some((argument_type.clone(), 1));
         }
+        if self == Self::Numeric && is_exact_number(argument_type) {
+            return Some((argument_type.clone(), if argument_type.is_integer() { 3 } else { 0 }));
+        }
         let cost = match self {
             Self::Text => 1,
+            // One `numeric` argument outweighs the preference of all integer arguments for floats.
+            Self::Float if is_exact_number(argument_type) && !argument_type.is_integer() => 16,
             Self::Float | Self::TimestampTz => 2,
             _ => 3,
         };
@@ -258,6 +269,8 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         like::OVERLOADS,
         math::OVERLOADS,
         number_template::OVERLOADS,
+        numeric::OVERLOADS,
+        numeric::PRIVATE_OVERLOADS,
         numeric_cast::OVERLOADS,
         regex::OVERLOADS,
         wide::OVERLOADS,
@@ -271,7 +284,13 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
     OVERLOADS.keys().copied().filter(|&name| {
-        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric_cast::OVERLOADS, wide::OVERLOADS];
+        let private = [
+            aggregate::OVERLOADS,
+            buckets::OVERLOADS,
+            numeric::PRIVATE_OVERLOADS,
+            numeric_cast::OVERLOADS,
+            wide::OVERLOADS,
+        ];
         !private.into_iter().flatten().any(|overload| overload.name == name)
     })
 }

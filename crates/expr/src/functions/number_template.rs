@@ -2,7 +2,7 @@
 
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Numeric, OnlyFloat, Text};
+use super::Type::{Fixed, OnlyFloat, Text};
 use super::{Overload, define_text};
 use crate::row::Row;
 use crate::text_writer::TextWriter;
@@ -11,7 +11,7 @@ use crate::values::wide_decimal::WideDecimal;
 const MAX_TEMPLATE_BYTES: usize = 256;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_text("to_char", &[Numeric, Text], |row, output| {
+    define_text("to_char", &[Fixed, Text], |row, output| {
         let template = Template::parse(row.get_text(1))?;
         let rounded = row.get_decimal(0).round(template.fraction_count as i64)?;
         template.write(&rounded.to_string(), output)

@@ -9,7 +9,7 @@ use num_traits::{Signed, ToPrimitive, Zero};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Boolean, Bytes, FirstArgument as Any, Numeric, Text};
+use super::Type::{Boolean, Bytes, FirstArgument as Any, Fixed, Text};
 use super::number_template::write_wide_decimal;
 use super::{Overload, define_boolean, define_decimal, define_float, define_text, define_vectorized};
 use crate::kernels::arithmetic::check_float;
@@ -89,12 +89,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
         call.arguments[0].clone().into_array(call.row_count)
     })
     .mark_infallible(),
-    define_boolean("is_underflow", &[Bytes, Numeric], |row| {
+    define_boolean("is_underflow", &[Bytes, Fixed], |row| {
         Ok(is_underflow(read_operand(row, 0)?, row.get_decimal(1)))
     })
     .mark_overflowing(),
     // The second argument is whether a term of the sum underflowed, which matters only if the sum is as small.
-    define_decimal("check_sum_underflow", &[Numeric, Boolean], |row| match row.get_decimal(0) {
+    define_decimal("check_sum_underflow", &[Fixed, Boolean], |row| match row.get_decimal(0) {
         sum if row.get_boolean(1) && has_too_few_digits(sum.unscaled) => {
             Err(build_underflow_error(format_args!("a sum"), sum.scale))
         }

@@ -7,10 +7,11 @@ use plimsoll_protocol::expr::Function::{self, Add, Divide, Multiply, Negate, Rem
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::decimal::compute_decimals;
+use super::numeric::compute_numerics;
 use crate::element::{Word, convert_to_float, round_to_word};
 use crate::operand::{Call, Kernel};
 use crate::row::{RowFunction, build_range_error};
-use crate::types::{INTERVAL, TIME, build_decimal_type, get_engine_type, get_exact_digits};
+use crate::types::{INTERVAL, TIME, convert_integer_to_decimal, get_engine_type, is_exact_number, is_number};
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_DAY, check_date, check_timestamp, is_valid_date, is_valid_timestamp,
     split_timestamp,
@@ -38,13 +39,9 @@ pub(crate) fn build_kernel(
         DataType::Int64 => compute_integers::<i64>,
         DataType::Float32 => compute_floats::<f32>,
         DataType::Float64 => compute_floats::<f64>,
-        DataType::Decimal128(..) => {
-            for (argument_type, (digits, scale)) in
-                argument_types.iter_mut().zip(types.iter().flat_map(get_exact_digits))
-            {
-                *argument_type = build_decimal_type(digits, scale);
-            }
-            compute_decimals
+        _ if is_exact_number(data_type) => {
+            argument_types = types.iter().map(convert_integer_to_decimal).collect();
+            if data_type.is_decimal() { compute_decimals } else { compute_numerics }
         }
         _ => bail!(Internal, "{function:?} cannot give a value of type {data_type}"),
     };
@@ -216,10 +213,10 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
                 (Subtract, [DataType::Interval(_)]) => {
                     RowFunction::Interval(|row| row.get_interval(0).add(row.get_interval(1).negate()?))
                 }
-                (Multiply, [factor]) if factor.is_numeric() => {
+                (Multiply, [factor]) if is_number(factor) => {
                     RowFunction::Interval(|row| row.get_interval(0).scale(|field| field * row.get_float(1)))
                 }
-                (Divide, [divisor]) if divisor.is_numeric() => {
+                (Divide, [divisor]) if is_number(divisor) => {
                     RowFunction::Interval(|row| match row.get_float(1) {
                         0.0 => Err(build_division_error()),
                         divisor => row.get_interval(0).scale(|field| field / divisor),

@@ -7,19 +7,22 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{ArrowNativeType, TimeUnit};
 use num_traits::{AsPrimitive, Bounded};
+use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::arithmetic::{check_float, divide_in_floats};
+use super::numeric::cast_to_numeric;
 use crate::element::{Halves, Word};
 use crate::format;
 use crate::operand::{Call, Kernel};
-use crate::row::{RowFunction, build_range_error};
-use crate::types::{get_engine_type, get_scale, get_type_name};
+use crate::row::{Row, RowFunction, build_range_error};
+use crate::types::{convert_integer_to_decimal, get_engine_type, get_scale, get_type_name, is_exact_number};
 use crate::values::calendar::{
     MICROSECONDS_PER_DAY, check_timestamp, convert_timestamp_to_date, is_valid_date,
 };
 use crate::values::decimal::{Decimal, format_significant_digits, get_power_of_ten};
 use crate::values::interval::Interval;
+use crate::values::numeric::Numeric;
 use crate::values::zone::Zone;
 use crate::values::{datetime_input, interval_input, text};
 
@@ -33,6 +36,9 @@ pub(crate) fn build_kernel(source: &DataType, target: &DataType) -> Result<(Kern
     }
     if &engine_source == target {
         return Ok((Box::new(convert_representation), source.clone()));
+    }
+    if is_numeric_type(target) && is_exact_number(&engine_source) {
+        return Ok((Box::new(cast_to_numeric), convert_integer_to_decimal(&engine_source)));
     }
     let vectorized =
         select_numeric_cast(&engine_source, target).or(select_temporal_cast(&engine_source, target));
@@ -228,6 +234,18 @@ fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> 
     Some(match (source, target) {
         (Utf8View, _) => return select_parser(target),
         (_, Utf8View) => return select_formatter(source),
+        (Struct(_), Int16 | Int32 | Int64) => {
+            RowFunction::Integer(|row| row.get_numeric(0).to_integer(row.result_type))
+        }
+        (Struct(_), Decimal128(..)) => RowFunction::Numeric(|row| Ok(row.get_numeric(0))),
+        (Struct(_), Float32) => RowFunction::Float(|row| Ok(cast_numeric_to_float::<f32>(row)?.into())),
+        (Struct(_), Float64) => RowFunction::Float(cast_numeric_to_float::<f64>),
+        (Float32, Struct(_)) => {
+            RowFunction::Numeric(|row| round_to_result(row, Numeric::from_float(row.get_float(0) as f32)))
+        }
+        (Float64, Struct(_)) => {
+            RowFunction::Numeric(|row| round_to_result(row, Numeric::from_float(row.get_float(0))))
+        }
         (Boolean, Int16 | Int32 | Int64) => RowFunction::Integer(|row| Ok(row.get_boolean(0).into())),
         (Int16 | Int32 | Int64, Boolean) => RowFunction::Boolean(|row| Ok(row.get_integer(0) != 0)),
         (Time64(_), DataType::Interval(_)) => {
@@ -238,6 +256,19 @@ fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> 
         }
         _ => return None,
     })
+}
+
+fn cast_numeric_to_float<T: num_traits::Float + 'static>(row: &Row) -> Result<T>
+where
+    f64: AsPrimitive<T>,
+{
+    let value = row.get_numeric(0);
+    check_float(value.to_float().as_(), !value.is_finite(), value.is_zero())
+}
+
+/// Rounds `value` to the static scale of the result type, if there is one.
+fn round_to_result(row: &Row, value: Numeric) -> Result<Numeric> {
+    Ok(get_static_scale(row.result_type).map(|scale| value.round(scale)).unwrap_or(value))
 }
 
 fn select_parser(target: &DataType) -> Option<RowFunction> {
@@ -254,6 +285,7 @@ fn select_parser(target: &DataType) -> Option<RowFunction> {
             let value = Decimal::parse(row.get_text(0), get_scale(row.result_type))?;
             value.fit_type(row.result_type).map(|_| value)
         }),
+        Struct(_) => RowFunction::Numeric(|row| round_to_result(row, Numeric::parse(row.get_text(0))?)),
         Date32 => RowFunction::Integer(|row| datetime_input::parse_date(row.get_text(0))),
         Time64(_) => RowFunction::Integer(|row| datetime_input::parse_time(row.get_text(0))),
         Timestamp(_, None) => {
@@ -283,6 +315,15 @@ fn select_formatter(source: &DataType) -> Option<RowFunction> {
             let Decimal { unscaled, scale } = row.get_decimal(0);
             format::write_decimal(text, unscaled, scale as u32)
         }),
+        Struct(_) => |row, output| {
+            let value = row.get_numeric(0);
+            match value.to_small() {
+                Some((unscaled, scale)) => {
+                    output.push_formatted(|text| format::write_decimal(text, unscaled, scale as u32))
+                }
+                None => write!(output, "{value}"),
+            }
+        },
         Date32 => format_row!(|row, text| format::write_date(text, row.get_integer(0))),
         Time64(_) => format_row!(|row, text| format::write_time(text, row.get_integer(0).unsigned_abs())),
         Timestamp(_, None) => {

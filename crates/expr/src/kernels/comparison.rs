@@ -8,10 +8,11 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use plimsoll_page::{MAX_INLINE_LENGTH, Strings, vectorize};
-use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::expr::{Function, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::bits::{pack_bits, retain_rows};
+use super::numeric::build_numeric_keys;
 use crate::element::{Halves, Word, match_width};
 use crate::operand::{Call, Kernel, Operand};
 use crate::text_writer::TextBudget;
@@ -54,6 +55,9 @@ pub(crate) fn build_kernel(function: &Function) -> Result<Kernel> {
 
 /// Compares two operands of one type. The bit of a row with a NULL is arbitrary.
 pub(crate) fn compare_operands(relation: Relation, left: &Operand, right: &Operand) -> Result<BooleanBuffer> {
+    if is_numeric_type(left.get_type()) {
+        return compare_operands(relation, &convert_to_keys(left)?, &convert_to_keys(right)?);
+    }
     let compare_with_arrow = || {
         let result = if relation == Relation::Equal { cmp::eq(left, right) } else { cmp::lt(left, right) };
         Ok(result?.into_parts().0)
@@ -93,7 +97,7 @@ fn find_equal_strings(operand: &Operand, scalar: &Operand) -> BooleanBuffer {
     })
 }
 
-/// Replaces floats and intervals by integers that have the same order and equality.
+/// Replaces floats and intervals by integers, and per-value `numeric`s by byte strings, that have the same order and equality.
 pub(crate) fn convert_to_keys(operand: &Operand) -> Result<Operand> {
     let map_keys = |data_type: DataType, map: fn(&Call) -> Result<ArrayRef>| {
         let (arguments, row_count) = (std::slice::from_ref(operand), operand.array.len());
@@ -108,6 +112,7 @@ pub(crate) fn convert_to_keys(operand: &Operand) -> Result<Operand> {
         DataType::Interval(_) => map_keys(DataType::Decimal128(38, 0), |call| {
             call.map_total(|interval: IntervalMonthDayNano| Interval::from(interval).get_total_microseconds())
         }),
+        DataType::Struct(_) => Ok(Operand { array: build_numeric_keys(&operand.array), ..*operand }),
         _ => Ok(operand.clone()),
     }
 }

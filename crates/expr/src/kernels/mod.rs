@@ -9,6 +9,7 @@ pub(crate) mod distinct;
 mod division;
 mod mask;
 mod membership;
+pub(crate) mod numeric;
 pub(crate) mod row_list;
 
 use std::sync::Arc;

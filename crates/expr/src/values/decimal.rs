@@ -28,6 +28,14 @@ pub(crate) fn get_power_of_ten(exponent: i32) -> Option<i128> {
     POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
 }
 
+/// Returns the number of digits of `magnitude`, which is 0 for 0.
+#[inline(always)]
+pub(crate) fn count_digits(magnitude: u128) -> usize {
+    // 1233 / 4096 is just below log10(2).
+    let estimate = (128 - magnitude.leading_zeros() as usize) * 1233 / 4096;
+    estimate + usize::from(magnitude >= POWERS_OF_TEN[estimate] as u128)
+}
+
 pub(crate) fn build_overflow_error() -> Error {
     error!(NumericOverflow, "numeric value out of range: the result needs more than {MAX_PRECISION} digits")
 }
@@ -50,6 +58,15 @@ fn shift_left(value: i256, mut exponent: i32) -> Result<i256> {
         exponent -= step;
     }
     Ok(shifted)
+}
+
+/// Skips the slow test for overflow if both factors have 64 bits.
+#[inline(always)]
+fn multiply_narrow(left: i128, right: i128) -> Option<i128> {
+    match (i64::try_from(left), i64::try_from(right)) {
+        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
+        _ => left.checked_mul(right),
+    }
 }
 
 #[inline]
@@ -134,6 +151,93 @@ impl Decimal {
     #[inline]
     pub fn new(unscaled: i128, scale: i8) -> Self {
         Self { unscaled, scale }
+    }
+
+    /// Returns `None` unless the value has at most 38 digits, and a scale from 0 to 38. So do the `checked_` operations.
+    #[inline(always)]
+    pub fn try_new(unscaled: i128, scale: i32) -> Option<Self> {
+        let limit = POWERS_OF_TEN[usize::from(MAX_PRECISION)] as u128;
+        (unscaled.unsigned_abs() < limit && scale as u32 <= MAX_PRECISION.into())
+            .then_some(Self::new(unscaled, scale as i8))
+    }
+
+    /// Returns both unscaled values at the larger scale, and that scale.
+    #[inline(always)]
+    pub fn checked_align(self, other: Self) -> Option<(i128, i128, i8)> {
+        let factor = get_power_of_ten(self.scale.abs_diff(other.scale).into())?;
+        Some(match self.scale < other.scale {
+            true => (multiply_narrow(self.unscaled, factor)?, other.unscaled, other.scale),
+            false => (self.unscaled, multiply_narrow(other.unscaled, factor)?, self.scale),
+        })
+    }
+
+    #[inline(always)]
+    pub fn checked_add(self, other: Self) -> Option<Self> {
+        let (left, right, scale) = self.checked_align(other)?;
+        Self::try_new(left.checked_add(right)?, scale.into())
+    }
+
+    #[inline(always)]
+    pub fn checked_multiply(self, other: Self) -> Option<Self> {
+        Self::try_new(multiply_narrow(self.unscaled, other.unscaled)?, (self.scale + other.scale).into())
+    }
+
+    /// Rounds at the digit where PostgreSQL does. Also returns `None` if `divisor` is 0.
+    #[inline(always)]
+    pub fn checked_divide(self, divisor: Self) -> Option<Self> {
+        let groups = [self.get_leading_group(), divisor.get_leading_group()];
+        self.checked_divide_at_scale(
+            divisor,
+            choose_quotient_scale(groups, self.scale.max(divisor.scale), i32::MAX),
+        )
+    }
+
+    #[inline(always)]
+    pub fn checked_divide_at_scale(self, divisor: Self, scale: i32) -> Option<Self> {
+        if divisor.unscaled == 0 {
+            return None;
+        }
+        let exponent = scale - i32::from(self.scale) + i32::from(divisor.scale);
+        Self::try_new(divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent).ok()?, scale)
+    }
+
+    #[inline(always)]
+    pub fn checked_remainder(self, divisor: Self) -> Option<Self> {
+        let (left, right, scale) = self.checked_align(divisor)?;
+        Self::try_new(left.checked_rem(right)?, scale.into())
+    }
+
+    #[inline(always)]
+    pub fn checked_round(self, scale: i32) -> Option<Self> {
+        self.checked_rescale(scale, |divisor| divisor / 2)
+    }
+
+    #[inline(always)]
+    pub fn checked_truncate(self, scale: i32) -> Option<Self> {
+        self.checked_rescale(scale, |_| 0)
+    }
+
+    /// `get_bias` returns what to add to the magnitude before it is divided by a power of ten.
+    #[inline(always)]
+    fn checked_rescale(self, scale: i32, get_bias: impl Fn(u128) -> u128) -> Option<Self> {
+        let factor = *POWERS_OF_TEN.get(scale.abs_diff(self.scale.into()) as usize)?;
+        if scale >= self.scale.into() {
+            return Self::try_new(multiply_narrow(self.unscaled, factor)?, scale);
+        }
+        let magnitude =
+            divide_unsigned(self.unscaled.unsigned_abs() + get_bias(factor as u128), factor as u128);
+        Self::try_new(if self.unscaled < 0 { -(magnitude as i128) } else { magnitude as i128 }, scale)
+    }
+
+    pub fn remove_trailing_zeros(mut self) -> Self {
+        for zero_count in [32, 16, 8, 4, 2, 1] {
+            if let Some(shorter) = self.checked_truncate(i32::from(self.scale) - zero_count)
+                && shorter.unscaled * POWERS_OF_TEN[zero_count as usize] == self.unscaled
+            {
+                self = shorter;
+            }
+        }
+        self
     }
 
     /// Returns the unscaled value at `scale`.
@@ -230,9 +334,7 @@ impl Decimal {
         let get_power =
             |exponent: i32| POWERS_OF_TEN[exponent.clamp(0, MAX_PRECISION.into()) as usize] as u128;
         let magnitude = self.unscaled.unsigned_abs();
-        // 1233 / 4096 is just below log10(2).
-        let estimate = (128 - magnitude.leading_zeros() as i32) * 1233 / 4096;
-        let exponent = estimate - i32::from(magnitude < get_power(estimate));
+        let exponent = count_digits(magnitude) as i32 - 1;
         let weight = ((exponent - i32::from(self.scale)) >> 2) * i32::from(magnitude != 0);
         let shift = 4 * weight + i32::from(self.scale);
         let group = match u64::try_from(magnitude) {
@@ -377,6 +479,15 @@ impl<'a> DecimalLiteral<'a> {
             }),
             _ => Err(build_syntax_error("numeric", text)),
         }
+    }
+
+    /// Returns the value at its own scale, if it has at most 38 digits.
+    pub fn to_decimal(&self) -> Option<Decimal> {
+        let append_digit = |sum, digit: u8| multiply_narrow(sum, 10)?.checked_add(digit.into());
+        let magnitude = self.iterate_significant_digits().try_fold(0, append_digit)?;
+        let factor = get_power_of_ten((self.exponent - self.fraction.len() as i64).max(0) as i32)?;
+        let unscaled = multiply_narrow(magnitude, if self.is_negative { -factor } else { factor })?;
+        Decimal::try_new(unscaled, self.get_scale().try_into().ok()?)
     }
 
     pub fn iterate_significant_digits(&self) -> impl Iterator<Item = u8> {

@@ -3,10 +3,10 @@
 pub(crate) mod array_input;
 pub(crate) mod calendar;
 pub(crate) mod datetime_input;
-
 pub(crate) mod decimal;
 pub(crate) mod interval;
 pub(crate) mod interval_input;
+pub(crate) mod numeric;
 pub(crate) mod text;
 pub(crate) mod unit;
 pub(crate) mod wide_decimal;

@@ -35,7 +35,10 @@ pub(super) fn compute_power_of_ten(exponent: i32) -> BigInt {
 
 pub(super) fn check_digit_count(digit_count: f64) -> Result<()> {
     if digit_count > MAX_DIGITS.into() {
-        bail!(NumericOverflow, "numeric value out of range: an operand needs more than {MAX_DIGITS} digits");
+        bail!(
+            NumericOverflow,
+            "numeric value out of range: it needs more than {MAX_DIGITS} digits before or after the decimal point"
+        );
     }
     Ok(())
 }
@@ -90,9 +93,14 @@ impl WideDecimal {
         left.cmp(&right)
     }
 
-    pub fn add(self, other: Self) -> Self {
+    /// Applies `combine` to the unscaled values at the larger scale.
+    pub fn combine_aligned(self, other: Self, combine: fn(BigInt, BigInt) -> BigInt) -> Self {
         let (left, right, scale) = self.align(other);
-        Self::new(left + right, scale)
+        Self::new(combine(left, right), scale)
+    }
+
+    pub fn add(self, other: Self) -> Self {
+        self.combine_aligned(other, |left, right| left + right)
     }
 
     pub fn negate(self) -> Self {

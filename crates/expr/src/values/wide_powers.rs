@@ -51,8 +51,30 @@ impl WideDecimal {
         if self.unscaled.is_negative() {
             bail!(InvalidPower, "cannot take square root of a negative number");
         }
-        let scale = choose_scale(2 * self.get_leading_group().0 + 1, self.scale);
-        Ok(Self::new(self.truncate(2 * (scale + 1)).unscaled.sqrt(), scale + 1).round(scale))
+        let scale = self.choose_root_scale();
+        Ok(self.compute_root_at_scale(scale))
+    }
+
+    pub fn choose_root_scale(&self) -> i32 {
+        choose_scale(2 * self.get_leading_group().0 + 1, self.scale)
+    }
+
+    /// Returns the square root. The value is not negative.
+    pub fn compute_root_at_scale(self, scale: i32) -> Self {
+        Self::new(self.truncate(2 * (scale + 1)).unscaled.sqrt(), scale + 1).round(scale)
+    }
+
+    pub fn compute_exponential(self) -> Result<Self> {
+        let digit_count =
+            self.to_string().parse::<f64>().expect("a decimal's text is that of a float") * LOG10_E;
+        check_digit_count(digit_count)?;
+        if digit_count < f64::from(-MAX_ROUNDING_SCALE - 1) {
+            return Ok(Self::new(0.into(), MAX_ROUNDING_SCALE));
+        }
+        let scale = choose_scale(digit_count as i32, self.scale);
+        let bits = choose_fraction_bits(scale + digit_count.max(0.0) as i32)?;
+        let exponent = (self.unscaled << bits) / compute_power_of_ten(self.scale);
+        Ok(Self::from_fixed_point(compute_exponential(&exponent, bits), bits, scale))
     }
 
     pub fn compute_natural_logarithm(self) -> Result<Self> {

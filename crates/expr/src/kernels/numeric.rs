@@ -1,0 +1,143 @@
+//! Kernels for per-value `numeric`s. A row whose operands and result are small needs no [`Numeric`].
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
+use arrow::datatypes::DataType;
+use plimsoll_page::{MAX_INLINE_LENGTH, NUMERIC_SCALE_BYTES, unwrap_numeric_array, wrap_numeric_array};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Function, get_static_scale, is_numeric_type};
+
+use crate::operand::{Call, Operand};
+use crate::text_writer::TextWriter;
+use crate::types::is_lossless_cast;
+use crate::values::decimal::Decimal;
+use crate::values::numeric::Numeric;
+
+/// Returns the encoded values of a per-value `numeric`. Only `array` tells which rows are NULL.
+pub(crate) fn get_encoded_values(array: &dyn Array) -> &BinaryViewArray {
+    array.as_struct().column(0).as_binary_view()
+}
+
+/// An operand that is a decimal or a per-value `numeric`.
+struct Reader<'a> {
+    operand: &'a Operand,
+    /// The unscaled values of a decimal, or else the views.
+    words: &'a [i128],
+    decimal_scale: Option<i8>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(operand: &'a Operand) -> Self {
+        let decimal_scale =
+            if let DataType::Decimal128(_, scale) = operand.get_type() { Some(*scale) } else { None };
+        Self { operand, words: operand.get_values(), decimal_scale }
+    }
+
+    #[inline(always)]
+    fn read_small(&self, row: usize) -> Option<Decimal> {
+        let word = self.words[self.operand.get_index(row)];
+        match self.decimal_scale {
+            Some(scale) => Some(Decimal::new(word, scale)),
+            None => Decimal::decode_inline(word as u128),
+        }
+    }
+
+    fn read_value(&self, row: usize) -> Numeric {
+        match self.read_small(row) {
+            Some(value) => Numeric::from_decimal(value.unscaled, value.scale),
+            None => {
+                Numeric::decode(get_encoded_values(&self.operand.array).value(self.operand.get_index(row)))
+            }
+        }
+    }
+}
+
+/// Maps the first `N` arguments to a per-value `numeric`. `general` computes the rows for which `small` returns `None`.
+#[inline(always)]
+pub(crate) fn map_numerics<const N: usize>(
+    call: &Call,
+    small: impl Fn([Decimal; N]) -> Option<Decimal>,
+    general: &dyn Fn([Numeric; N]) -> Result<Numeric>,
+) -> Result<ArrayRef> {
+    let readers: [_; N] = std::array::from_fn(|index| Reader::new(&call.arguments[index]));
+    let (nulls, mut writer) = (call.combine_nulls(), TextWriter::new(call.row_count, call.budget));
+    for row in 0..call.row_count {
+        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            writer.finish_value();
+            continue;
+        }
+        match read_small_operands(&readers, row).and_then(&small) {
+            Some(result) => writer.write_small_numeric(result)?,
+            None => {
+                writer.write_numeric(&general(readers.each_ref().map(|reader| reader.read_value(row)))?)?
+            }
+        }
+    }
+    writer.finish(nulls, call.data_type)
+}
+
+#[inline(always)]
+fn read_small_operands<const N: usize>(readers: &[Reader; N], row: usize) -> Option<[Decimal; N]> {
+    let mut operands = [Decimal::default(); N];
+    for (operand, reader) in operands.iter_mut().zip(readers) {
+        *operand = reader.read_small(row)?;
+    }
+    Some(operands)
+}
+
+pub(super) fn compute_numerics(function: &Function, call: &Call) -> Result<ArrayRef> {
+    match function {
+        Function::Add => {
+            map_numerics(call, |[left, right]| left.checked_add(right), &|[left, right]| Ok(left.add(&right)))
+        }
+        Function::Subtract => {
+            map_numerics(call, |[left, right]| left.checked_add(right.negate()), &|[left, right]| {
+                Ok(left.subtract(&right))
+            })
+        }
+        Function::Multiply => {
+            map_numerics(call, |[left, right]| left.checked_multiply(right), &|[left, right]| {
+                Ok(left.multiply(&right))
+            })
+        }
+        Function::Divide => {
+            map_numerics(call, |[left, right]| left.checked_divide(right), &|[left, right]| {
+                left.divide(&right)
+            })
+        }
+        Function::Remainder => {
+            map_numerics(call, |[left, right]| left.checked_remainder(right), &|[left, right]| {
+                left.compute_remainder(&right)
+            })
+        }
+        _ => map_numerics(call, |[value]| Some(value.negate()), &|[value]| Ok(value.negate())),
+    }
+}
+
+/// Casts a decimal or a per-value `numeric`. If the result's type has a static scale, the value is rounded to it.
+pub(crate) fn cast_to_numeric(call: &Call) -> Result<ArrayRef> {
+    let source = call.arguments[0].get_type();
+    match get_static_scale(call.data_type).filter(|_| !is_lossless_cast(source, call.data_type)) {
+        Some(scale) => {
+            map_numerics(call, |[value]| value.checked_round(scale), &|[value]| Ok(value.round(scale)))
+        }
+        None if is_numeric_type(source) => {
+            Ok(wrap_numeric_array(unwrap_numeric_array(&call.arguments[0].array), call.data_type))
+        }
+        None => map_numerics(call, |[value]| Some(value), &|[value]| Ok(value)),
+    }
+}
+
+/// Returns each value of `array` without its scale. The result shares the data buffers.
+pub(crate) fn build_numeric_keys(array: &dyn Array) -> ArrayRef {
+    let (views, buffers, nulls) = unwrap_numeric_array(array).into_parts();
+    let remove_scale = |&view: &u128| match view as u32 as usize {
+        MAX_INLINE_LENGTH => (view & u128::MAX >> (8 * NUMERIC_SCALE_BYTES)) - NUMERIC_SCALE_BYTES as u128,
+        length if length > MAX_INLINE_LENGTH + NUMERIC_SCALE_BYTES => view - NUMERIC_SCALE_BYTES as u128,
+        _ => 0,
+    };
+    let views = views.iter().map(remove_scale).collect();
+    // SAFETY: each view is empty, or is a prefix of a valid one. It is inline, and padded with zeros, exactly if that was.
+    Arc::new(unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) })
+}

@@ -1,0 +1,144 @@
+//! SQL's types, and the Arrow types that hold their values.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{
+    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+};
+use plimsoll_protocol::{Result, bail};
+
+use crate::types::{INTERVAL, MAX_PRECISION, TIME, TIMESTAMP, build_timestamptz_type};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SqlType {
+    /// The type of a NULL, a quoted literal or a parameter, until its context gives it one.
+    Unknown,
+    Boolean,
+    Smallint,
+    Integer,
+    Bigint,
+    /// A `numeric` with a static scale and at most 38 digits, which is held as a 128-bit integer.
+    Decimal {
+        precision: u8,
+        scale: i8,
+    },
+    /// Any other `numeric`, which is held as an encoded [`Numeric`](crate::Numeric). Every finite value has `scale`, if that is set.
+    Numeric {
+        scale: Option<i32>,
+    },
+    Real,
+    Double,
+    Text,
+    Bytes,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+    Interval,
+}
+
+/// A set of types between which there are implicit conversions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Category {
+    Number,
+    Datetime,
+}
+
+impl SqlType {
+    /// Returns the type of the values of an Arrow array of any layout.
+    pub fn from_arrow(data_type: &DataType) -> Result<Self> {
+        use DataType::*;
+        Ok(match data_type {
+            Null => Self::Unknown,
+            Boolean => Self::Boolean,
+            Int8 | UInt8 | Int16 => Self::Smallint,
+            UInt16 | Int32 => Self::Integer,
+            UInt32 | Int64 => Self::Bigint,
+            UInt64 => Self::Decimal { precision: 20, scale: 0 },
+            Float16 | Float32 => Self::Real,
+            Float64 => Self::Double,
+            &(Decimal32(precision, scale)
+            | Decimal64(precision, scale)
+            | Decimal128(precision, scale)
+            | Decimal256(precision, scale))
+                if scale <= MAX_PRECISION as i8 =>
+            {
+                let precision = (i32::from(precision) - i32::from(scale)).max(0) + i32::from(scale.max(0));
+                Self::Decimal {
+                    precision: precision.clamp(1, MAX_PRECISION.into()) as u8,
+                    scale: scale.max(0),
+                }
+            }
+            _ if is_numeric_type(data_type) => Self::Numeric { scale: get_static_scale(data_type) },
+            Date32 | Date64 => Self::Date,
+            Time32(_) | Time64(_) => Self::Time,
+            Timestamp(_, None) => Self::Timestamp,
+            Timestamp(_, Some(_)) => Self::TimestampTz,
+            Interval(_) | Duration(_) => Self::Interval,
+            Utf8 | LargeUtf8 | Utf8View => Self::Text,
+            Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => Self::Bytes,
+            Dictionary(_, value_type) => Self::from_arrow(value_type)?,
+            List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
+            other => bail!(Unsupported, "values of type {other} are not supported"),
+        })
+    }
+
+    /// Returns the Arrow type in which the engine computes on values of this type.
+    pub fn get_physical_type(self) -> DataType {
+        match self {
+            Self::Unknown => DataType::Null,
+            Self::Boolean => DataType::Boolean,
+            Self::Smallint => DataType::Int16,
+            Self::Integer => DataType::Int32,
+            Self::Bigint => DataType::Int64,
+            Self::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
+            Self::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
+            Self::Real => DataType::Float32,
+            Self::Double => DataType::Float64,
+            Self::Text => DataType::Utf8View,
+            Self::Bytes => DataType::BinaryView,
+            Self::Date => DataType::Date32,
+            Self::Time => TIME,
+            Self::Timestamp => TIMESTAMP,
+            Self::TimestampTz => build_timestamptz_type(),
+            Self::Interval => INTERVAL,
+        }
+    }
+
+    /// Returns PostgreSQL's name for the type.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Unknown => "unknown",
+            Self::Boolean => "boolean",
+            Self::Smallint => "smallint",
+            Self::Integer => "integer",
+            Self::Bigint => "bigint",
+            Self::Decimal { .. } | Self::Numeric { .. } => "numeric",
+            Self::Real => "real",
+            Self::Double => "double precision",
+            Self::Text => "text",
+            Self::Bytes => "bytea",
+            Self::Date => "date",
+            Self::Time => "time without time zone",
+            Self::Timestamp => "timestamp without time zone",
+            Self::TimestampTz => "timestamp with time zone",
+            Self::Interval => "interval",
+        }
+    }
+
+    /// Returns a category and a rank in it. A type converts implicitly to the higher ranks of its category.
+    pub(crate) fn get_conversion_rank(self) -> Option<(Category, u8)> {
+        Some(match self {
+            Self::Smallint => (Category::Number, 0),
+            Self::Integer => (Category::Number, 1),
+            Self::Bigint => (Category::Number, 2),
+            Self::Decimal { .. } => (Category::Number, 3),
+            Self::Numeric { .. } => (Category::Number, 4),
+            Self::Real => (Category::Number, 5),
+            Self::Double => (Category::Number, 6),
+            Self::Date => (Category::Datetime, 0),
+            Self::Timestamp => (Category::Datetime, 1),
+            Self::TimestampTz => (Category::Datetime, 2),
+            _ => return None,
+        })
+    }
+}

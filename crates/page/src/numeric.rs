@@ -1,0 +1,30 @@
+//! Arrays of [per-value `numeric`s](plimsoll_protocol::expr::build_numeric_type).
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StructArray};
+use arrow::datatypes::DataType;
+
+/// An encoded `numeric` ends with its scale, in this many bytes. The bytes before them are its *key*: keys are equal
+/// exactly if the numbers are, and have their order.
+pub const NUMERIC_SCALE_BYTES: usize = 2;
+
+/// Returns the encoded `values` as an array of `data_type`.
+///
+/// # Panics
+/// If `data_type` is not a per-value `numeric`.
+pub fn wrap_numeric_array(values: BinaryViewArray, data_type: &DataType) -> ArrayRef {
+    let DataType::Struct(fields) = data_type else { panic!("{data_type} is not a per-value numeric") };
+    let nulls = values.nulls().cloned();
+    Arc::new(StructArray::new(fields.clone(), vec![Arc::new(values)], nulls))
+}
+
+/// The inverse of [`wrap_numeric_array`].
+///
+/// # Panics
+/// If `array` is not of a per-value `numeric`.
+pub fn unwrap_numeric_array(array: &dyn Array) -> BinaryViewArray {
+    let (views, buffers, _) = array.as_struct().column(0).as_binary_view().clone().into_parts();
+    // SAFETY: the views and buffers come from one valid array, and a struct has the length of its column.
+    unsafe { BinaryViewArray::new_unchecked(views, buffers, array.nulls().cloned()) }
+}
