@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
@@ -20,7 +21,15 @@ from harness.mounts import (
     run_in_namespace,
     start_in_namespace,
 )
-from harness.process import REPOSITORY_ROOT, is_listening, read_proc_field, run_command, wait_until
+from harness.process import (
+    REPOSITORY_ROOT,
+    get_binary_path,
+    is_listening,
+    read_proc_field,
+    run_command,
+    run_plimsoll,
+    wait_until,
+)
 from harness.session import raises_sqlstate
 
 SPILLED_ROW_COUNT = 6_000_000
@@ -80,6 +89,10 @@ def test_runaway_fails_alone_on_nearly_full_disks(spilling_cluster):
     assert spilling_cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)]
 
 
+def create_store(directory, state_directory):
+    run_plimsoll("init", f"--store={directory}", environment={"STATE_DIRECTORY": str(state_directory)})
+
+
 @contextmanager
 def start_with_mount(tmp_path, config):
     """Yield a cluster whose coordinator and worker see `tmp_path/disk` at `tmp_path/mount point`."""
@@ -91,6 +104,7 @@ def start_with_mount(tmp_path, config):
         coordinator.kill()
         worker.kill()
         if config.store:
+            create_store(tmp_path / "disk" / config.store.relative_to(tmp_path / "mount point"), tmp_path)
             coordinator.command = [
                 f"--store={config.store}" if str(argument).startswith("--store=") else argument
                 for argument in coordinator.command
@@ -178,7 +192,9 @@ def test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start(
         coordinator.start()
         coordinator.wait_for_port(cluster.port)
         assert cluster.fetch_rows("TABLE earlier") == [(1,)]
-        delete_mount_record(coordinator.read_log())
+        [record] = (path for path in tmp_path.glob(".mounts/*/*") if "mount point" in path.read_text())
+        record.unlink()
+        create_store(config.store, tmp_path)
         assert restart_without_mount(cluster)
 
 
@@ -188,6 +204,7 @@ def test_store_is_deleted_or_restored_without_its_former_mount(tmp_path):
         [coordinator] = cluster.coordinators
         coordinator.kill()
         shutil.rmtree(tmp_path / "disk/store")
+        create_store(tmp_path / "disk/store", tmp_path)
         coordinator.start()
         cluster.wait_until_whole()
         cluster.execute("CREATE VIEW earlier AS SELECT 1")
@@ -207,9 +224,8 @@ def test_container_that_restarts_before_the_hosts_mount_refuses_to_start(tmp_pat
         del coordinator.command[:6]
         start_in_namespace(coordinator, f'mount --bind {tmp_path}/bare "{tmp_path}/mount point"')
         wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
-        delete_mount_record(coordinator.read_log())
-        coordinator.start()
-        wait_until((tmp_path / "bare/store/format").exists, "a new store is created")
+        assert "there is no store" in coordinator.read_log()
+        assert not list((tmp_path / "bare").iterdir())
 
 
 @pytest.mark.parametrize("is_linked", [False, True], ids=["mounted", "linked"])
@@ -287,7 +303,7 @@ def test_link_in_data_to_a_detached_mount_is_a_storage_error(tmp_path):
     [("store", "mount"), ("", "mount"), ("store", "parent_link/mount"), ("store", "link")],
     ids=["below", "at", "through-link", "link"],
 )
-def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, subdirectory, configured_path):
+def test_init_creates_no_store_under_a_configured_mount_point(tmp_path, subdirectory, configured_path):
     require_mount_namespace()
     if not Path("/etc/fstab").exists():
         pytest.skip("needs /etc/fstab as a mount point")
@@ -296,26 +312,20 @@ def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, s
     (tmp_path / "link").symlink_to("mount")
     (tmp_path / "parent_link").symlink_to(".")
     (tmp_path / "fstab").write_text(f"server:/export {tmp_path / configured_path} nfs nofail 0 0\n")
-    config = ClusterConfig(store=mount_point / subdirectory, worker_count=0)
-    with Cluster(config, tmp_path) as cluster:
-        [coordinator] = cluster.coordinators
-        coordinator.kill()
-        shutil.rmtree(config.store)
-        mount_point.mkdir(exist_ok=True)
-        start_in_namespace(coordinator, f"mount --bind {tmp_path}/fstab /etc/fstab")
-        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
-        assert "is not mounted" in coordinator.read_log()
-        assert not list(mount_point.iterdir())
-        # A write that raced with an unmount can leave this.
-        (config.store / "activity").mkdir(parents=True)
-        (config.store / "activity/1").touch()
-        coordinator.start()
-        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited again", 30)
-        assert coordinator.read_log().count("is not mounted") == 2
-        (mount_point / "local").touch()
-        coordinator.start()
-        cluster.wait_until_whole()
-        assert (config.store / "format").exists()
+    store = mount_point / subdirectory
+
+    def run_init():
+        script = (
+            f"mount --bind {tmp_path}/fstab /etc/fstab; STATE_DIRECTORY={tmp_path} $0 init --store={store}"
+        )
+        command = ["unshare", "--mount", "sh", "-ec", script, get_binary_path("plimsoll")]
+        return subprocess.run(command, capture_output=True, text=True).stderr
+
+    assert "is not mounted" in run_init()
+    assert not list(mount_point.iterdir())
+    (mount_point / "local").touch()
+    assert not run_init()
+    assert (store / "format").exists()
 
 
 @pytest.mark.parametrize("suffix", ["", "/exports"], ids=["at", "below"])

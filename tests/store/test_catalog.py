@@ -240,7 +240,7 @@ def test_table_with_changed_files_fails_until_they_are_restored(cluster, connect
 
 
 def test_table_of_format_1_is_readable(tmp_path):
-    fixture = Path(__file__).parents[2] / "crates/store/tests/tables/fixtures/format-1"
+    fixture = Path(__file__).parents[2] / "crates/store/tests/fixtures/format-1"
     shutil.copytree(fixture, tmp_path / "store")
     [path] = fixture.glob("tables/*/*.parquet")
     with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:

@@ -33,8 +33,9 @@ def mount_point(tmp_path):
 
 
 @pytest.fixture
-def disk(mount_point):
+def disk(mount_point, monkeypatch):
     """It holds the store, or MinIO's objects."""
+    monkeypatch.setenv("PLIMSOLL_ALLOW_MEMORY_STORE", "true")
     run_command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", mount_point)
     return mount_point
 

@@ -28,12 +28,19 @@ def add_history(bucket, times):
 
 
 def encode_version(version):
-    view = {"kind": "view", "sql": f"SELECT {version}", "column_names": [], "dependencies": []}
+    view = {
+        "kind": "view",
+        "sql": f"SELECT {version}",
+        "column_names": [],
+        "renamed_columns": [],
+        "dependencies": [],
+    }
+    relation = {"id": version, "owner": {"unlisted": ""}, "definition": view}
     changes = [
-        {"change": "set_relation", "name": f"v{version % 3}", "relation": {"owner": "", "definition": view}},
-        {"change": "set_pending", "query_id": f"{version:032x}", "is_pending": False},
+        {"change": "set_relation", "key": {"schema_id": 0, "name": f"v{version % 3}"}, "relation": relation},
+        {"change": "end_write", "query_id": f"{version:032x}", "is_committed": False},
     ]
-    return encode_document("catalog", {"nonce": version, "changes": changes})
+    return encode_document("catalog", {"nonce": version, "parent_nonce": version - 1, "changes": changes}, 2)
 
 
 def add_versions(bucket, versions):
@@ -85,7 +92,7 @@ def test_catalog_is_replayed_only_after_its_checkpoint(bucket, tmp_path):
     bucket.add_objects([("store/probe", StoredObject(partial(encode_document, "store", {}), 0))])
     with start_coordinator(bucket, tmp_path):
         checkpoint = wait_until(lambda: bucket.objects.get("store/checkpoint"), "a checkpoint exists", 20)
-    assert len(decode_document(checkpoint.read_content())["end_versions"]) == 1000
+    assert len(decode_document(checkpoint.read_content())["catalog"]["ended_writes"]) == 1000
     add_versions(bucket, [3001])
     bucket.requests.clear()
     with start_coordinator(bucket, tmp_path) as cluster:

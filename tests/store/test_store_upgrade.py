@@ -2,17 +2,25 @@
 
 `released_store/` is what the binaries of commit 7eb0671 left after running `released_store.sql`. For
 `released_store_73f8706/`, those of that commit also set rita's priority, restarted, and set walter's.
+For `released_store_edab888/`, those of that commit restarted and ran `released_store_edab888.sql`, as walter
+from its second statement on. The JSON file of that name has their answers: columns, and then rows as text.
 """
 
+import json
 import os
+import socket
 import time
+from contextlib import closing, suppress
+from itertools import count
 from pathlib import Path
+from threading import Event
 
 import pytest
 
-from harness.cluster import Cluster, ClusterConfig
+from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import wait_until
-from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
+from harness.proxy import Proxy, forward_bytes, start_thread
+from harness.session import ENDLESS_QUERY, Store, fetch_with_id, raises_sqlstate, run_in_background
 from harness.store_documents import decode_document, encode_document
 
 DIRECTORY = Path(__file__).parent
@@ -20,7 +28,11 @@ DIRECTORY = Path(__file__).parent
 
 @pytest.mark.parametrize(
     ("name", "priorities"),
-    [("released_store", ["normal", "normal"]), ("released_store_73f8706", ["low", "high"])],
+    [
+        ("released_store", ["normal", "normal"]),
+        ("released_store_73f8706", ["low", "high"]),
+        ("released_store_edab888", ["low", "normal"]),
+    ],
 )
 def test_released_store_opens_whole(start_cluster, store, name, priorities):
     for path in filter(Path.is_file, (DIRECTORY / name).rglob("*")):
@@ -34,7 +46,9 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
             )
             expected = [(sql, "42P01" if "missing" in sql else None) for sql in script if " USER " not in sql]
             assert [row[:2] for row in history[: len(expected)]] == expected
-            small_id, large_id = (query_id for sql, _, query_id in history if sql.endswith("ORDER BY 1"))
+            small_id, large_id = (
+                query_id for sql, _, query_id in history[: len(expected)] if sql.endswith("ORDER BY 1")
+            )
             assert cluster.fetch_rows(f"SELECT * FROM query_result('{small_id}')") == [(5050, "Zürich")]
             assert cluster.fetch_rows(f"SELECT * FROM query_result('{large_id}')") == [
                 (n,) for n in range(4200)
@@ -56,10 +70,175 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
                 cluster.execute("DROP TABLE series")
             if is_first_start:
                 store.wait_for_collection(cluster)
-            assert len(store.list_table_directories()) == 2
+            table_count = cluster.fetch_value("SELECT count(*) FROM system.relations WHERE kind = 'table'")
+            assert len(store.list_table_directories()) == table_count
+            if name == "released_store_edab888":
+                check_answers_of_edab888(cluster)
             assert b"summary" in store.read_object("checkpoint")
 
 
+def check_answers_of_edab888(cluster):
+    with cluster.connect("walter", password="walter-password") as connection:
+        for sql, (columns, *rows) in json.loads(
+            (DIRECTORY / "released_store_edab888.json").read_text()
+        ).items():
+            cursor = connection.execute(sql)
+            assert [f"{column.name} {column.type_code}" for column in cursor.description] == columns, sql
+            values = [
+                cursor.pgresult.get_value(row, column)
+                for row in range(cursor.rowcount)
+                for column in range(len(columns))
+            ]
+            assert values == [text and text.encode() for row in rows for text in row], sql
+        connection.execute("BEGIN; DROP TABLE fees CASCADE; ROLLBACK")
+        with raises_sqlstate("42501"):
+            connection.execute("DROP VIEW summary")
+
+
+class WriteLimitProxy(Proxy):
+    """Forwards `write_count` writes, and holds the others until `passes_to_target` is set."""
+
+    drops_held_writes = True
+
+    def __init__(self, target_port, write_count):
+        self.remaining_counts, self.has_held_write = count(write_count, -1), Event()
+        super().__init__(target_port)
+        self.cut(from_target=False)
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"PUT ") and next(self.remaining_counts) <= 0:
+                    self.held_key = data.split()[1].decode().split("/", 3)[3]
+                    self.has_held_write.set()
+                    if self.passes_to_target.wait() and self.drops_held_writes:
+                        return
+                target.sendall(data)
+
+    def start_coordinator(self, store, state_directory):
+        environment = {**store.environment, "AWS_ENDPOINT": f"http://127.0.0.1:{self.port}"}
+        return closing(
+            Coordinator(ClusterConfig(store=store.url, environment=environment), state_directory, 9)
+        )
+
+
+LAST_VERSION = len(list((DIRECTORY / "released_store_edab888/catalog").iterdir()))
+SEAL_KEY, CONTENT_KEY = (f"catalog/{LAST_VERSION + offset:020}" for offset in (1, 2))
+# The last of these writes is the first after the migration.
+WRITTEN_KEYS = [
+    "format",
+    "probe",
+    SEAL_KEY,
+    "catalog_head",
+    "format",
+    "probe",
+    CONTENT_KEY,
+    "catalog_head",
+    "probe",
+]
+
+
+def start_on_store(store, directory, **options):
+    config = ClusterConfig(store=store.url, environment=store.environment, worker_count=1, **options)
+    return Cluster(config, directory)
+
+
+@pytest.mark.parametrize("write_count", range(len(WRITTEN_KEYS)))
+def test_migration_survives_a_crash_before_each_write(minio, tmp_path, write_count):
+    bucket, directory = Store.create(tmp_path, minio), Store.create(tmp_path / "store", None)
+    copy_released_store("released_store_edab888", bucket, None)
+    with (
+        WriteLimitProxy(minio.port, write_count) as proxy,
+        proxy.start_coordinator(bucket, tmp_path) as killed,
+    ):
+        assert proxy.has_held_write.wait(30)
+        killed.kill()
+        assert proxy.held_key == WRITTEN_KEYS[write_count]
+    for key in bucket.list_keys(""):
+        directory.write_object(key, bucket.read_object(key))
+    # In a directory, the interrupted write leaves a staging file.
+    directory.write_object(f"{proxy.held_key}#1", b"plimsoll")
+    for store in (bucket, directory):
+        with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
+            check_answers_of_edab888(cluster)
+        assert max(key for key in store.list_keys("catalog") if "#" not in key) == CONTENT_KEY
+
+
+@pytest.mark.parametrize("write_count", [2, 4, 6])
+def test_paused_migration_undoes_nothing_of_one_that_overtakes_it(minio, tmp_path, write_count):
+    copy_released_store("released_store_edab888", store := Store.create(tmp_path, minio), None)
+    with WriteLimitProxy(minio.port, write_count) as proxy, proxy.start_coordinator(store, tmp_path) as late:
+        assert proxy.has_held_write.wait(30)
+        with start_on_store(store, tmp_path) as cluster:
+            cluster.execute("CREATE OR REPLACE VIEW summary AS SELECT 'new'")
+        proxy.drops_held_writes = False
+        proxy.heal()
+        assert (
+            late.fetch_value("SELECT definition FROM system.relations WHERE name = 'summary'")
+            == "SELECT 'new'"
+        )
+
+
+def test_migration_includes_a_commit_that_takes_the_version_of_its_seal(minio, tmp_path):
+    copy_released_store("released_store_edab888", store := Store.create(tmp_path, minio), None)
+    with (
+        WriteLimitProxy(minio.port, WRITTEN_KEYS.index(SEAL_KEY)) as proxy,
+        proxy.start_coordinator(store, tmp_path) as new,
+    ):
+        assert proxy.has_held_write.wait(30)
+        change = {"change": "set_user", "name": "rita", "user": None}
+        store.write_object(SEAL_KEY, encode_document("catalog", {"nonce": 1, "changes": [change]}))
+        proxy.drops_held_writes = False
+        proxy.heal()
+        assert new.fetch_value("SELECT user_name FROM system.users") == "walter"
+
+
+@pytest.mark.parametrize("lost_version", [2, LAST_VERSION - 1, LAST_VERSION])
+def test_store_that_has_lost_a_version_after_its_checkpoint_is_not_migrated(store, tmp_path, lost_version):
+    copy_released_store("released_store_edab888", store, None)
+    store.filesystem.delete_file(lost_key := f"catalog/{lost_version:020}")
+    if lost_version < decode_document(store.read_object("checkpoint"))["version"]:
+        with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
+            check_answers_of_edab888(cluster)
+        return
+    original = {key: store.read_object(key) for key in store.list_keys("")}
+    config = ClusterConfig(store=store.url, environment=store.environment)
+    with closing(Coordinator(config, tmp_path, 0)) as coordinator:
+        assert coordinator.popen.wait(30) == 1
+        assert f"has lost the committed transaction {lost_key}" in coordinator.read_log()
+    assert {key: store.read_object(key) for key in store.list_keys("")} == original
+
+
+@pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
+def test_running_coordinator_of_format_1_damages_nothing(start_cluster, store):
+    # Its collector would soon delete every result, and every table that its catalog lacks.
+    old_directory = os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]
+    with (
+        start_cluster("--result-retention=1s", worker_count=1, binary_directory=old_directory) as old,
+        old.connect() as old_session,
+    ):
+        old.execute("CREATE TABLE from_old AS TABLE numbers")
+        old_session.execute("BEGIN; DROP TABLE from_old; CREATE TABLE uncommitted AS SELECT 1")
+        with start_cluster(worker_count=1) as new, new.connect() as session:
+            session.execute("BEGIN; CREATE TABLE from_new AS TABLE from_old")
+            query_id, rows = fetch_with_id(session, "TABLE from_old LIMIT 9000")
+            for sql in ["COMMIT", "DROP TABLE from_old", "TABLE from_old"]:
+                with raises_sqlstate("0A000", "format version 2"):
+                    old_session.execute(sql)
+            store.wait_for_collection(new)
+            session.execute("COMMIT")
+            store.wait_for_collection(new)
+            assert new.fetch_value("SELECT count(*) FROM from_new JOIN from_old USING (value)") == 300_000
+            assert new.fetch_rows(f"SELECT * FROM query_result('{query_id}')") == rows
+            assert len(store.list_table_directories()) == 2
+        old.coordinators[0].require_running()
+        old.coordinators[0].stop()
+        old.coordinators[0].start()
+        assert old.coordinators[0].popen.wait(30) == 1
+
+
+@pytest.mark.parametrize("was_upgraded", [False, True])
 @pytest.mark.parametrize(
     ("sql", "names"),
     [
@@ -73,33 +252,50 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
         ("SELECT oid::regclass FROM pg_class", ["max"]),
         ("SELECT atttypid::regtype FROM pg_attribute", ["case"]),
         ("SELECT oid::regclass::text FROM pg_class; SELECT max FROM v0", ["max"]),
-        ("SELECT 'series'::regclass, format_type(23, -1)::text, 1::oid", ["max", "text", "int8"]),
+        ("SELECT 'series'::regclass, 1::oid", ["max", "int8"]),
         ("SELECT (SELECT n + 1)::int, 1::oid, 'a'::name FROM series", ["?column?", "oid", "name"]),
         ('SELECT CASE WHEN true THEN 1 END::int; SELECT * FROM v0; SELECT "case" FROM v1', ["case"]),
-        # 73f8706 has served this view, under its own names.
-        ("SELECT CASE WHEN true THEN 1 END::int, 2::bigint", ["int4", "int8"]),
     ],
 )
-def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql, names):
-    view_name = write_released_views(store, sql)
+def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql, names, was_upgraded):
+    view_name = write_released_views(store, sql, was_upgraded)
     with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
         assert fetch_column_names(cluster, view_name) == names
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_literal_in_a_released_view_is_one_instant_for_all_readers(start_cluster, store):
-    write_released_views(store, "SELECT timestamptz '2026-01-01' AS at")
+@pytest.mark.parametrize(("was_upgraded", "names"), [(False, ["case", "case"]), (True, ["int4", "text"])])
+def test_view_of_7eb0671_keeps_the_names_that_it_last_had(start_cluster, store, was_upgraded, names):
+    write_released_views(
+        store,
+        "SELECT CASE WHEN true THEN 1 END::int, 2::bigint; SELECT format_type(23, -1)::text",
+        was_upgraded,
+    )
+    with start_cluster(worker_count=1) as cluster:
+        assert fetch_column_names(cluster, "v0") == [names[0], "int8"]
+        assert fetch_column_names(cluster, "v1") == [names[1]]
+
+
+def test_literal_in_a_view_without_a_recorded_zone_stays_in_the_readers(start_cluster, store):
+    write_released_views(store, "SELECT timestamptz '2026-01-01' AS at", was_upgraded=False)
     with start_cluster(worker_count=1) as cluster, cluster.connect() as connection:
         connection.execute("SET TIME ZONE 'Asia/Tokyo'")
-        assert connection.execute("TABLE v0").fetchall() == cluster.fetch_rows("TABLE v0")
+        assert connection.execute("SELECT at::text FROM v0").fetchall() == [("2026-01-01 00:00:00+09",)]
 
 
-def write_released_views(store, sql):
+def write_released_views(store, sql, was_upgraded):
     """Store the queries in `sql` as the views `v0`, `v1` and so on, and return the last name."""
     copy_released_store("released_store", store, None)
+    if was_upgraded:
+        checkpoint = {"version": 0, "nonce": 0, "users": {}, "relations": {}, "pending_query_ids": []}
+        store.write_object("checkpoint", encode_document("checkpoint", checkpoint | {"end_versions": {}}))
     changes = []
     for index, view_sql in enumerate(sql.split("; ")):
-        definition = {"kind": "view", "sql": view_sql, "column_names": [], "dependencies": []}
+        definition = {
+            "kind": "view",
+            "sql": view_sql,
+            "column_names": [],
+            "dependencies": [change["name"] for change in changes[-1:]],
+        }
         relation = {"owner": "admin", "definition": definition}
         changes.append({"change": "set_relation", "name": f"v{index}", "relation": relation})
     store.write_object(f"catalog/{13:020}", encode_document("catalog", {"nonce": 1, "changes": changes}))
@@ -142,8 +338,8 @@ def test_released_table_gains_checksums(start_cluster, store, name):
     with start_cluster(worker_count=1) as cluster:
         wait_for_checksums(store, key)
         assert (cluster.fetch_value(sql), store.read_object(key)) == (5050, original)
-        # Only the first start on a backup commits a version.
-        assert len(store.list_keys("catalog")) <= len(versions) + 1
+        # Only the migration has committed.
+        assert len(store.list_keys("catalog")) == len(versions) + 2
         damage_value(store, key)
         with raises_sqlstate("XX001", "fails its checksum"):
             cluster.execute(sql)
@@ -178,42 +374,34 @@ def test_partly_copied_table_gains_no_checksums(start_cluster, store, name):
 
 @pytest.mark.parametrize("is_abandoned", [True, False])
 def test_earlier_releases_version_after_the_head_is_replayed_unless_it_predates_it(
-    store, create_store, tmp_path, is_abandoned
+    start_cluster, store, is_abandoned
 ):
-    def write_version(target, version, name, relation):
-        change = {"change": "set_relation", "name": name, "relation": relation}
-        content = encode_document("catalog", {"nonce": version, "changes": [change]})
-        target.write_object(f"catalog/{version:020}", content)
+    def write_version(version, name, **fields):
+        definition = {"kind": "view", "sql": "SELECT 1", "column_names": [], "dependencies": []}
+        change = {"change": "set_relation", "name": name, "relation": {"owner": "", "definition": definition}}
+        content = encode_document("catalog", {"nonce": version, "changes": [change], **fields})
+        store.write_object(f"catalog/{version:020}", content)
 
-    def list_relations(target):
-        config = ClusterConfig(store=target.url, environment=target.environment, worker_count=0)
-        with Cluster(config, tmp_path) as cluster:
-            return [name for (name,) in cluster.fetch_rows("SELECT name FROM system.relations ORDER BY 1")]
-
-    definition = {"kind": "view", "sql": "SELECT 1", "column_names": [], "dependencies": []}
-    view, backup = {"owner": "", "definition": definition}, create_store()
-    write_version(store, 1, "kept", view)
-    if is_abandoned:
-        write_version(backup, 2, "abandoned", view)
-        write_version(backup, 3, "kept", None)
-        # A bucket's times have whole seconds.
-        time.sleep(3)
-    assert list_relations(store) == ["kept"]
-    if not is_abandoned:
-        write_version(backup, 3, "confirmed", view)
-        time.sleep(3)
-    for key in ["catalog_head", *store.list_keys("catalog")]:
-        backup.write_object(key, store.read_object(key))
-    assert list_relations(backup) == (["kept"] if is_abandoned else ["confirmed", "kept"])
+    commit_time = time.time() - 60
+    write_version(2, "later")
+    # A bucket's times have whole seconds.
+    time.sleep(3)
+    write_version(
+        1, "kept", parent_nonce=0, committed_at=int(1e6 * (time.time() if is_abandoned else commit_time))
+    )
+    store.write_object("catalog_head", encode_document("head", {"version": 1, "nonce": 1}))
+    with start_cluster(worker_count=0) as cluster:
+        names = cluster.fetch_rows("SELECT name FROM system.relations WHERE kind = 'view' ORDER BY 1")
+        assert names == ([("kept",)] if is_abandoned else [("kept",), ("later",)])
 
 
 def test_earlier_release_keeps_the_attributes_that_it_does_not_know(start_cluster, store):
-    with start_cluster(worker_count=0) as cluster:
-        cluster.execute("CREATE USER batch PASSWORD 'first-password' PRIORITY low")
-    [change] = decode_document(store.read_object(f"catalog/{1:020}"))["changes"]
     user = {"role": "writer", "salt": [1], "salted_password": [2]}
-    transaction = {"nonce": 2, "changes": [change | {"user": user}]}
-    store.write_object(f"catalog/{2:020}", encode_document("catalog", transaction))
+    for version, attributes in enumerate([{"role": "reader", "priority": "low"}, {}], 1):
+        change = {"change": "set_user", "name": "batch", "user": user | attributes}
+        store.write_object(
+            f"catalog/{version:020}", encode_document("catalog", {"nonce": version, "changes": [change]})
+        )
     checkpoint = {"version": 2, "nonce": 2, "users": {"batch": user}}
     checkpoint |= {"relations": {}, "pending_query_ids": [], "end_versions": {}}
     store.write_object("checkpoint", encode_document("checkpoint", checkpoint))
@@ -280,7 +468,7 @@ def test_earlier_releases_table_over_an_export_follows_the_store(tmp_path):
 
 
 def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
-    """The previous build is in HARNESS_PREVIOUS_BINARY_DIRECTORY. Without one, both are this build."""
+    """HARNESS_PREVIOUS_BINARY_DIRECTORY has an earlier build of this format, by default this one."""
     previous_directory = os.environ.get("HARNESS_PREVIOUS_BINARY_DIRECTORY")
     with (
         start_cluster(worker_count=1, binary_directory=previous_directory) as old,
@@ -294,8 +482,6 @@ def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
             fetch_with_id(session, "TABLE from_old LIMIT 9000") for session in [old_session, new_session]
         ]
         store.wait_for_collection(old)
-        # The previous release keeps only the files of the queries whose records are in an activity object.
-        wait_until(lambda: store.is_claimed('"sql":"CREATE TABLE from_new'), "the open block is listed", 20)
         new_session.execute("CREATE USER ada PASSWORD 'ada-password' PRIORITY high; COMMIT")
         store.wait_for_collection(new)
         for cluster in [old, new]:
@@ -312,7 +498,7 @@ def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
 
 
 def test_previous_collector_keeps_what_a_new_coordinator_reads(start_cluster, store):
-    """The previous build is in HARNESS_PREVIOUS_BINARY_DIRECTORY. Without one, both are this build."""
+    """HARNESS_PREVIOUS_BINARY_DIRECTORY has an earlier build of this format, by default this one."""
     previous_directory = os.environ.get("HARNESS_PREVIOUS_BINARY_DIRECTORY")
     arguments = ["--result-retention=2s", "--max-running-queries-per-user=1"]
     with (

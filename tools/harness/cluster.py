@@ -8,6 +8,8 @@
         cluster.workers[0].kill()
 """
 
+import os
+import subprocess
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field, replace
@@ -30,6 +32,8 @@ class ClusterConfig:
     memory_cap_bytes: int = 200_000_000
     store: Path | str | None = None
     """Defaults to `store/` in the state directory."""
+    creates_store: bool = True
+    """Whether `plimsoll init` precedes the first start of a coordinator whose directory has no store."""
     cores: Collection[int] | None = None
     """The CPUs that every process is pinned to."""
     use_cgroups: bool = False
@@ -104,6 +108,7 @@ class Coordinator(Process, Endpoint):
             staging_path = password_path.with_suffix(".new")
             staging_path.write_text(config.admin_password)
             staging_path.replace(password_path)
+        store = config.store or state_directory / "store"
         options = format_options(
             admin_password_file=password_path if config.admin_password else None,
             port=self.port,
@@ -111,15 +116,21 @@ class Coordinator(Process, Endpoint):
             http_port=self.http_port,
             flight_port=self.flight_port,
             data=config.data,
-            store=config.store or state_directory / "store",
+            store=store,
         )
         environment = {"STATE_DIRECTORY": str(state_directory.absolute()), **config.environment}
+        binary_path = get_binary_path("plimsoll", config.binary_directory)
+        if config.creates_store and not str(store).startswith("s3://") and not Path(store, "format").exists():
+            # If this fails, the coordinator reports why. edab888 has no such command, and needs none.
+            subprocess.run(
+                [binary_path, "init", f"--store={store}"], env=os.environ | environment, capture_output=True
+            )
         if config.clock_offset_seconds:
             # Every coordinator loads the library, so that its overhead is the same on all.
             environment |= build_faketime_environment(config.clock_offset_seconds if index == 0 else 0)
         super().__init__(
             [
-                str(get_binary_path("plimsoll", config.binary_directory)),
+                str(binary_path),
                 "coordinator",
                 *options,
                 *config.coordinator_arguments,

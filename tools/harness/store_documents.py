@@ -13,11 +13,11 @@ def compute_crc_entry(value: int) -> int:
 CRC_TABLE = [compute_crc_entry(value) for value in range(256)]
 
 
-def encode_document(kind: str, document: object) -> bytes:
+def encode_document(kind: str, document: object, version: int = 1) -> bytes:
     content, checksum = json.dumps(document).encode(), 2**64 - 1
     for byte in content:
         checksum = checksum >> 8 ^ CRC_TABLE[checksum & 255 ^ byte]
-    return f"plimsoll {kind} 1 {checksum ^ 2**64 - 1:016x}\n".encode() + content
+    return f"plimsoll {kind} {version} {checksum ^ 2**64 - 1:016x}\n".encode() + content
 
 
 def decode_document(content: bytes) -> Any:

@@ -8,6 +8,8 @@ use plimsoll_link::LinkConfig;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_session::ServiceConfig;
 
+use crate::StoreConfig;
+
 const DEFAULT_SQL_PORT: u16 = 5433;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -32,9 +34,8 @@ pub struct CoordinatorConfig {
     #[arg(long, value_name = "PORT")]
     pub flight_port: Option<u16>,
 
-    /// Directory or S3 URL for the catalog, results and history. Workers must reach it under the same name
-    #[arg(long, value_name = "LOCATION")]
-    pub store: Option<String>,
+    #[command(flatten)]
+    pub store: StoreConfig,
 
     /// Workers that must register before clients are served
     #[arg(long, value_name = "COUNT", default_value_t = 0)]

@@ -8,6 +8,7 @@ mod http;
 mod peer_monitor;
 mod postgres;
 mod response_memory;
+mod store;
 mod tls;
 
 use std::net::SocketAddr;
@@ -16,11 +17,9 @@ use std::time::Duration;
 
 use plimsoll_coordinator::{Cluster, ClusterConfig, WorkerState};
 use plimsoll_link::Link;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{Result, error};
 use plimsoll_scan::TableStorage;
-use plimsoll_session::Service;
-use plimsoll_storage::load_mount_points;
-use plimsoll_store::Store;
+use plimsoll_session::{Service, wait_for_storage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -30,6 +29,7 @@ pub use crate::config::{CoordinatorConfig, Endpoint};
 use crate::connection_limits::ConnectionLimits;
 use crate::http::HttpServer;
 use crate::postgres::PostgresServer;
+pub use crate::store::StoreConfig;
 
 /// The `application_name` of `plimsoll sql`, which reads a value by its length and not as a C string.
 pub const SQL_COMMAND_NAME: &str = "plimsoll sql";
@@ -61,11 +61,9 @@ impl Coordinator {
         let (flight_listener, flight_address) =
             bind_listener(config.get_address(Endpoint::Flight), "--flight-port")?;
 
-        let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
         let storage = TableStorage::new(Handle::current(), || ());
-        let store = Store::open(&storage, store_location).await?;
-        load_mount_points(store.get_url()).await;
-        store.initialize_and_verify_format().await?;
+        let store = config.store.open_store(&storage).await?;
+        wait_for_storage(|| store.attach_and_verify()).await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
         let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;

@@ -26,7 +26,6 @@ use plimsoll_store::Role;
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
 use crate::parser::parse_tree;
-use crate::released_names::{Release, apply_released_names};
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
@@ -86,8 +85,6 @@ pub enum BindingMode {
     TypeInference,
     /// The names in a view do not depend on the session's `search_path`.
     View,
-    /// A view whose outputs have the default names of an earlier release.
-    ReleasedView(Release),
 }
 
 /// A copy of what binding needs from a session, for a planning thread.
@@ -134,9 +131,7 @@ impl Session {
 
 impl BindingContext {
     fn bind_tree(&self, mut tree: Box<ast::Query>) -> Result<BoundQuery> {
-        if let BindingMode::ReleasedView(release) = self.mode {
-            apply_released_names(&mut tree, release);
-        } else if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
+        if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
             pg_catalog::qualify_information_schema(&mut tree)?;
         }
         let mut binder = Binder {

@@ -7,11 +7,14 @@ use datafusion::common::TableReference;
 use parking_lot::Mutex;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Catalog, Change, Definition, Relation, Role, SpanKind};
+use plimsoll_store::{
+    Catalog, Change, DataFiles, Definition, Relation, RelationId, RelationKey, Role, SpanKind,
+};
 
 use crate::binding::BindingMode;
 use crate::command::{Command, DropRelations, NewRelation, Query};
 use crate::export::check_parquet_types;
+use crate::managed_table::build_columns;
 use crate::namespace::USER_SCHEMA;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
@@ -21,22 +24,26 @@ fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })
 }
 
-fn get_dependencies(definition: &Definition) -> &[String] {
+fn get_dependencies(definition: &Definition) -> &[RelationKey] {
     match definition {
         Definition::View { dependencies, .. } => dependencies,
         _ => &[],
     }
 }
 
-/// Returns `names` and the views that depend on them, directly or not.
-fn find_dependents(catalog: &Catalog, mut names: BTreeSet<String>) -> BTreeSet<String> {
-    while let Some((name, _)) = catalog.relations.iter().find(|(name, relation)| {
-        !names.contains(*name)
-            && get_dependencies(&relation.definition).iter().any(|used| names.contains(used))
+/// Returns `keys` and the views that depend on them, directly or not.
+fn find_dependents(catalog: &Catalog, mut keys: BTreeSet<RelationKey>) -> BTreeSet<RelationKey> {
+    while let Some((key, _)) = catalog.list_relations().find(|(key, relation)| {
+        !keys.contains(key) && get_dependencies(&relation.definition).iter().any(|used| keys.contains(used))
     }) {
-        names.insert(name.clone());
+        keys.insert(key);
     }
-    names
+    keys
+}
+
+fn build_file_removal(relation: &Relation) -> Option<Change> {
+    matches!(relation.definition, Definition::Managed { .. })
+        .then_some(Change::RemoveAllFiles { relation_id: relation.id })
 }
 
 fn check_replacement(
@@ -45,21 +52,27 @@ fn check_replacement(
     target: &NewRelation,
     is_new_view: bool,
 ) -> Result<bool> {
-    match catalog.relations.get(&target.name) {
+    match catalog.get_relation(&RelationKey::in_public_schema(&target.name)) {
         None => Ok(true),
         Some(_) if target.if_not_exists => Ok(false),
         Some(existing) if target.or_replace => {
-            check_removal(identity, &target.name, existing, is_new_view).map(|()| true)
+            check_removal(identity, catalog, &target.name, existing, is_new_view).map(|()| true)
         }
         Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", target.name),
     }
 }
 
-fn check_removal(identity: &Identity, name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
+fn check_removal(
+    identity: &Identity,
+    catalog: &Catalog,
+    name: &str,
+    relation: &Relation,
+    is_view_expected: bool,
+) -> Result<()> {
     if is_view(&relation.definition) != is_view_expected {
         bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
     }
-    if !identity.may_access(&relation.owner) {
+    if !identity.may_access(catalog.get_owner_name(&relation.owner)) {
         bail!(PermissionDenied, "must be owner of \"{name}\", or an administrator");
     }
     Ok(())
@@ -81,13 +94,13 @@ impl Execution<'_> {
                     let locations = &self.session.service.locations;
                     let location =
                         locations.rebase_on_store(locations.resolve_readable(location).await?).await?;
+                    self.resolver.open_external_table(&location, columns, Some(*has_column_list)).await?;
                     let definition = Definition::External {
                         location,
                         columns: columns.clone(),
                         has_column_list: Some(*has_column_list),
                     };
-                    self.resolver.open_definition(&target.name, &definition, 0).await?;
-                    self.add_relation(target, definition).await?;
+                    self.add_relation(target, definition, None).await?;
                 }
                 Ok("CREATE TABLE".into())
             }
@@ -113,7 +126,7 @@ impl Execution<'_> {
                     && pg_catalog::find_view_sql(&reference).is_none()
                     && namespace.has_relation(reference.table()).await?
                 {
-                    dependencies.push(reference.table().to_owned());
+                    dependencies.push(RelationKey::in_public_schema(reference.table()));
                 }
             }
             let definition = Definition::View {
@@ -121,10 +134,9 @@ impl Execution<'_> {
                 column_names: target.column_names.clone(),
                 renamed_columns,
                 dependencies,
-                has_standard_names: true,
                 time_zone: Some(self.session.get_settings().get_time_zone_name().into()),
             };
-            self.add_relation(target, definition).await?;
+            self.add_relation(target, definition, None).await?;
         }
         Ok("CREATE VIEW".into())
     }
@@ -143,15 +155,13 @@ impl Execution<'_> {
             quota_bytes: service.config.table_quota.as_u64(),
         };
         let scales = plimsoll_planner::list_variable_scales(&plan, &spec.column_names);
-        let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
+        let definition = Definition::from_columns(build_columns(&spec.column_names, &schema)?, scales);
+        let begin = Change::BeginWrite { query_id: self.handle.get_id().to_string() };
         service.store.update_catalog(|_| Ok(vec![begin.clone()])).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
-        let mut definition = service.store.verify_table(&manifest).await?;
-        if let Definition::Managed { variable_scales, .. } = &mut definition {
-            *variable_scales = scales;
-        }
-        Ok(match self.add_relation(target, definition).await? {
+        let files = service.store.verify_table(&manifest).await?;
+        Ok(match self.add_relation(target, definition, Some(files)).await? {
             true => format!("SELECT {}", manifest.get_row_count()),
             false => "CREATE TABLE AS".into(),
         })
@@ -170,45 +180,60 @@ impl Execution<'_> {
         }
     }
 
-    /// Returns false if `IF NOT EXISTS` has discarded the relation.
-    async fn add_relation(&self, target: &NewRelation, definition: Definition) -> Result<bool> {
+    /// `files` are those that this statement has written. Returns false if `IF NOT EXISTS` has discarded the relation.
+    async fn add_relation(
+        &self,
+        target: &NewRelation,
+        definition: Definition,
+        files: Option<DataFiles>,
+    ) -> Result<bool> {
         let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
+        let (key, id) = (RelationKey::in_public_schema(&target.name), RelationId::generate());
         let data_tables = self.filter_data_tables(get_dependencies(&definition)).await?;
-        let relation = Arc::new(Relation { owner: self.session.identity.user_name.clone(), definition });
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
-        let is_row_count_final =
-            self.session.transaction.is_some() && matches!(relation.definition, Definition::Managed { .. });
+        let is_row_count_final = self.session.transaction.is_some() && files.is_some();
         let latest_outcome = outcome.clone();
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             identity.require_role(Role::Writer, "this statement")?;
             let name = &target.name;
-            let mut changes = Vec::new();
-            if matches!(relation.definition, Definition::Managed { .. }) {
-                if !catalog.pending_query_ids.contains(&query_id) {
+            if files.is_some() && !catalog.pending_query_ids.contains(&query_id) {
+                bail!(
+                    SourceChanged,
+                    "the files of \"{name}\" were collected while the coordinator was unresponsive"
+                );
+            }
+            let dependents = find_dependents(catalog, BTreeSet::from([key.clone()]));
+            for used in get_dependencies(&definition) {
+                if dependents.contains(used) {
                     bail!(
-                        SourceChanged,
-                        "the files of \"{name}\" were collected while the coordinator was unresponsive"
+                        DependentObjects,
+                        "view \"{name}\" would depend on itself through \"{}\"",
+                        used.name
                     );
                 }
-                changes.push(Change::SetPending { query_id: query_id.clone(), is_pending: false });
-            }
-            let dependents = find_dependents(catalog, BTreeSet::from([name.clone()]));
-            for used in get_dependencies(&relation.definition) {
-                if dependents.contains(used) {
-                    bail!(DependentObjects, "view \"{name}\" would depend on itself through \"{used}\"");
-                }
-                if !catalog.relations.contains_key(used) && !data_tables.contains(used) {
-                    bail!(UndefinedTable, "relation \"{used}\" does not exist");
+                if catalog.get_relation(used).is_none() && !data_tables.contains(used) {
+                    bail!(UndefinedTable, "relation \"{}\" does not exist", used.name);
                 }
             }
-            let is_added = check_replacement(identity, catalog, &target, is_view(&relation.definition))?;
+            let is_added = check_replacement(identity, catalog, &target, is_view(&definition))?;
             let was_added = std::mem::replace(&mut *latest_outcome.lock(), is_added);
             if is_row_count_final && was_added && !is_added {
                 bail!(SourceChanged, "another transaction has created relation \"{name}\"");
             }
+            let mut changes = Vec::new();
             if is_added {
-                changes.push(Change::SetRelation { name: name.clone(), relation: Some(relation.clone()) });
+                let relation = Relation {
+                    id,
+                    owner: catalog.find_owner(&identity.user_name),
+                    definition: definition.clone(),
+                };
+                changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
+                changes.extend(catalog.get_relation(&key).and_then(|replaced| build_file_removal(replaced)));
+                changes.extend(files.clone().map(|files| Change::AddFiles { relation_id: id, files }));
+            }
+            if files.is_some() {
+                changes.push(Change::EndWrite { query_id: query_id.clone(), is_committed: is_added });
             }
             Ok(changes)
         };
@@ -216,13 +241,13 @@ impl Execution<'_> {
         self.session.change_catalog(plan_changes).await.map(|_| *outcome.lock())
     }
 
-    /// Returns those of `names` that refer to tables in `--data`.
-    async fn filter_data_tables(&self, names: &[String]) -> Result<BTreeSet<String>> {
+    /// Returns those of `keys` that refer to tables in `--data`.
+    async fn filter_data_tables(&self, keys: &[RelationKey]) -> Result<BTreeSet<RelationKey>> {
         let namespace = self.resolver.get_namespace().await?;
         let mut data_tables = BTreeSet::new();
-        for name in names {
-            if !namespace.catalog.relations.contains_key(name) && namespace.has_relation(name).await? {
-                data_tables.insert(name.clone());
+        for key in keys {
+            if namespace.catalog.get_relation(key).is_none() && namespace.has_relation(&key.name).await? {
+                data_tables.insert(key.clone());
             }
         }
         Ok(data_tables)
@@ -230,30 +255,41 @@ impl Execution<'_> {
 
     async fn drop_relations(&self, command: &DropRelations) -> Result<String> {
         let tag = if command.is_view { "DROP VIEW" } else { "DROP TABLE" };
-        let data_tables = self.filter_data_tables(&command.names).await?;
+        let keys = Vec::from_iter(command.names.iter().map(|name| RelationKey::in_public_schema(name)));
+        let data_tables = self.filter_data_tables(&keys).await?;
         let command = command.clone();
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             identity.require_role(Role::Writer, "this statement")?;
-            let mut names = BTreeSet::new();
-            for name in &command.names {
-                match catalog.relations.get(name) {
-                    Some(relation) => check_removal(identity, name, relation, command.is_view)?,
-                    None if data_tables.contains(name) => {
+            let mut existing_keys = BTreeSet::new();
+            for key in &keys {
+                let name = &key.name;
+                match catalog.get_relation(key) {
+                    Some(relation) => check_removal(identity, catalog, name, relation, command.is_view)?,
+                    None if data_tables.contains(key) => {
                         bail!(PermissionDenied, "table \"{name}\" is in --data, which is read-only")
                     }
                     None if command.if_exists => continue,
                     None => bail!(UndefinedTable, "relation \"{name}\" does not exist"),
                 }
-                names.insert(name.clone());
+                existing_keys.insert(key.clone());
             }
-            let dropped = find_dependents(catalog, names.clone());
-            for view in dropped.difference(&names) {
-                if !command.cascade {
-                    bail!(DependentObjects, "view \"{view}\" depends on what is being dropped; use CASCADE");
+            let mut changes = Vec::new();
+            for key in find_dependents(catalog, existing_keys.clone()) {
+                let Some(relation) = catalog.get_relation(&key) else { continue };
+                if !existing_keys.contains(&key) {
+                    let view = &key.name;
+                    if !command.cascade {
+                        bail!(
+                            DependentObjects,
+                            "view \"{view}\" depends on what is being dropped; use CASCADE"
+                        );
+                    }
+                    check_removal(identity, catalog, view, relation, true)?;
                 }
-                check_removal(identity, view, &catalog.relations[view], true)?;
+                changes.push(Change::SetRelation { key, relation: None });
+                changes.extend(build_file_removal(relation));
             }
-            Ok(dropped.into_iter().map(|name| Change::SetRelation { name, relation: None }).collect())
+            Ok(changes)
         };
         self.handle.begin_span(SpanKind::Publication);
         self.session.change_catalog(plan_changes).await.map(|_| tag.into())

@@ -11,7 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Change, QueryRecord, Relation, Role, User};
+use plimsoll_store::{Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, User};
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
@@ -120,6 +120,7 @@ fn build_user(password: &str, role: Role) -> Result<User> {
 /// Returns an entry that no password matches.
 fn build_locked_user() -> User {
     User {
+        id: RoleId::generate(),
         role: Role::Reader,
         salt: rand::random::<[u8; SALT_BYTES]>().to_vec(),
         salted_password: rand::random::<[u8; 32]>().to_vec(),
@@ -240,7 +241,7 @@ impl Session {
                 new_login.clone(),
             )?;
             let is_changed = user.as_ref() != existing;
-            // An earlier release dropped users without reassigning their relations.
+            // Without passwords, anyone could have created relations under this name.
             let is_new_login = existing.is_none() && implicit_user.is_none();
             let mut changes = match is_changed && (user.is_none() || is_new_login) {
                 true => reassign_relations(catalog, &name),
@@ -260,10 +261,14 @@ impl Session {
 
 /// Gives the relations of `owner` to `admin`, so that a later user of the same name does not own them.
 fn reassign_relations(catalog: &Catalog, owner: &str) -> Vec<Change> {
-    let owned = catalog.relations.iter().filter(|(_, relation)| relation.owner == owner);
-    let changes = owned.map(|(name, relation)| Change::SetRelation {
-        name: name.clone(),
-        relation: Some(Arc::new(Relation { owner: BOOTSTRAP_USER.into(), ..Relation::clone(relation) })),
+    let owned =
+        catalog.list_relations().filter(|(_, relation)| catalog.get_owner_name(&relation.owner) == owner);
+    let changes = owned.map(|(key, relation)| Change::SetRelation {
+        key,
+        relation: Some(Arc::new(Relation {
+            owner: Owner::Unlisted(BOOTSTRAP_USER.into()),
+            ..Relation::clone(relation)
+        })),
     });
     changes.collect()
 }
@@ -291,7 +296,7 @@ fn apply_user_command(
             let priority = priority.or(previous.map(|user| user.priority)).unwrap_or_default();
             match (new_login, previous) {
                 (Some(login), Some(user)) => {
-                    Ok(Some(User { role, priority, created_at: user.created_at, ..login? }))
+                    Ok(Some(User { id: user.id, role, priority, created_at: user.created_at, ..login? }))
                 }
                 (Some(login), None) => Ok(Some(User { role, priority, ..login? })),
                 (None, Some(user)) => Ok(Some(User { role, priority, ..user.clone() })),

@@ -7,9 +7,10 @@ use std::time::Duration;
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, spawn_essential_task};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::{Activity, ChecksumMigration, Collector, QueryRecord, build_lost_delivery_error};
+use plimsoll_store::{Activity, Claims, Collector, QueryRecord, build_lost_delivery_error};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::migration::run_checksum_migration;
 use crate::{Identity, Service};
 
 /// Also bounds how long another coordinator's change to a user, or its cancellation, takes to apply.
@@ -21,7 +22,6 @@ const MIN_HANG_DURATION: Duration = Duration::from_secs(15);
 const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
-const MIGRATION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
 const MAX_ACTIVITY_SQL_BYTES: usize = 1 << 10;
 
@@ -38,7 +38,7 @@ pub(crate) enum ListedState {
 #[derive(Default)]
 pub struct WrittenActivity {
     states: BTreeMap<String, ListedState>,
-    claimed_query_ids: BTreeSet<String>,
+    claims: Claims,
     written_at: Option<Instant>,
     /// Whether a later write has failed or been abandoned, and may have taken effect.
     is_uncertain: bool,
@@ -56,8 +56,7 @@ impl Service {
         self.restore_history(records);
         spawn_essential_task(run_flushes(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
-        let migration = ChecksumMigration::new(self.store.clone());
-        tokio::spawn(run_checksum_migration(Arc::downgrade(self), migration));
+        tokio::spawn(run_checksum_migration(self.store.clone()));
         let collector = Collector::new(self.store.clone(), self.config.get_retention())
             .with_restored_queries(finished_ids);
         spawn_essential_task(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
@@ -144,7 +143,7 @@ impl Service {
         let ended_ids = omitted_ids.iter().filter(|query_id| !is_renewal || self.may_be_unsaved(query_id));
         let ended_queries = Vec::from_iter(ended_ids.filter_map(|query_id| self.find_record(query_id)));
         // A query takes its claims before it ends, so in this order it is in at least one of the two.
-        let claimed_query_ids = self.store.list_claimed_query_ids();
+        let claims = self.store.list_claims();
         let live_states =
             live_queries.iter().map(|record| (record.query_id.clone(), ListedState::Incomplete));
         let ended_states = ended_queries.iter().map(|record| (record.query_id.clone(), ListedState::Ended));
@@ -152,18 +151,14 @@ impl Service {
         omitted_ids.retain(|query_id| !states.contains_key(query_id));
         let is_due = written.is_uncertain
             || written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
-        if states != written.states || claimed_query_ids != written.claimed_query_ids || is_due {
-            let activity = self.build_activity(
-                live_queries,
-                ended_queries,
-                claimed_query_ids.clone(),
-                writing_query_ids,
-            );
+        if states != written.states || claims != written.claims || is_due {
+            let activity =
+                self.build_activity(live_queries, ended_queries, claims.clone(), writing_query_ids);
             written.is_uncertain = true;
             self.store.write_activity(self.coordinator_id, activity).await?;
             // An empty activity is renewed too, because an earlier request may take effect after this one.
             let written_at = Some(Instant::now());
-            *written = WrittenActivity { states, claimed_query_ids, written_at, is_uncertain: false };
+            *written = WrittenActivity { states, claims, written_at, is_uncertain: false };
         }
         let mut listed_ids = self.listed_query_ids.lock();
         // A delivery may have begun during the write.
@@ -187,19 +182,10 @@ impl Service {
         &self,
         mut live_queries: Vec<QueryRecord>,
         mut ended_queries: Vec<QueryRecord>,
-        claimed_query_ids: BTreeSet<String>,
+        claims: Claims,
         writing_query_ids: BTreeSet<String>,
     ) -> Activity {
-        let find_record = |query_id: &String| {
-            let build_default = || QueryRecord { query_id: query_id.clone(), ..QueryRecord::default() };
-            self.find_record(query_id).unwrap_or_else(build_default)
-        };
-        let mut uncommitted_queries: Vec<_> = claimed_query_ids
-            .intersection(&self.store.get_cached_catalog().pending_query_ids)
-            .filter(|query_id| live_queries.iter().all(|record| record.query_id != **query_id))
-            .map(find_record)
-            .collect();
-        for record in live_queries.iter_mut().chain(&mut ended_queries).chain(&mut uncommitted_queries) {
+        for record in live_queries.iter_mut().chain(&mut ended_queries) {
             record.sql = record.sql[..record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES)].into();
             Arc::make_mut(&mut record.timeline).limit_stages(0);
             record.plan_text = None;
@@ -207,7 +193,7 @@ impl Service {
         for record in live_queries.iter_mut().filter(|record| !writing_query_ids.contains(&record.query_id)) {
             record.error.get_or_insert_with(build_lost_delivery_error);
         }
-        Activity { live_queries, ended_queries, uncommitted_queries, claimed_query_ids, writing_query_ids }
+        Activity { live_queries, ended_queries, claims, writing_query_ids }
     }
 
     async fn synchronize_with_store(&self) -> Result<()> {
@@ -280,18 +266,6 @@ async fn run_history_writes(service: Weak<Service>) -> Option<()> {
         if let Err(error) = service.upgrade()?.save_history().await {
             tracing::warn!("cannot save the history: {error}");
         }
-    }
-}
-
-/// It never ends, since a coordinator of an earlier release may still create tables.
-async fn run_checksum_migration(service: Weak<Service>, mut migration: ChecksumMigration) -> Option<()> {
-    loop {
-        if let Err(error) = migration.migrate_tables().await {
-            tracing::warn!("cannot add checksums to a table of an earlier release: {error}");
-            sleep(MIGRATION_RETRY_INTERVAL).await;
-        }
-        let interval = service.upgrade()?.get_pass_interval();
-        sleep(interval).await;
     }
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::DataDirectory;
-use plimsoll_store::{Catalog, CatalogTransaction, Relation, TableClaim};
+use plimsoll_store::{Catalog, CatalogTransaction, PUBLIC_SCHEMA, Relation, RelationKey, TableClaim};
 use tokio::sync::OnceCell;
 
 use crate::{Service, Session};
 
 pub const CATALOG_NAME: &str = "plimsoll";
-pub const USER_SCHEMA: &str = "public";
+pub const USER_SCHEMA: &str = PUBLIC_SCHEMA;
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 pub const SYSTEM_SCHEMA: &str = "system";
 
@@ -35,6 +35,7 @@ pub fn quote_name(name: &str) -> String {
 pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
+    committed: Arc<Catalog>,
     service: Arc<Service>,
     /// It is read only for a name that is not in the catalog, since its mount may hang.
     data_directory: OnceCell<DataDirectory>,
@@ -44,9 +45,9 @@ pub struct Namespace {
 
 impl Namespace {
     /// Notes that the statement reads `relation`. Its files then stay for as long as the namespace exists.
-    pub fn record_read(&self, name: &str, relation: &Arc<Relation>) {
-        self.table_claim.add_table(relation);
-        self.transaction.lock().record_read(name, relation);
+    pub fn record_read(&self, key: &RelationKey, relation: &Arc<Relation>) {
+        self.table_claim.add_table(relation.id);
+        self.transaction.lock().record_read(&self.committed, key, relation);
     }
 
     /// Called when the statement is planned. Until then, the files of all tables stay.
@@ -55,7 +56,8 @@ impl Namespace {
     }
 
     pub async fn has_relation(&self, name: &str) -> Result<bool> {
-        Ok(self.catalog.relations.contains_key(name) || self.find_data_table(name).await?.is_some())
+        Ok(self.catalog.get_relation(&RelationKey::in_public_schema(name)).is_some()
+            || self.find_data_table(name).await?.is_some())
     }
 
     /// A name in lower case also finds a table whose directory has capitals.
@@ -83,9 +85,10 @@ impl Session {
         let store = &self.service.store;
         let committed = store.read_catalog().await?;
         let table_claim = store.claim_tables(committed.clone());
-        let catalog = self.catalog_transaction.lock().overlay_changes(committed);
+        let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         Ok(Namespace {
             catalog,
+            committed,
             service: self.service.clone(),
             data_directory: OnceCell::new(),
             table_claim,

@@ -11,11 +11,10 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::{ErrorKind, Result};
-use plimsoll_store::{Definition, Relation};
+use plimsoll_store::{Definition, SYSTEM_OWNER};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::namespace::CATALOG_NAME;
 use crate::resolver::{Purpose, Resolver};
 use crate::{Notice, Session, pg_catalog};
 
@@ -35,7 +34,8 @@ pub struct RelationInfo {
     /// Derived from the name, so that coordinators agree on it.
     pub id: i32,
     pub name: String,
-    pub relation: Relation,
+    pub owner: String,
+    pub definition: Definition,
     /// `None` if it was not asked for, or if the relation is invalid or its files are denied.
     pub schema: Option<SchemaRef>,
 }
@@ -83,7 +83,7 @@ async fn select_relations(infos: &[RelationInfo], patterns: &[RelationPattern]) 
 
 /// The owner of `--data` has the id of PostgreSQL's bootstrap user, who owns the schemas.
 pub(crate) fn compute_owner_id(owner: &str) -> i32 {
-    if owner == CATALOG_NAME { 10 } else { compute_object_id(owner) }
+    if owner == SYSTEM_OWNER { 10 } else { compute_object_id(owner) }
 }
 
 fn compute_object_id(name: &str) -> i32 {
@@ -111,15 +111,17 @@ impl Session {
                 columns: Vec::new(),
                 has_column_list: Some(false),
             };
-            (name, Relation { owner: CATALOG_NAME.into(), definition })
+            (name, (SYSTEM_OWNER, definition))
         });
-        let defined =
-            namespace.catalog.relations.iter().map(|(name, relation)| (name.clone(), (**relation).clone()));
+        let catalog = &namespace.catalog;
+        let defined = catalog.list_relations().map(|(key, relation)| {
+            (key.name, (catalog.get_owner_name(&relation.owner), relation.definition.clone()))
+        });
         let relations: BTreeMap<_, _> = data_tables.chain(defined).collect();
         let mut used_ids = BTreeSet::new();
-        let infos = relations.into_iter().map(|(name, relation)| {
+        let infos = relations.into_iter().map(|(name, (owner, definition))| {
             let id = (compute_object_id(&name)..).find(|&id| used_ids.insert(id)).unwrap_or_default();
-            RelationInfo { id, name, relation, schema: None }
+            RelationInfo { id, name, owner: owner.into(), definition, schema: None }
         });
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
         let selection = select_relations(&infos, patterns).await;
@@ -186,11 +188,15 @@ impl Session {
                     column_names: vec![],
                     renamed_columns: vec![],
                     dependencies: vec![],
-                    has_standard_names: true,
                     time_zone: None,
                 };
-                let relation = Relation { owner: CATALOG_NAME.into(), definition };
-                infos.push(RelationInfo { id, name: name.into(), relation, schema });
+                infos.push(RelationInfo {
+                    id,
+                    name: name.into(),
+                    owner: SYSTEM_OWNER.into(),
+                    definition,
+                    schema,
+                });
             }
             Ok(infos)
         };

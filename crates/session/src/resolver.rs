@@ -29,13 +29,13 @@ use plimsoll_planner::{
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_scan::{ManagedFiles, Table};
-use plimsoll_store::{Definition, SpanKind};
+use plimsoll_scan::Table;
+use plimsoll_store::{Definition, Relation, RelationKey, SpanKind};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
+use crate::managed_table::open_managed_files;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
-use crate::released_names::Release;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
@@ -156,88 +156,11 @@ impl<'a> Resolver<'a> {
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
         let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        self.plan_bound_view(&self.state, query, column_names, depth, LiteralSource::NewView, None).await
-    }
-
-    /// Plans a view that an earlier release stored. It has the default names of 73f8706, unless it is invalid under
-    /// those: 73f8706 then never served it, and it has those of 7eb0671.
-    async fn plan_released_view(
-        &self,
-        sql: &str,
-        column_names: &[String],
-        depth: usize,
-    ) -> Result<Arc<LogicalPlan>> {
-        use ErrorKind::{AmbiguousColumn, DuplicateColumn, UndefinedColumn};
-        let query = self.bind_sql(sql, &[], BindingMode::ReleasedView(Release::Second)).await?;
-        match self
-            .plan_bound_view(&self.state, query, column_names, depth, LiteralSource::StoredView, None)
-            .await
-        {
-            Err(error) if matches!(error.kind, AmbiguousColumn | DuplicateColumn | UndefinedColumn) => {
-                let state = self.build_first_release_state()?;
-                self.plan_first_release_view(&state, sql, column_names, depth).await.or(Err(error))
-            }
-            result => result,
-        }
-    }
-
-    /// Returns a state whose schema of users' relations is empty, for [`Self::plan_first_release_view`] to fill.
-    fn build_first_release_state(&self) -> Result<Arc<SessionState>> {
-        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        for name in self.schemas.schema_names() {
-            let shared = self.schemas.schema(&name).filter(|_| name != USER_SCHEMA);
-            let schema = shared.unwrap_or_else(|| Arc::new(MemorySchemaProvider::new()));
-            schemas.register_schema(&name, schema).map_err(convert_error)?;
-        }
-        catalogs.register_catalog(CATALOG_NAME.into(), schemas);
-        let mut state = SessionState::clone(&self.state);
-        state.register_catalog_list(Arc::new(catalogs));
-        Ok(Arc::new(state))
-    }
-
-    /// Plans a view, and the released views that it reads, with the names of 7eb0671. It opens no relation: if one
-    /// has failed to open, each level of views would double the attempts.
-    fn plan_first_release_view<'b>(
-        &'b self,
-        state: &'b Arc<SessionState>,
-        sql: &'b str,
-        column_names: &'b [String],
-        depth: usize,
-    ) -> BoxFuture<'b, Result<Arc<LogicalPlan>>> {
-        async move {
-            let query = self.bind_sql(sql, &[], BindingMode::ReleasedView(Release::First)).await?;
-            for reference in &query.references {
-                if !self.is_open(reference) {
-                    bail!(UndefinedTable, "relation \"{reference}\" is not open");
-                }
-                let get_schema =
-                    |state: &SessionState| state.schema_for_ref(reference.clone()).map_err(convert_error);
-                let (name, schema) = (reference.table(), get_schema(state)?);
-                let opened = get_schema(&self.state)?.table(name).await.map_err(convert_error)?;
-                let Some(mut provider) = opened.filter(|_| !schema.table_exist(name)) else { continue };
-                if let Some(relation) = self.get_namespace().await?.catalog.relations.get(name)
-                    && let Definition::View { sql, column_names, has_standard_names: false, .. } =
-                        &relation.definition
-                    && let Ok(plan) = self.plan_first_release_view(state, sql, column_names, depth + 1).await
-                {
-                    provider = build_view_table(plan);
-                }
-                schema.register_table(name.into(), provider).map_err(convert_error)?;
-            }
-            self.plan_bound_view(state, query, column_names, depth, LiteralSource::StoredView, None).await
-        }
-        .boxed()
-    }
-
-    fn is_open(&self, reference: &TableReference) -> bool {
-        let schema = self.schemas.schema(reference.schema().unwrap_or(USER_SCHEMA));
-        schema.is_some_and(|schema| schema.table_exist(reference.table()))
-            || self.state.table_functions().contains_key(reference.table())
+        self.plan_bound_view(query, column_names, depth, LiteralSource::NewView, None).await
     }
 
     async fn plan_bound_view(
         &self,
-        state: &Arc<SessionState>,
         query: BoundQuery,
         column_names: &[String],
         depth: usize,
@@ -247,8 +170,8 @@ impl<'a> Resolver<'a> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let view_state = Self::build_view_state(state, literal_source, literal_zone);
-        let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| state.clone()));
+        let view_state = Self::build_view_state(&self.state, literal_source, literal_zone);
+        let (has_own_state, state) = (view_state.is_some(), view_state.unwrap_or_else(|| self.state.clone()));
         let mut plan = self.plan_at_depth(&state, query, depth).await?;
         let column_names = column_names.to_vec();
         run_planning_task(&state, move |state, _| {
@@ -280,11 +203,12 @@ impl<'a> Resolver<'a> {
 
     async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
-        if let Some(relation) = namespace.catalog.relations.get(name) {
+        let key = RelationKey::in_public_schema(name);
+        if let Some(relation) = namespace.catalog.get_relation(&key) {
             if self.purpose != Purpose::Describe {
-                namespace.record_read(name, relation);
+                namespace.record_read(&key, relation);
             }
-            return self.open_definition(name, &relation.definition, depth).await;
+            return self.open_definition(name, relation, depth).await;
         }
         let urls = namespace.find_data_table(name).await?;
         let urls = urls.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
@@ -295,44 +219,43 @@ impl<'a> Resolver<'a> {
         self.open_table(url, &[], None).await
     }
 
-    pub async fn open_definition(
+    async fn open_definition(
         &self,
         name: &str,
-        definition: &Definition,
+        relation: &Relation,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
-        match definition {
-            Definition::Managed { directory, file_sizes, has_checksums, variable_scales } => {
-                let url = format!("{}/{directory}", service.store.get_url());
-                let files = ManagedFiles { sizes: file_sizes.as_ref(), has_checksums: *has_checksums };
-                let table = Table::open_with_files(&service.storage, &url, name, files).await?;
-                Ok(Arc::new(ParquetTable::new(table).with_variable_scales(variable_scales)))
+        match &relation.definition {
+            Definition::Managed { variable_scales, .. } => {
+                let files = self.get_namespace().await?.catalog.get_files(relation.id);
+                let table =
+                    open_managed_files(&service.storage, service.store.get_url(), name, &files).await?;
+                Ok(Arc::new(table.with_variable_scales(variable_scales)))
             }
             Definition::External { location, columns, has_column_list } => {
-                let fields =
-                    try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type)))
-                        .await?;
-                self.open_table(
-                    &service.locations.resolve_readable(location).await?,
-                    &fields,
-                    *has_column_list,
-                )
-                .await
+                self.open_external_table(location, columns, *has_column_list).await
             }
-            Definition::View {
-                sql, column_names, renamed_columns, has_standard_names, time_zone, ..
-            } => {
+            Definition::View { sql, column_names, renamed_columns, time_zone, .. } => {
                 let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
                 let literal_zone =
                     literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
-                let view = match has_standard_names {
-                    true => self.open_view(sql, column_names, depth, literal_zone).await?,
-                    false => build_view_table(self.plan_released_view(sql, column_names, depth + 1).await?),
-                };
+                let view = self.open_view(sql, column_names, depth, literal_zone).await?;
                 self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
             }
         }
+    }
+
+    pub async fn open_external_table(
+        &self,
+        location: &str,
+        columns: &[(String, String)],
+        has_column_list: Option<bool>,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let fields =
+            try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type))).await?;
+        let url = self.session.service.locations.resolve_readable(location).await?;
+        self.open_table(&url, &fields, has_column_list).await
     }
 
     async fn open_view(
@@ -343,14 +266,8 @@ impl<'a> Resolver<'a> {
         literal_zone: Option<Zone>,
     ) -> Result<Arc<dyn TableProvider>> {
         let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        let planning = self.plan_bound_view(
-            &self.state,
-            query,
-            column_names,
-            depth + 1,
-            LiteralSource::StoredView,
-            literal_zone,
-        );
+        let planning =
+            self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
         planning.await.map(build_view_table)
     }
 

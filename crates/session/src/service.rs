@@ -24,7 +24,7 @@ use crate::locations::Locations;
 use crate::maintenance::WrittenActivity;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
-use crate::{Identity, RelationInfo};
+use crate::{Identity, RelationInfo, wait_for_storage};
 
 /// Longer than the interval at which a coordinator claims its live queries.
 const MIN_ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -115,10 +115,6 @@ impl Service {
         if *config.orphan_timeout < MIN_ORPHAN_TIMEOUT {
             bail!(InvalidArgument, "--orphan-timeout must be at least {MIN_ORPHAN_TIMEOUT:?}");
         }
-        store.verify_catalog().await?;
-        if let Err(error) = store.start_lineage().await {
-            tracing::warn!("cannot record that the store was restored: {error}");
-        }
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let locations = Arc::new(Locations::new(&config, &store).await?);
         let link_locations = locations.clone();
@@ -145,7 +141,9 @@ impl Service {
         if let Some(url) = &service.locations.data {
             DataDirectory::read(&service.storage, url).await?;
         }
-        service.start_maintenance().await?;
+        // It comes last, so that a start with a wrong option does not migrate the store.
+        wait_for_storage(|| service.store.load_catalog(&*service)).await?;
+        wait_for_storage(|| service.start_maintenance()).await?;
         Ok(service)
     }
 

@@ -214,7 +214,7 @@ fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRe
 }
 
 fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
-    let describe = |info: &RelationInfo| match &info.relation.definition {
+    let describe = |info: &RelationInfo| match &info.definition {
         Definition::External { location, .. } => ("external table", Some(location.clone()), None),
         Definition::Managed { .. } => ("table", None, None),
         Definition::View { sql, .. } => ("view", None, Some(sql.clone())),
@@ -223,8 +223,8 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("relation_id", build_small_integers(relations, |info| info.id)),
         ("name", build_text(relations, |info| info.name.clone())),
         ("kind", build_text(relations, |info| describe(info).0.to_owned())),
-        ("owner_id", build_small_integers(relations, |info| compute_owner_id(&info.relation.owner))),
-        ("owner", build_text(relations, |info| info.relation.owner.clone())),
+        ("owner_id", build_small_integers(relations, |info| compute_owner_id(&info.owner))),
+        ("owner", build_text(relations, |info| info.owner.clone())),
         ("location", build_text(relations, |info| describe(info).1)),
         ("definition", build_text(relations, |info| describe(info).2)),
     ]

@@ -41,7 +41,7 @@ pub use crate::file_system::{
 };
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
-pub use crate::mounts::{check_mount, check_new_store_mount, load_mount_points, replace_recorded_mounts};
+pub use crate::mounts::{check_mount, load_mount_points, replace_recorded_mounts};
 pub use crate::response::send_request;
 pub use crate::timer::{limit_running_time, sleep_while_running};
 

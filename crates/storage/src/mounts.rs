@@ -7,7 +7,7 @@
 //! - It holds no visible file, although this process has seen a mount there or `/etc/fstab` configures one.
 //!
 //! A container still has its bind mount if the host's is missing. So a recorded mount whose root directory has changed is
-//! detached too, if it holds no visible file or the store would be created in it.
+//! detached too, if it holds no visible file.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -108,36 +108,14 @@ async fn add_link_target(path: PathBuf) {
     _ = tokio::time::timeout(RESOLUTION_TIMEOUT, run_file_access(&url, add_target)).await;
 }
 
-/// Whether a visible file is in `directory` at any depth, other than at or below an excluded path. A write that races
-/// with an unmount leaves directories and hidden files, so those show no intent to use the local disk.
-fn has_visible_file(directory: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> bool {
+/// Whether a visible file is in `directory` at any depth. A write that races with an unmount leaves
+/// directories and hidden files, so those show no intent to use the local disk.
+fn has_visible_file(directory: &Path) -> bool {
     let is_match = |entry: DirEntry| match entry.file_type() {
-        _ if is_excluded(&entry.path()) => false,
-        Ok(file_type) if file_type.is_dir() => has_visible_file(&entry.path(), is_excluded),
+        Ok(file_type) if file_type.is_dir() => has_visible_file(&entry.path()),
         _ => !entry.file_name().as_encoded_bytes().starts_with(b"."),
     };
     directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_match))
-}
-
-/// Fails if `path` is at or below a detached directory, and otherwise records its mount. It may block on the file
-/// system of `path`.
-pub fn check_mount(path: &Path) -> Result<()> {
-    check_ancestors(path, &|_| false, false)
-}
-
-/// Like [`check_mount`], for a store that has yet to be created. Its entries that start with one of `own_names` are
-/// left from such a race.
-pub fn check_new_store_mount(path: &Path, own_names: &[&str]) -> Result<()> {
-    let store = path.canonicalize().unwrap_or_else(|_| path.into());
-    check_ancestors(
-        path,
-        &|entry| {
-            entry
-                .strip_prefix(&store)
-                .is_ok_and(|key| own_names.iter().any(|name| key.to_string_lossy().starts_with(name)))
-        },
-        true,
-    )
 }
 
 /// Records that the directories above `path` have taken the place of the mounts that were there.
@@ -152,7 +130,9 @@ fn read_inode(path: &Path) -> Option<u64> {
     path.metadata().ok().map(|metadata| metadata.ino())
 }
 
-fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool, is_new_store: bool) -> Result<()> {
+/// Fails if `path` is at or below a detached directory, and otherwise records its mount. It may block on the file
+/// system of `path`.
+pub fn check_mount(path: &Path) -> Result<()> {
     let Some(path) = resolve_links(path, MAX_LINK_COUNT) else { return Ok(()) };
     let known = {
         let mount_points = KNOWN_MOUNT_POINTS.lock();
@@ -168,9 +148,7 @@ fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool, is_new_stor
         // A sandbox mounts a directory on itself, so one with the recorded inode number has lost nothing.
         let is_detached = |&directory: &&Path| {
             record.get_root_inode(directory).is_some_and(|inode| read_inode(directory) != Some(inode))
-                && (Some(directory) != mount_point
-                    || is_new_store
-                    || !has_visible_file(directory, is_excluded))
+                && (Some(directory) != mount_point || !has_visible_file(directory))
         };
         let find_detached = || unmounted.iter().copied().chain(mount_point).find(is_detached);
         if let Some(directory) = find_detached().and_then(|_| {
@@ -186,7 +164,7 @@ fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool, is_new_stor
         }
     }
     if let Some(directory) = known.filter(|directory| unmounted.contains(directory))
-        && !has_visible_file(directory, is_excluded)
+        && !has_visible_file(directory)
     {
         bail!(
             Io,

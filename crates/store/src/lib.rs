@@ -10,16 +10,20 @@ mod migration;
 mod objects;
 mod results;
 
-pub use catalog::model::{Catalog, Change, Definition, Relation, Role, User};
+pub use catalog::entries::{
+    Column, ColumnType, DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Role,
+    RoleId, Schema, SchemaId, User,
+};
+pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;
 pub use collection::activity::Activity;
-pub use collection::claims::TableClaim;
+pub use collection::claims::{Claims, TableClaim};
 pub use collection::collector::{Collector, Retention, build_lost_delivery_error};
 pub use exports::intent::ExportIntent;
 pub use exports::upload::{FileUpload, TemporaryTable};
 pub use history::records::{HistoryPage, QueryRecord, QueryStatistics};
 pub use history::timeline::{Span, SpanKind, StageSpan, Timeline};
-pub use migration::checksums::ChecksumMigration;
+pub use migration::conversion::{OutputNaming, RelationConverter};
 pub use objects::Store;
 pub use objects::boundary::{Boundary, Overlap};
 pub use objects::commit::commit_content;

@@ -61,9 +61,8 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
                 session.list_relations(command.include_schema.then_some(pattern).as_slice()).await?;
             let mut builder = command.into_builder();
             let appended =
-                relations.into_iter().try_for_each(|RelationInfo { name, relation, schema, .. }| {
-                    let table_type =
-                        TABLE_TYPES[usize::from(matches!(relation.definition, Definition::View { .. }))];
+                relations.into_iter().try_for_each(|RelationInfo { name, definition, schema, .. }| {
+                    let table_type = TABLE_TYPES[usize::from(matches!(definition, Definition::View { .. }))];
                     let schema = convert_schema(schema.as_deref().unwrap_or(&Schema::empty()));
                     builder.append(CATALOG_NAME, USER_SCHEMA, name, table_type, &schema)
                 });

@@ -6,7 +6,7 @@
 //! A store can lose an object, and a missing version looks like the end of the log. Each transaction therefore names its
 //! parent, and the *head* names a version that the log has reached.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,9 +19,8 @@ use serde_json::Value;
 
 use crate::catalog::commit_queue::QueuePosition;
 use crate::collection::reserve::ReserveUser;
-use crate::history::keys::convert_to_microseconds;
 use crate::objects::READ_CONCURRENCY;
-use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::document::{Document, FORMAT_VERSION, skip_unreadable};
 use crate::objects::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY};
 use crate::{Catalog, Change, Definition, Store};
 
@@ -29,22 +28,24 @@ use crate::{Catalog, Change, Definition, Store};
 pub(crate) struct Transaction {
     /// Distinguishes equal changes by two processes when a key is read back.
     pub nonce: u64,
-    /// That of the previous version. Earlier releases omit it.
-    pub parent_nonce: Option<u64>,
-    /// Where the store was. Earlier releases omit it.
+    /// That of the previous version.
+    #[serde(default)]
+    pub parent_nonce: u64,
+    /// Where the store was, unless the transaction replaces a discarded one.
     pub store_url: Option<String>,
-    /// A lower bound, in microseconds since the Unix epoch on the store's clock. Earlier releases omit it.
-    pub committed_at: Option<u64>,
-    /// Each is a [`Change`], without the fields that its writer did not know.
+    /// Each is a [`Change`]. They are decoded only if the transaction continues the log.
     pub changes: Vec<Value>,
 }
 
 impl Document for Transaction {
     const KIND: &'static str = "catalog";
+    const VERSION: u32 = FORMAT_VERSION;
+    /// The nonces are all that is read of the version before the log's start, and of those that a backup was copied over.
+    const MIN_VERSION: u32 = 1;
 }
 
 /// Overwritten after each commit. Writes can fail or overtake each other, so it is a lower bound.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub version: u64,
     pub nonce: u64,
@@ -58,14 +59,7 @@ impl Catalog {
     fn apply_transaction(&mut self, transaction: Transaction, store_url: &str) -> serde_json::Result<()> {
         self.version += 1;
         self.nonce = transaction.nonce;
-        for mut change in transaction.changes {
-            // An earlier release that changes a user leaves out the attributes that it does not know.
-            let previous = change["name"].as_str().and_then(|name| self.users.get(name));
-            if let (Some(previous), Some(Value::Object(user))) = (previous, change.get_mut("user"))
-                && let Value::Object(attributes) = serde_json::to_value(previous)?
-            {
-                attributes.into_iter().for_each(|(name, value)| _ = user.entry(name).or_insert(value));
-            }
+        for change in transaction.changes {
             self.apply_change(serde_json::from_value(change)?);
         }
         self.relocate_exports(transaction.store_url.as_deref(), store_url);
@@ -75,20 +69,21 @@ impl Catalog {
     /// Makes the external tables over the exports of a store at `previous_url` follow the store to `store_url`.
     pub(crate) fn relocate_exports(&mut self, previous_url: Option<&str>, store_url: &str) {
         let Some(previous_url) = previous_url.filter(|url| *url != store_url) else { return };
-        for relation in self.relations.values_mut() {
+        for relation in self.relations.values_mut().flat_map(BTreeMap::values_mut) {
             if matches!(relation.definition, Definition::External { .. })
                 && let Definition::External { location, .. } = &mut Arc::make_mut(relation).definition
-                && let Some(key) = location.strip_prefix(previous_url).and_then(|path| path.strip_prefix('/'))
-                && key.split('/').next() == Some(EXPORT_PREFIX)
             {
-                *location = format!("{store_url}/{key}");
+                relocate_export(location, previous_url, store_url);
             }
         }
     }
+}
 
-    fn is_table_dropped(&self, change: &Change) -> bool {
-        let Change::SetRelation { name, relation: None } = change else { return false };
-        self.relations.get(name).is_some_and(|relation| relation.definition.get_query_id().is_some())
+pub(crate) fn relocate_export(location: &mut String, previous_url: &str, store_url: &str) {
+    if let Some(key) = location.strip_prefix(previous_url).and_then(|path| path.strip_prefix('/'))
+        && key.split('/').next() == Some(EXPORT_PREFIX)
+    {
+        *location = format!("{store_url}/{key}");
     }
 }
 
@@ -96,8 +91,13 @@ pub(crate) fn get_version_key(version: u64) -> String {
     format!("{CATALOG_PREFIX}/{version:020}")
 }
 
+/// The transaction's checksum has matched, so it is not damaged.
 fn build_format_error(version: u64, source: serde_json::Error) -> Error {
-    error!(DataCorrupted, "store object {} is corrupted: {source}", get_version_key(version))
+    error!(
+        Unsupported,
+        "store object {} needs a newer build of this coordinator: {source}",
+        get_version_key(version)
+    )
 }
 
 impl Store {
@@ -125,7 +125,7 @@ impl Store {
             let last_version = catalog.version + request_count as u64;
             let reads = (catalog.version + 1..=last_version).map(|version| self.read_transaction(version));
             for transaction in try_join_all(reads).await?.into_iter().map_while(|found| found) {
-                is_forked = transaction.parent_nonce.is_some_and(|nonce| nonce != catalog.nonce);
+                is_forked = transaction.parent_nonce != catalog.nonce;
                 if is_forked {
                     break;
                 }
@@ -146,16 +146,11 @@ impl Store {
         Ok((self.install_catalog(catalog), is_forked))
     }
 
-    /// Loads the catalog, from the checkpoint on, and fails if the store has lost a version since the checkpoint:
+    /// Reads the new versions, and fails if the store has lost a version since the checkpoint:
     /// one that this process has read, that the head includes, or that later ones follow.
     ///
-    /// After a loss is found, [`Self::read_catalog`] fails until this succeeds.
-    pub async fn verify_catalog(&self) -> Result<()> {
-        let is_starting = self.get_cached_catalog().version == 0;
-        if is_starting {
-            self.discard_earlier_lineage().await?;
-            self.load_checkpoint().await?;
-        }
+    /// After a loss is found, [`Self::read_catalog`] fails until this succeeds. If `is_starting`, the store may be a backup.
+    pub(crate) async fn verify_log(&self, is_starting: bool) -> Result<()> {
         let head = self.read_head().await?;
         let (known, checkpoint_version) = (self.get_cached_catalog(), self.checkpoint_version.load(Relaxed));
         let mut versions = self.list_versions_after(checkpoint_version).await?;
@@ -213,7 +208,7 @@ impl Store {
         }
     }
 
-    async fn verify_version(&self, version: u64, nonce: u64) -> Result<()> {
+    pub(crate) async fn verify_version(&self, version: u64, nonce: u64) -> Result<()> {
         if version == 0 || self.read_transaction(version).await?.is_some_and(|found| found.nonce == nonce) {
             return Ok(());
         }
@@ -229,14 +224,17 @@ impl Store {
     }
 
     fn record_loss(&self, version: u64) -> Error {
-        let error = error!(
+        self.catalog_error.lock().insert(self.build_loss_error(version)).clone()
+    }
+
+    pub(crate) fn build_loss_error(&self, version: u64) -> Error {
+        error!(
             DataCorrupted,
             "store {} has lost the committed transaction {}: restore it from a backup, or delete all later versions, \
              {HEAD_KEY} and {CHECKPOINT_KEY}, and restart every coordinator to continue without them",
             self.url,
             get_version_key(version)
-        );
-        self.catalog_error.lock().insert(error).clone()
+        )
     }
 
     /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
@@ -255,7 +253,7 @@ impl Store {
             if changes.is_empty() {
                 return Ok(catalog);
             }
-            if changes.iter().any(|change| catalog.is_table_dropped(change)) {
+            if changes.iter().any(|change| matches!(change, Change::RemoveAllFiles { .. })) {
                 // The commit reports any error.
                 _ = self.ensure_writable(ReserveUser::DropTable).await;
             }
@@ -280,9 +278,8 @@ impl Store {
             changes.iter().map(serde_json::to_value).collect::<Result<_, _>>().map_err(convert_error)?;
         let transaction = Transaction {
             nonce: rand::random(),
-            parent_nonce: Some(catalog.nonce),
+            parent_nonce: catalog.nonce,
             store_url: Some(self.url.to_string()),
-            committed_at: self.estimate_time().await.ok().map(convert_to_microseconds),
             changes,
         };
         if self.create_document(&get_version_key(version), &transaction).await?.is_some() {
@@ -296,24 +293,11 @@ impl Store {
         Ok(true)
     }
 
-    /// Returns whether the transaction in which `query_id` ceased to be pending committed its table.
-    pub(crate) async fn has_committed_table(&self, catalog: &Catalog, query_id: &str) -> Result<bool> {
-        let Some(&version) = catalog.end_versions.get(query_id) else { return Ok(false) };
-        let transaction = skip_unreadable(self.read_transaction(version).await)?.flatten();
-        let mut changes = transaction.into_iter().flat_map(|transaction| transaction.changes);
-        Ok(changes.any(|change| match serde_json::from_value(change) {
-            Ok(Change::SetRelation { relation: Some(relation), .. }) => {
-                relation.definition.get_query_id() == Some(query_id)
-            }
-            _ => false,
-        }))
-    }
-
     /// Returns the error for a request for the rows of a query that wrote a table. It tells the commit's outcome.
     pub(crate) async fn build_table_query_error(&self, query_id: QueryId) -> Result<Error> {
         let (catalog, id_text) = (self.read_catalog().await?, query_id.to_string());
-        Ok(if self.has_committed_table(&catalog, &id_text).await? {
-            error!(InvalidArgument, "query {query_id} created a table, and has no rows")
+        Ok(if catalog.has_committed_write(&id_text) {
+            error!(InvalidArgument, "query {query_id} wrote a table, and has no rows")
         } else if catalog.pending_query_ids.contains(&id_text) {
             error!(
                 UndefinedObject,

@@ -1,7 +1,8 @@
-//! The definitions of relations and users, as a log of transactions.
+//! The definitions of schemas, relations and users, and the files of tables, as a log of transactions.
 
 pub(crate) mod checkpoint;
 pub(crate) mod commit_queue;
+pub(crate) mod entries;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod model;

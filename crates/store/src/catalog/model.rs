@@ -1,158 +1,205 @@
-//! The catalog of relations and users, at one version of its log.
+//! The catalog of schemas, relations, files and users, at one version of its log.
 //!
-//! A table's files are written before the catalog refers to them. Its query is *pending* meanwhile, and the
-//! table commits only if it still is. The collector ends that state before it deletes the files.
+//! A table's files are written before the catalog refers to them. Their query is *pending* meanwhile, and the
+//! files commit only if it still is. The collector ends that state before it deletes them.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plimsoll_protocol::execution::UserPriority;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+use crate::{DataFile, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId, User};
+
+/// The owner of the schema `public`, and of what the catalog does not define.
+pub const SYSTEM_OWNER: &str = "plimsoll";
+
+/// A table's files, in the order of their commits. Versions of the catalog share it until the table changes.
+pub type DataFiles = Arc<Vec<Arc<DataFile>>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Catalog {
     pub version: u64,
     /// That of the transaction that made `version`.
     pub(crate) nonce: u64,
-    pub relations: BTreeMap<String, Arc<Relation>>,
+    pub schemas: BTreeMap<String, Schema>,
+    pub(crate) relations: BTreeMap<SchemaId, BTreeMap<String, Arc<Relation>>>,
+    pub(crate) files: BTreeMap<RelationId, DataFiles>,
+    /// The files that have left their tables, by key. A checkpoint drops those that were deleted.
+    pub(crate) removed_files: Arc<BTreeMap<String, FileRemoval>>,
     pub users: BTreeMap<String, User>,
     pub pending_query_ids: BTreeSet<String>,
-    /// The version at which each query ceased to be pending. A checkpoint drops the old ones that have no files.
-    pub(crate) end_versions: BTreeMap<String, u64>,
+    /// The queries that have ceased to be pending. A checkpoint drops the old ones that have no files.
+    pub(crate) ended_writes: BTreeMap<String, EndedWrite>,
+    /// Whether the log has a [`Change::FinishMigration`].
+    pub(crate) is_migrated: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FileRemoval {
+    pub relation_id: RelationId,
+    /// The first version in which the table lacks the file.
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EndedWrite {
+    pub version: u64,
+    pub is_committed: bool,
+}
+
+/// A value of `None` removes the entry. A rename removes an entry, and sets another with the same id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relation {
-    pub owner: String,
-    pub definition: Definition,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Definition {
-    /// `columns` holds names and SQL types. If it is empty, the files decide.
-    External {
-        location: String,
-        columns: Vec<(String, String)>,
-        /// Whether `columns` are all columns, and not only those of `PARTITIONED BY`. Earlier builds did not record it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        has_column_list: Option<bool>,
-    },
-    /// `directory` is relative to the store, so that a copy of the store is complete.
-    Managed {
-        directory: String,
-        /// The bytes of each file, by name. Tables that earlier builds created have no such record.
-        file_sizes: Option<BTreeMap<String, u64>>,
-        /// Whether each file has its block checksums beside it.
-        #[serde(default)]
-        has_checksums: bool,
-        /// How the planner recovers the scale of each value in a computed `numeric` column, by column name.
-        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-        variable_scales: BTreeMap<String, String>,
-    },
-    View {
-        sql: String,
-        column_names: Vec<String>,
-        /// The columns that `column_names` renamed when the view was created, if `sql` may have a wildcard.
-        #[serde(default)]
-        renamed_columns: Vec<String>,
-        dependencies: Vec<String>,
-        /// Whether its outputs have this release's default names, rather than those of 73f8706 or 7eb0671.
-        #[serde(default)]
-        has_standard_names: bool,
-        /// The `TimeZone` of the session that created it, in which its literals are read. Earlier releases omit it.
-        #[serde(default)]
-        time_zone: Option<String>,
-    },
-}
-
-impl Definition {
-    /// Returns the query that wrote the files of a managed table.
-    pub(crate) fn get_query_id(&self) -> Option<&str> {
-        match self {
-            Self::Managed { directory, .. } => directory.split(['/', '.']).nth(1),
-            _ => None,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Reader,
-    Writer,
-    Administrator,
-}
-
-impl Role {
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Reader => "reader",
-            Self::Writer => "writer",
-            Self::Administrator => "administrator",
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct User {
-    pub role: Role,
-    pub salt: Vec<u8>,
-    /// SCRAM-SHA-256's `SaltedPassword`.
-    pub salted_password: Vec<u8>,
-    /// The default and the highest priority of the user's sessions.
-    #[serde(default)]
-    pub priority: UserPriority,
-    /// Microseconds since the Unix epoch. It distinguishes users of one name, and is 0 if an earlier release created it.
-    #[serde(default)]
-    pub created_at: u64,
-}
-
-/// A value of `None` removes the entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "change", rename_all = "snake_case")]
+#[serde(tag = "change", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
-    SetRelation { name: String, relation: Option<Arc<Relation>> },
-    SetUser { name: String, user: Option<User> },
-    SetPending { query_id: String, is_pending: bool },
+    SetSchema {
+        name: String,
+        schema: Option<Schema>,
+    },
+    SetRelation {
+        key: RelationKey,
+        relation: Option<Arc<Relation>>,
+    },
+    SetUser {
+        name: String,
+        user: Option<User>,
+    },
+    AddFiles {
+        relation_id: RelationId,
+        files: DataFiles,
+    },
+    RemoveFiles {
+        relation_id: RelationId,
+        keys: BTreeSet<String>,
+    },
+    /// Removes whichever files the table has at the commit.
+    RemoveAllFiles {
+        relation_id: RelationId,
+    },
+    BeginWrite {
+        query_id: String,
+    },
+    EndWrite {
+        query_id: String,
+        is_committed: bool,
+    },
+    /// Ends the transaction that has the content of a catalog of format 1.
+    FinishMigration,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        let public = Schema { id: SchemaId::PUBLIC, owner: Owner::Unlisted(SYSTEM_OWNER.into()) };
+        Self {
+            version: 0,
+            nonce: 0,
+            schemas: BTreeMap::from([(PUBLIC_SCHEMA.into(), public)]),
+            relations: BTreeMap::new(),
+            files: BTreeMap::new(),
+            removed_files: Arc::default(),
+            users: BTreeMap::new(),
+            pending_query_ids: BTreeSet::new(),
+            ended_writes: BTreeMap::new(),
+            is_migrated: false,
+        }
+    }
+}
+
+fn set_entry<T>(entries: &mut BTreeMap<String, T>, name: String, value: Option<T>) {
+    match value {
+        Some(value) => entries.insert(name, value),
+        None => entries.remove(&name),
+    };
 }
 
 impl Catalog {
+    pub fn get_relation(&self, key: &RelationKey) -> Option<&Arc<Relation>> {
+        self.relations.get(&key.schema_id)?.get(&key.name)
+    }
+
+    pub fn list_relations(&self) -> impl Iterator<Item = (RelationKey, &Arc<Relation>)> {
+        self.relations.iter().flat_map(|(&schema_id, relations)| {
+            relations
+                .iter()
+                .map(move |(name, relation)| (RelationKey { schema_id, name: name.clone() }, relation))
+        })
+    }
+
+    pub fn get_files(&self, relation_id: RelationId) -> DataFiles {
+        self.files.get(&relation_id).cloned().unwrap_or_default()
+    }
+
+    pub fn find_owner(&self, user_name: &str) -> Owner {
+        self.users
+            .get(user_name)
+            .map_or_else(|| Owner::Unlisted(user_name.into()), |user| Owner::Role(user.id))
+    }
+
+    pub fn get_owner_name<'a>(&'a self, owner: &'a Owner) -> &'a str {
+        match owner {
+            Owner::Role(id) => {
+                self.users.iter().find(|(_, user)| user.id == *id).map_or(SYSTEM_OWNER, |(name, _)| name)
+            }
+            Owner::Unlisted(name) => name,
+        }
+    }
+
+    /// Returns whether the query has committed the files that it wrote for a table.
+    pub(crate) fn has_committed_write(&self, query_id: &str) -> bool {
+        self.ended_writes.get(query_id).is_some_and(|write| write.is_committed)
+    }
+
     pub(crate) fn apply_change(&mut self, change: Change) {
         match change {
-            Change::SetRelation { name, relation: Some(relation) } => {
-                _ = self.relations.insert(name, relation)
+            Change::SetSchema { name, schema } => set_entry(&mut self.schemas, name, schema),
+            Change::SetRelation { key, relation } => {
+                let relations = self.relations.entry(key.schema_id).or_default();
+                set_entry(relations, key.name, relation);
+                if relations.is_empty() {
+                    self.relations.remove(&key.schema_id);
+                }
             }
-            Change::SetRelation { name, relation: None } => _ = self.relations.remove(&name),
-            Change::SetUser { name, user: Some(user) } => _ = self.users.insert(name, user),
-            Change::SetUser { name, user: None } => _ = self.users.remove(&name),
-            Change::SetPending { query_id, is_pending: true } => _ = self.pending_query_ids.insert(query_id),
-            Change::SetPending { query_id, is_pending: false } => {
+            Change::SetUser { name, user } => set_entry(&mut self.users, name, user),
+            Change::AddFiles { relation_id, files } => {
+                Arc::make_mut(self.files.entry(relation_id).or_default()).extend(files.iter().cloned())
+            }
+            Change::RemoveFiles { relation_id, keys } => {
+                self.remove_files(relation_id, |key| keys.contains(key))
+            }
+            Change::RemoveAllFiles { relation_id } => self.remove_files(relation_id, |_| true),
+            Change::BeginWrite { query_id } => _ = self.pending_query_ids.insert(query_id),
+            Change::EndWrite { query_id, is_committed } => {
                 self.pending_query_ids.remove(&query_id);
-                self.end_versions.insert(query_id, self.version);
+                self.ended_writes.insert(query_id, EndedWrite { version: self.version, is_committed });
             }
+            Change::FinishMigration => self.is_migrated = true,
         }
     }
 
-    /// Returns the present value of the entry that `change` sets, as the change that would restore it.
-    pub(crate) fn get_entry(&self, change: &Change) -> Change {
-        let mut entry = change.clone();
-        match &mut entry {
-            Change::SetRelation { name, relation } => *relation = self.relations.get(name).cloned(),
+    fn remove_files(&mut self, relation_id: RelationId, is_removed: impl Fn(&str) -> bool) {
+        let Some(files) = self.files.remove(&relation_id) else { return };
+        let (removed, kept): (Vec<_>, Vec<_>) = files.iter().cloned().partition(|file| is_removed(&file.key));
+        let removal = FileRemoval { relation_id, version: self.version };
+        Arc::make_mut(&mut self.removed_files).extend(removed.iter().map(|file| (file.key.clone(), removal)));
+        if !kept.is_empty() {
+            self.files.insert(relation_id, kept.into());
+        }
+    }
+
+    /// Returns the state that `change` overwrites, in the form of a change, or `None` if it commutes with other commits.
+    pub(crate) fn get_overwritten_state(&self, change: &Change) -> Option<Change> {
+        let mut state = change.clone();
+        match &mut state {
+            Change::SetSchema { name, schema } => *schema = self.schemas.get(name).cloned(),
+            Change::SetRelation { key, relation } => *relation = self.get_relation(key).cloned(),
             Change::SetUser { name, user } => *user = self.users.get(name).cloned(),
-            Change::SetPending { query_id, is_pending } => {
-                *is_pending = self.pending_query_ids.contains(query_id)
+            Change::RemoveFiles { relation_id, keys } => {
+                *keys = self.get_files(*relation_id).iter().filter_map(|file| keys.take(&file.key)).collect()
             }
+            _ => return None,
         }
-        entry
-    }
-
-    /// Returns the queries that wrote the managed tables.
-    pub(crate) fn list_table_query_ids(&self) -> HashSet<String> {
-        self.relations
-            .values()
-            .filter_map(|relation| relation.definition.get_query_id())
-            .map(String::from)
-            .collect()
+        Some(state)
     }
 }

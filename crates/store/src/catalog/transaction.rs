@@ -9,33 +9,34 @@ use std::sync::Arc;
 use plimsoll_protocol::{Error, Result, error};
 
 use crate::collection::claims::Claim;
-use crate::{Catalog, Change, Relation, Store};
+use crate::{Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, Store};
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
 
 struct Step {
     plan_changes: Box<PlanChanges>,
     changes: Vec<Change>,
-    /// For each of `changes`, the entry that it replaced.
-    replaced: Vec<Change>,
+    /// For each of `changes`, the state that it overwrote.
+    overwritten: Vec<Option<Change>>,
 }
 
-/// The query that wrote an uncommitted table stays pending for as long as its step exists.
+/// The query that wrote uncommitted files stays pending for as long as its step exists.
 impl Claim for Step {
-    fn list_query_ids(&self, _: &Catalog) -> Vec<String> {
-        let get_query_id = |change: &Change| match change {
-            Change::SetPending { query_id, .. } => Some(query_id.clone()),
+    fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
+        claims.query_ids.extend(self.changes.iter().filter_map(|change| match change {
+            Change::EndWrite { query_id, .. } => Some(query_id.clone()),
             _ => None,
-        };
-        self.changes.iter().filter_map(get_query_id).collect()
+        }));
     }
 }
 
 impl Step {
     /// Returns the changes, provided that on `catalog` the statement has the effect that its client has seen.
     fn validate_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
-        if let Some(entry) = self.replaced.iter().find(|entry| catalog.get_entry(entry) != **entry) {
-            return Err(build_conflict_error(describe_conflict(entry)));
+        for (change, overwritten) in self.changes.iter().zip(&self.overwritten) {
+            if catalog.get_overwritten_state(change) != *overwritten {
+                return Err(build_conflict_error(describe_conflict(change)));
+            }
         }
         let changes = (self.plan_changes)(catalog).map_err(build_conflict_error)?;
         match changes.iter().find(|change| !self.changes.contains(change)) {
@@ -47,11 +48,12 @@ impl Step {
 
 fn describe_conflict(change: &Change) -> String {
     match change {
-        Change::SetRelation { name, .. } => format!("another transaction has changed relation \"{name}\""),
-        Change::SetUser { name, .. } => format!("another transaction has changed user \"{name}\""),
-        Change::SetPending { query_id, .. } => {
-            format!("the files of query {query_id} were collected while the coordinator was unresponsive")
+        Change::SetSchema { name, .. } => format!("another transaction has changed schema \"{name}\""),
+        Change::SetRelation { key, .. } => {
+            format!("another transaction has changed relation \"{}\"", key.name)
         }
+        Change::SetUser { name, .. } => format!("another transaction has changed user \"{name}\""),
+        _ => "another transaction has changed a table that this one writes".into(),
     }
 }
 
@@ -63,7 +65,9 @@ fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
 pub struct CatalogTransaction {
     steps: Vec<Arc<Step>>,
     /// The committed definition of each relation when the transaction first read it.
-    read_relations: BTreeMap<String, Arc<Relation>>,
+    read_relations: BTreeMap<RelationKey, Arc<Relation>>,
+    /// The same for the files of each table, with its name.
+    read_files: BTreeMap<RelationId, (String, DataFiles)>,
 }
 
 impl CatalogTransaction {
@@ -82,11 +86,11 @@ impl CatalogTransaction {
         let catalog = self.overlay_changes(store.get_cached_catalog());
         let changes = plan_changes(&catalog)?;
         if !changes.is_empty() {
-            let replaced = changes.iter().map(|change| catalog.get_entry(change)).collect();
+            let overwritten = changes.iter().map(|change| catalog.get_overwritten_state(change)).collect();
             self.steps.push(store.register_claim(Step {
                 plan_changes: Box::new(plan_changes),
                 changes,
-                replaced,
+                overwritten,
             }));
         }
         Ok(())
@@ -100,11 +104,16 @@ impl CatalogTransaction {
         self.steps.truncate(step_count);
     }
 
-    /// Notes that a statement reads `relation`. The transaction may then replace or drop only that definition,
-    /// since it would otherwise discard rows that it has not seen.
-    pub fn record_read(&mut self, name: &str, relation: &Arc<Relation>) {
-        if !self.has_changed_relation(name) {
-            self.read_relations.entry(name.into()).or_insert_with(|| relation.clone());
+    /// Notes that a statement on the catalog `committed` reads `relation`. The transaction may then replace, drop or empty
+    /// it only in that state, since it would otherwise discard rows that it has not seen.
+    pub fn record_read(&mut self, committed: &Catalog, key: &RelationKey, relation: &Arc<Relation>) {
+        if !self.has_changed_relation(key) {
+            self.read_relations.entry(key.clone()).or_insert_with(|| relation.clone());
+        }
+        if !self.has_removed_all_files(relation.id) {
+            self.read_files
+                .entry(relation.id)
+                .or_insert_with(|| (key.name.clone(), committed.get_files(relation.id)));
         }
     }
 
@@ -112,12 +121,16 @@ impl CatalogTransaction {
     ///
     /// If `is_single_statement`, no later statement has seen its changes, so it runs as if it had started now.
     pub fn plan_commit(&self, committed: &Catalog, is_single_statement: bool) -> Result<Vec<Change>> {
-        for (name, relation) in &self.read_relations {
-            if committed.relations.get(name) != Some(relation) && self.has_changed_relation(name) {
-                let cause =
-                    format!("another transaction has changed relation \"{name}\" since this one read it");
-                return Err(build_conflict_error(cause));
-            }
+        let changed_relations = self.read_relations.iter().filter_map(|(key, relation)| {
+            (committed.get_relation(key) != Some(relation) && self.has_changed_relation(key))
+                .then_some(&key.name)
+        });
+        let changed_tables = self.read_files.iter().filter_map(|(&id, (name, files))| {
+            (committed.get_files(id) != *files && self.has_removed_all_files(id)).then_some(name)
+        });
+        if let Some(name) = changed_relations.chain(changed_tables).next() {
+            let cause = format!("another transaction has changed relation \"{name}\" since this one read it");
+            return Err(build_conflict_error(cause));
         }
         let (mut catalog, mut all_changes) = (committed.clone(), Vec::new());
         for step in &self.steps {
@@ -135,8 +148,12 @@ impl CatalogTransaction {
         self.steps.iter().flat_map(|step| &step.changes)
     }
 
-    fn has_changed_relation(&self, relation_name: &str) -> bool {
+    fn has_changed_relation(&self, relation_key: &RelationKey) -> bool {
         self.list_changes()
-            .any(|change| matches!(change, Change::SetRelation { name, .. } if name == relation_name))
+            .any(|change| matches!(change, Change::SetRelation { key, .. } if key == relation_key))
+    }
+
+    fn has_removed_all_files(&self, relation_id: RelationId) -> bool {
+        self.list_changes().any(|change| *change == Change::RemoveAllFiles { relation_id })
     }
 }

@@ -3,7 +3,7 @@
 //! A full store refuses an activity. In a directory, its coordinator then sets the modification times of the old one, and of the
 //! directories of the files that it still needs. That takes no space.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::time::SystemTime;
@@ -18,8 +18,8 @@ use crate::history::records::Records;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
 use crate::objects::{Marker, skip_missing};
-use crate::results::part_file::get_attempt_prefix;
-use crate::{QueryRecord, Store};
+use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
+use crate::{Claims, QueryRecord, RelationId, Store};
 
 #[derive(Clone, Debug, Default)]
 pub struct Activity {
@@ -27,10 +27,8 @@ pub struct Activity {
     pub live_queries: Vec<QueryRecord>,
     /// The final records of queries that were live in the previous write, and may not be in the history yet.
     pub ended_queries: Vec<QueryRecord>,
-    /// The ended queries whose tables are in open transactions.
-    pub uncommitted_queries: Vec<QueryRecord>,
-    /// From [`Store::list_claimed_query_ids`].
-    pub claimed_query_ids: BTreeSet<String>,
+    /// From [`Store::list_claims`].
+    pub claims: Claims,
     /// The live queries whose effect is not their result, but a file or a change of the catalog.
     pub writing_query_ids: BTreeSet<String>,
 }
@@ -40,14 +38,14 @@ pub(crate) struct StoredActivity {
     /// Makes each write differ from the last. It is only compared for equality.
     #[serde(rename = "written_at")]
     pub nonce: u64,
-    /// The live queries, and then the uncommitted ones: an earlier build keeps only the files of what is listed here.
-    queries: Vec<QueryRecord>,
-    #[serde(default)]
-    uncommitted_count: usize,
+    #[serde(rename = "queries")]
+    pub live_queries: Vec<QueryRecord>,
     #[serde(default)]
     pub ended_queries: Vec<QueryRecord>,
     #[serde(default)]
     pub claimed_query_ids: BTreeSet<String>,
+    #[serde(default)]
+    pub claimed_table_versions: BTreeMap<RelationId, u64>,
     #[serde(default)]
     pub writing_query_ids: BTreeSet<String>,
 }
@@ -56,46 +54,49 @@ impl Document for StoredActivity {
     const KIND: &'static str = Records::KIND;
 }
 
-impl StoredActivity {
-    pub fn get_live_queries(&self) -> &[QueryRecord] {
-        &self.queries[..self.queries.len().saturating_sub(self.uncommitted_count)]
-    }
-}
-
 impl Store {
     /// Collectors keep the files of all queries in `activity` for as long as it is renewed.
     pub async fn write_activity(&self, coordinator_id: u64, activity: Activity) -> Result<()> {
         let key = format!("{ACTIVITY_PREFIX}/{coordinator_id:016x}");
         let stored = StoredActivity {
             nonce: rand::random(),
-            uncommitted_count: activity.uncommitted_queries.len(),
-            queries: [activity.live_queries, activity.uncommitted_queries].concat(),
+            live_queries: activity.live_queries,
             ended_queries: activity.ended_queries,
-            claimed_query_ids: activity.claimed_query_ids,
+            claimed_query_ids: activity.claims.query_ids.clone(),
+            claimed_table_versions: activity.claims.table_versions.clone(),
             writing_query_ids: activity.writing_query_ids,
         };
-        if stored.queries.is_empty() && stored.ended_queries.is_empty() && stored.claimed_query_ids.is_empty()
+        if stored.live_queries.is_empty()
+            && stored.ended_queries.is_empty()
+            && activity.claims == Claims::default()
         {
             return self.delete_object(&key).await;
         }
         let outcome = self.overwrite_document(&key, &stored).await;
         if self.directory.is_some() && outcome.as_ref().is_err_and(is_store_full) {
-            self.renew_modification_times(&key, &stored).await?;
+            self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
         }
         outcome
     }
 
-    async fn renew_modification_times(&self, key: &str, activity: &StoredActivity) -> Result<()> {
+    async fn renew_modification_times(
+        &self,
+        key: &str,
+        live_queries: &[QueryRecord],
+        claims: &Claims,
+    ) -> Result<()> {
+        let (mut query_ids, catalog) = (claims.query_ids.clone(), self.get_cached_catalog());
+        query_ids.extend(live_queries.iter().map(|query| query.query_id.clone()));
+        for (key, _) in catalog.removed_files.iter().filter(|(_, removal)| claims.includes_file(removal)) {
+            query_ids.extend(parse_attempt_id(key).map(|attempt_id| attempt_id.query_id.to_string()));
+        }
         let set_time = |path: &Path| {
             skip_missing(File::open(path).and_then(|file| file.set_modified(SystemTime::now()))).map(drop)
         };
         self.access_directory(key, set_time).await?;
         for target in [ResultTarget::Client, ResultTarget::Table] {
             for attempt_id in self.list_attempts(target).await? {
-                let query_id = attempt_id.query_id.to_string();
-                if activity.claimed_query_ids.contains(&query_id)
-                    || activity.queries.iter().any(|query| query.query_id == query_id)
-                {
+                if query_ids.contains(&attempt_id.query_id.to_string()) {
                     self.access_directory(&get_attempt_prefix(target, attempt_id), set_time).await?;
                 }
             }
@@ -117,7 +118,7 @@ impl Store {
         for object in self.list_objects(ACTIVITY_PREFIX).await? {
             let activity = self.read_document::<StoredActivity>(object.location.as_ref()).await;
             let activity = skip_unreadable(activity)?.flatten();
-            queries.extend(activity.iter().flat_map(StoredActivity::get_live_queries).cloned());
+            queries.extend(activity.into_iter().flat_map(|activity| activity.live_queries));
         }
         Ok(queries)
     }

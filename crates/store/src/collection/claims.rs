@@ -3,36 +3,58 @@
 //! Taking a claim costs no request. A coordinator writes its claims with its activity, at most once a second, and
 //! collectors wait for the orphan timeout before they delete what is unclaimed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use crate::{Catalog, Manifest, Relation, Store};
+use crate::catalog::model::FileRemoval;
+use crate::{Catalog, Manifest, RelationId, Store};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claims {
+    /// The queries whose results are being read, or whose files are in an open transaction.
+    pub query_ids: BTreeSet<String>,
+    /// The oldest version of the catalog at which each table is being read. Its size does not grow with the files.
+    pub table_versions: BTreeMap<RelationId, u64>,
+}
+
+impl Claims {
+    pub(crate) fn add_table(&mut self, relation_id: RelationId, version: u64) {
+        let oldest_version = self.table_versions.entry(relation_id).or_insert(version);
+        *oldest_version = version.min(*oldest_version);
+    }
+
+    pub(crate) fn includes_file(&self, removal: &FileRemoval) -> bool {
+        self.table_versions.get(&removal.relation_id).is_some_and(|&version| version < removal.version)
+    }
+}
 
 pub(crate) trait Claim: Send + Sync {
-    /// Returns the queries whose files must stay. `newest` is the newest catalog that this process has seen.
-    fn list_query_ids(&self, newest: &Catalog) -> Vec<String>;
+    /// `newest` is the newest catalog that this process has seen.
+    fn add_claims(&self, claims: &mut Claims, newest: &Catalog);
 }
 
 /// Whoever reads a result holds its manifest. If that holds every part, the store is no longer needed.
 impl Claim for Manifest {
-    fn list_query_ids(&self, _: &Catalog) -> Vec<String> {
-        let has_files = self.parts.iter().any(|part| part.inline_content.is_none());
-        has_files.then(|| self.attempt_id.query_id.to_string()).into_iter().collect()
+    fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
+        if self.parts.iter().any(|part| part.inline_content.is_none()) {
+            claims.query_ids.insert(self.attempt_id.query_id.to_string());
+        }
     }
 }
 
-/// Keeps the files of the managed tables that one statement reads, even if they are dropped or replaced.
+/// Keeps the files of the managed tables that one statement reads, even if later commits remove them.
 pub struct TableClaim {
+    version: u64,
     /// While the statement is being planned, it may yet open any table of this catalog.
     catalog: Mutex<Option<Arc<Catalog>>>,
-    opened_query_ids: Mutex<Vec<String>>,
+    opened_ids: Mutex<Vec<RelationId>>,
 }
 
 impl TableClaim {
-    pub fn add_table(&self, relation: &Relation) {
-        self.opened_query_ids.lock().extend(relation.definition.get_query_id().map(String::from));
+    pub fn add_table(&self, relation_id: RelationId) {
+        self.opened_ids.lock().push(relation_id);
     }
 
     /// Narrows the claim to the tables that were passed to [`Self::add_table`].
@@ -42,14 +64,11 @@ impl TableClaim {
 }
 
 impl Claim for TableClaim {
-    fn list_query_ids(&self, newest: &Catalog) -> Vec<String> {
+    fn add_claims(&self, claims: &mut Claims, newest: &Catalog) {
         let catalog = self.catalog.lock().clone();
-        let relations = catalog.iter().flat_map(|catalog| &catalog.relations);
-        relations
-            .filter(|(name, relation)| newest.relations.get(*name) != Some(relation))
-            .filter_map(|(_, relation)| relation.definition.get_query_id().map(String::from))
-            .chain(self.opened_query_ids.lock().clone())
-            .collect()
+        let tables = catalog.iter().flat_map(|catalog| &catalog.files);
+        let changed_ids = tables.filter(|(id, files)| newest.files.get(id) != Some(files)).map(|(&id, _)| id);
+        changed_ids.chain(self.opened_ids.lock().clone()).for_each(|id| claims.add_table(id, self.version));
     }
 }
 
@@ -57,8 +76,9 @@ impl Store {
     /// Claims every table of `catalog`, until the result is narrowed or dropped.
     pub fn claim_tables(&self, catalog: Arc<Catalog>) -> Arc<TableClaim> {
         self.register_claim(TableClaim {
+            version: catalog.version,
             catalog: Mutex::new(Some(catalog)),
-            opened_query_ids: Mutex::default(),
+            opened_ids: Mutex::default(),
         })
     }
 
@@ -69,11 +89,11 @@ impl Store {
         claim
     }
 
-    /// Returns the queries whose files this process is reading, or holds in an open transaction.
-    pub fn list_claimed_query_ids(&self) -> BTreeSet<String> {
-        let mut claims = Vec::new();
-        self.claims.lock().retain(|claim| claim.upgrade().map(|claim| claims.push(claim)).is_some());
-        let newest = self.get_cached_catalog();
-        claims.iter().flat_map(|claim| claim.list_query_ids(&newest)).collect()
+    pub fn list_claims(&self) -> Claims {
+        let mut holders = Vec::new();
+        self.claims.lock().retain(|claim| claim.upgrade().map(|claim| holders.push(claim)).is_some());
+        let (mut claims, newest) = (Claims::default(), self.get_cached_catalog());
+        holders.iter().for_each(|holder| holder.add_claims(&mut claims, &newest));
+        claims
     }
 }

@@ -24,14 +24,11 @@ use crate::objects::clock::is_expired;
 use crate::objects::document::skip_unreadable;
 use crate::objects::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
 use crate::results::part_file::get_attempt_prefix;
-use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
+use crate::{Catalog, Change, Claims, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An orphan timeout takes at least this many passes, so that one pass that the store delays cannot end it.
 const MIN_ORPHAN_PASS_COUNT: u32 = 4;
-/// A pending table without files takes no space, and its query may only be queued on a paused coordinator. The catalog
-/// may also be half restored, and a commit would fork it.
-const EMPTY_TABLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For how long a query that was reported as lost may be found to have gone on, and among how many recent records.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const RESUMPTION_RECORD_COUNT: usize = 32;
@@ -62,10 +59,10 @@ pub struct Retention {
 }
 
 pub struct Collector {
-    store: Store,
+    pub(super) store: Store,
     retention: Retention,
     /// For how long each query or object that may be abandoned has been seen in its present state.
-    candidate_ages: HashMap<String, Duration>,
+    pub(super) candidate_ages: HashMap<String, Duration>,
     /// Those of the unclaimed attempts' directories.
     modification_times: HashMap<AttemptId, SystemTime>,
     previous_pass_time: Instant,
@@ -74,6 +71,8 @@ pub struct Collector {
     /// Since when each published attempt whose manifest has expired has gone unclaimed. Unlike `candidate_ages`,
     /// this also runs while the store refuses writes, so that a full store frees space.
     expired: HashMap<AttemptId, Instant>,
+    /// The removed files that this collector has deleted from directories that still have others.
+    pub(super) deleted_keys: HashSet<String>,
     next_expiry: Instant,
     was_unwritable: bool,
     /// When each query was reported as lost that its coordinator may still complete, and where its timeline then ended.
@@ -84,22 +83,21 @@ pub struct Collector {
 }
 
 /// What one pass knows.
-struct Pass {
+pub(super) struct Pass {
     live_query_ids: HashSet<String>,
-    /// The queries whose files are being read, or are in an open transaction.
-    claimed_query_ids: HashSet<String>,
+    pub(super) claims: Claims,
     previous_ages: HashMap<String, Duration>,
     previous_times: HashMap<AttemptId, SystemTime>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
     /// The same for claims, and for the files that nothing needs. It also counts while the store is
     /// full, since those files would free it.
-    dropped_elapsed: Duration,
+    pub(super) dropped_elapsed: Duration,
 }
 
 impl Pass {
-    fn is_needed(&self, query_id: &str) -> bool {
-        self.live_query_ids.contains(query_id) || self.claimed_query_ids.contains(query_id)
+    pub(super) fn is_needed(&self, query_id: &str) -> bool {
+        self.live_query_ids.contains(query_id) || self.claims.query_ids.contains(query_id)
     }
 }
 
@@ -113,6 +111,7 @@ impl Collector {
             previous_pass_time: Instant::now(),
             published: HashSet::new(),
             expired: HashMap::new(),
+            deleted_keys: HashSet::new(),
             next_expiry: Instant::now(),
             was_unwritable: false,
             resumable_ids: HashMap::new(),
@@ -131,7 +130,7 @@ impl Collector {
         let (elapsed, dropped_elapsed) = self.measure_writable_time().await;
         let pass = Pass {
             live_query_ids,
-            claimed_query_ids: self.store.list_claimed_query_ids().into_iter().collect(),
+            claims: self.store.list_claims(),
             previous_ages: std::mem::take(&mut self.candidate_ages),
             previous_times: std::mem::take(&mut self.modification_times),
             elapsed,
@@ -169,7 +168,7 @@ impl Collector {
             }
             Err(error) => tracing::warn!("cannot read the history: {error}"),
         }
-        if is_expiry_due && let Err(error) = self.write_checkpoint().await {
+        if is_expiry_due && let Err(error) = self.store.write_checkpoint(&self.deleted_keys).await {
             tracing::warn!("cannot write the catalog's checkpoint: {error}");
         }
         if is_expiry_due && let Err(error) = self.store.refill_reserve().await {
@@ -205,7 +204,7 @@ impl Collector {
     async fn verify_catalog(&self, is_checkpoint_due: bool) -> Result<()> {
         let is_loss_known = self.store.catalog_error.lock().is_some();
         match is_loss_known || is_checkpoint_due {
-            true => self.store.verify_catalog().await,
+            true => self.store.verify_log(false).await,
             false => self.store.verify_log_end(&self.store.get_cached_catalog()).await.map(drop),
         }
     }
@@ -215,13 +214,13 @@ impl Collector {
     }
 
     /// Returns whether the age has reached the orphan timeout.
-    fn advance_age(&mut self, pass: &Pass, name: String, elapsed: Duration) -> bool {
+    pub(super) fn advance_age(&mut self, pass: &Pass, name: String, elapsed: Duration) -> bool {
         let age = pass.previous_ages.get(&name).map_or(Duration::ZERO, |age| *age + elapsed);
         self.candidate_ages.insert(name, age);
         age >= self.retention.orphan_timeout
     }
 
-    fn is_orphan(&mut self, pass: &Pass, query_id: String) -> bool {
+    pub(super) fn is_orphan(&mut self, pass: &Pass, query_id: String) -> bool {
         !pass.is_needed(&query_id) && self.advance_age(pass, query_id, pass.dropped_elapsed)
     }
 
@@ -237,7 +236,7 @@ impl Collector {
                 continue;
             };
             let Some(activity) = activity else { continue };
-            let mut queries = activity.get_live_queries().to_vec();
+            let mut queries = activity.live_queries;
             let modification_time = self.store.read_modification_time(key).await?;
             if !self.is_abandoned(pass, format!("{key}@{}@{modification_time:?}", activity.nonce)) {
                 for query in queries.iter().filter(|query| self.restored_ids.remove(&query.query_id)) {
@@ -253,7 +252,10 @@ impl Collector {
                     pass.dropped_elapsed,
                 ) {
                     pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
-                    pass.claimed_query_ids.extend(activity.claimed_query_ids);
+                    pass.claims.query_ids.extend(activity.claimed_query_ids);
+                    for (relation_id, version) in activity.claimed_table_versions {
+                        pass.claims.add_table(relation_id, version);
+                    }
                 }
                 continue;
             }
@@ -299,10 +301,10 @@ impl Collector {
                 self.end_pending_query(query_id).await?,
             )
         };
-        let has_succeeded = if catalog.end_versions.contains_key(query_id)
+        let has_succeeded = if catalog.ended_writes.contains_key(query_id)
             || catalog.pending_query_ids.contains(query_id)
         {
-            self.store.has_committed_table(&catalog, query_id).await?
+            catalog.has_committed_write(query_id)
         } else if is_writing {
             return Ok(Some(build_lost_error(
                 ErrorKind::CommitOutcomeUnknown,
@@ -331,19 +333,12 @@ impl Collector {
         Ok(records)
     }
 
-    async fn end_pending_query(&self, query_id: &str) -> Result<Arc<Catalog>> {
+    pub(super) async fn end_pending_query(&self, query_id: &str) -> Result<Arc<Catalog>> {
         let plan_changes = |catalog: &Catalog| {
             let query_id = catalog.pending_query_ids.get(query_id).cloned();
-            Ok(Vec::from_iter(query_id.map(|query_id| Change::SetPending { query_id, is_pending: false })))
+            Ok(Vec::from_iter(query_id.map(|query_id| Change::EndWrite { query_id, is_committed: false })))
         };
         self.store.update_catalog(plan_changes).await
-    }
-
-    async fn write_checkpoint(&self) -> Result<()> {
-        let listed_version = self.store.get_cached_catalog().version;
-        let attempts = self.store.list_attempts(ResultTarget::Table).await?;
-        let query_ids = attempts.iter().map(|attempt_id| attempt_id.query_id.to_string()).collect();
-        self.store.write_checkpoint(query_ids, listed_version).await
     }
 
     async fn expire_objects(&mut self, pass: &Pass) -> Result<()> {
@@ -385,7 +380,7 @@ impl Collector {
 
     /// Counts each of `attempts` as claimed whose directory has another modification time than in the previous pass.
     /// That is how a coordinator renews a claim in a full store.
-    async fn add_renewed_claims(
+    pub(super) async fn add_renewed_claims(
         &mut self,
         pass: &mut Pass,
         target: ResultTarget,
@@ -399,7 +394,7 @@ impl Collector {
             {
                 self.modification_times.insert(attempt_id, time);
                 if pass.previous_times.get(&attempt_id).is_some_and(|previous| *previous != time) {
-                    pass.claimed_query_ids.insert(query_id);
+                    pass.claims.query_ids.insert(query_id);
                 }
             }
         }
@@ -447,53 +442,5 @@ impl Collector {
             }
         }
         Ok(())
-    }
-
-    async fn collect_tables(&mut self, pass: &mut Pass) -> Result<()> {
-        let attempts = self.store.list_attempts(ResultTarget::Table).await?;
-        let catalog = self.store.read_catalog().await?;
-        let (table_query_ids, mut unreferenced) = (catalog.list_table_query_ids(), attempts.clone());
-        unreferenced.retain(|attempt_id| !table_query_ids.contains(&attempt_id.query_id.to_string()));
-        self.add_renewed_claims(pass, ResultTarget::Table, unreferenced).await;
-        for query_id in catalog.pending_query_ids.clone() {
-            let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
-            let own_attempts =
-                attempts.iter().filter(|attempt_id| attempt_id.query_id.to_string() == query_id);
-            let prefixes =
-                Vec::from_iter(own_attempts.map(|&id| get_attempt_prefix(ResultTarget::Table, id)));
-            let is_orphan = self.is_orphan(pass, query_id.clone())
-                && (!prefixes.is_empty() || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
-            if (outcome == Some(Outcome::Aborted) || is_orphan)
-                && self.store.make_room_for_orphan(&prefixes).await.is_ok()
-            {
-                self.end_pending_query(&query_id).await?;
-            }
-        }
-        let catalog = self.store.get_cached_catalog();
-        let definitions = catalog.relations.values().map(|relation| &relation.definition);
-        let referenced: HashSet<_> = definitions.filter_map(Definition::get_managed_directory).collect();
-        for attempt_id in attempts {
-            let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
-            let query_id = attempt_id.query_id.to_string();
-            // Within the timeout, a statement that saw the table before it was dropped has written its claim.
-            // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
-            if !referenced.contains(directory.as_str())
-                && !pass.is_needed(&query_id)
-                && self.advance_age(pass, directory.clone(), pass.dropped_elapsed)
-                && catalog.end_versions.contains_key(&query_id)
-            {
-                self.store.delete_directory(&directory).await?;
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Definition {
-    fn get_managed_directory(&self) -> Option<&str> {
-        match self {
-            Self::Managed { directory, .. } => Some(directory),
-            _ => None,
-        }
     }
 }

@@ -5,3 +5,4 @@ pub(crate) mod claims;
 pub(crate) mod collector;
 pub(crate) mod reserve;
 pub(crate) mod staging;
+mod table_files;

@@ -7,16 +7,23 @@ use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// That of the store as a whole, and of its catalog.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 
-pub(crate) trait Document: Serialize + DeserializeOwned {
+pub(crate) trait Document: DeserializeOwned {
     const KIND: &'static str;
+    /// The format in which this kind last changed.
+    const VERSION: u32 = 1;
+    const MIN_VERSION: u32 = Self::VERSION;
 
-    fn encode(&self) -> Result<Bytes> {
+    fn encode(&self) -> Result<Bytes>
+    where
+        Self: Serialize,
+    {
         let json = serde_json::to_string(self)
             .map_err(|source| error!(Internal, "cannot encode a {}: {source}", Self::KIND))?;
         let checksum = crc_fast::crc64_nvme(json.as_bytes());
-        Ok(format!("plimsoll {} {FORMAT_VERSION} {checksum:016x}\n{json}", Self::KIND).into())
+        Ok(format!("plimsoll {} {} {checksum:016x}\n{json}", Self::KIND, Self::VERSION).into())
     }
 
     fn decode(content: &[u8], key: &str) -> Result<Self> {
@@ -29,10 +36,11 @@ pub(crate) trait Document: Serialize + DeserializeOwned {
             .strip_prefix(&format!("plimsoll {} ", Self::KIND))
             .and_then(|fields| fields.split_once(' '))
             .ok_or_else(|| build_error("its header is invalid"))?;
-        if version != FORMAT_VERSION.to_string() {
+        if !version.parse().is_ok_and(|version| (Self::MIN_VERSION..=Self::VERSION).contains(&version)) {
             bail!(
                 Unsupported,
-                "store object {key} has format version {version}, and this build reads version {FORMAT_VERSION}"
+                "store object {key} has format version {version}, and this build reads version {}",
+                Self::VERSION
             );
         }
         if u64::from_str_radix(checksum, 16) != Ok(crc_fast::crc64_nvme(json.as_bytes())) {
@@ -40,6 +48,10 @@ pub(crate) trait Document: Serialize + DeserializeOwned {
         }
         serde_json::from_str(json).map_err(|source| build_error(&source.to_string()))
     }
+}
+
+pub(crate) fn has_version(content: &[u8], version: u32) -> bool {
+    content.split(|&byte| byte == b' ').nth(2) == Some(version.to_string().as_bytes())
 }
 
 /// Returns `None` for a document that is corrupted or from a newer build, where the caller can do without it.

@@ -4,6 +4,7 @@ pub(crate) mod boundary;
 pub(crate) mod clock;
 pub(crate) mod commit;
 pub(crate) mod document;
+pub(crate) mod format;
 pub(crate) mod layout;
 
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
@@ -23,18 +24,15 @@ use parking_lot::Mutex;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, check_mount, check_new_store_mount, limit_file_request, limit_running_time,
-    normalize_url, replace_recorded_mounts, sleep_while_running,
+    Fetcher, Location, Storage, limit_file_request, limit_running_time, normalize_url, sleep_while_running,
 };
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::collection::claims::Claim;
-use crate::collection::reserve::is_store_full;
-use crate::objects::document::{Document, FORMAT_VERSION};
-use crate::objects::layout::{
-    EXPORT_PREFIX, FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX, list_reserved_names,
-};
+use crate::objects::document::Document;
+use crate::objects::layout::{FORMAT_KEY, PROBE_KEY};
 use crate::results::part_upload::UploadQueue;
 use crate::{Catalog, commit_content};
 
@@ -54,8 +52,8 @@ pub struct Store {
     pub(crate) url: Arc<str>,
     /// The store's directory, unless it is a bucket.
     pub(crate) directory: Option<PathBuf>,
-    /// Set once this process has found or created `format`.
-    is_initialized: Arc<AtomicBool>,
+    /// Set once this process has found `format`.
+    is_attached: Arc<AtomicBool>,
     pub(crate) upload_queue: Arc<UploadQueue>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
@@ -71,7 +69,7 @@ pub struct Store {
     pub(crate) clock_reading: Arc<Mutex<Option<(SystemTime, Instant)>>>,
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Marker {}
 
 impl Document for Marker {
@@ -88,7 +86,7 @@ impl Store {
             directory: url.strip_prefix("file://").map(PathBuf::from),
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
-            is_initialized: Arc::default(),
+            is_attached: Arc::default(),
             upload_queue: Arc::default(),
             fetcher: Arc::default(),
             part_read_permits: Arc::new(Semaphore::new(crate::results::reader::READ_PERMIT_COUNT)),
@@ -105,52 +103,13 @@ impl Store {
         &self.url
     }
 
-    pub fn get_storage(&self) -> &Storage {
-        &self.storage
+    /// Returns `None` for a bucket.
+    pub fn get_directory(&self) -> Option<&std::path::Path> {
+        self.directory.as_deref()
     }
 
-    /// Initializes an empty store, and checks its format version and that it honours conditional create.
-    pub async fn initialize_and_verify_format(&self) -> Result<()> {
-        let key = FORMAT_KEY;
-        if let Some(directory) = &self.directory {
-            if !directory.join(key).exists() {
-                let own_names = Vec::from_iter(list_reserved_names().chain([EXPORT_PREFIX]));
-                check_new_store_mount(directory, &own_names)
-            } else {
-                // A backup may have been restored to the local disk, in place of a file system that was lost.
-                if self.is_certain_backup().await? {
-                    replace_recorded_mounts(directory);
-                }
-                check_mount(directory)
-            }
-            .map_err(|source| self.build_error(key, source))?;
-            // It holds every user's results, and the password hashes.
-            for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
-                let path = directory.join(prefix);
-                let creation = tokio::fs::DirBuilder::new().recursive(true).mode(0o700).create(path).await;
-                creation.map_err(|source| self.build_error(key, source))?;
-            }
-        }
-        if self.read_document::<Marker>(key).await?.is_none() {
-            self.put_new(key, Marker {}.encode()?).await?;
-        }
-        self.sync_directory(key).await?;
-        self.read_document::<Marker>(key).await?;
-        self.is_initialized.store(true, Relaxed);
-        match self.put_new(key, Marker {}.encode()?).await {
-            Ok(false) => Ok(()),
-            // Only a running coordinator can free space.
-            Err(error) if is_store_full(&error) => {
-                tracing::warn!("the store is full: {error}");
-                Ok(())
-            }
-            Err(error) => Err(error),
-            Ok(true) => bail!(
-                Unsupported,
-                "store {} overwrote an object despite If-None-Match; format {FORMAT_VERSION} needs conditional create",
-                self.url
-            ),
-        }
+    pub fn get_storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Returns whether the store accepts a write now.
@@ -158,7 +117,11 @@ impl Store {
         self.overwrite_document(PROBE_KEY, &Marker {}).await.is_ok()
     }
 
-    pub(crate) async fn overwrite_document(&self, key: &str, document: &impl Document) -> Result<()> {
+    pub(crate) async fn overwrite_document(
+        &self,
+        key: &str,
+        document: &(impl Document + Serialize),
+    ) -> Result<()> {
         self.run_request(key, self.objects.put(&Path::from(key), document.encode()?.into())).await.map(drop)
     }
 
@@ -195,7 +158,11 @@ impl Store {
     }
 
     /// Creates `key` durably unless it exists. Returns the existing document if it differs from `document`.
-    pub(crate) async fn create_document<D: Document>(&self, key: &str, document: &D) -> Result<Option<D>> {
+    pub(crate) async fn create_document<D: Document + Serialize>(
+        &self,
+        key: &str,
+        document: &D,
+    ) -> Result<Option<D>> {
         let content = document.encode()?;
         let read_durably = || async {
             let existing = self.read_object(key).await?;
@@ -327,7 +294,7 @@ impl Store {
 
     /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
     async fn check_attached(&self) -> Result<()> {
-        let Some(directory) = self.directory.as_ref().filter(|_| self.is_initialized.load(Relaxed)) else {
+        let Some(directory) = self.directory.as_ref().filter(|_| self.is_attached.load(Relaxed)) else {
             return Ok(());
         };
         match self.limit_request(FORMAT_KEY, tokio::fs::try_exists(directory.join(FORMAT_KEY))).await? {
@@ -382,13 +349,14 @@ impl Store {
 
     /// Returns whether the object was created.
     pub(crate) async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
-        self.run_request(key, async {
-            match self.objects.put_opts(&Path::from(key), content.into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-                response => response.map(|_| true),
-            }
-        })
-        .await
+        self.run_request(key, self.request_creation(key, content)).await
+    }
+
+    async fn request_creation(&self, key: &str, content: Bytes) -> object_store::Result<bool> {
+        match self.objects.put_opts(&Path::from(key), content.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            response => response.map(|_| true),
+        }
     }
 
     /// Makes the name `key` durable. In a directory, an object is visible before its writer has done so.

@@ -11,7 +11,7 @@ use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 
 use crate::Store;
-use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root};
+use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root, parse_attempt_id};
 
 impl Store {
     /// Deletes the parts of a query that has ended without a call of [`Self::publish`].
@@ -69,11 +69,7 @@ impl Store {
     }
 
     pub(crate) async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {
-        let parse_name = |name: &str| {
-            let (query_id, attempt) = name.split_once('.')?;
-            Some(AttemptId { query_id: query_id.parse().ok()?, attempt: attempt.parse().ok()? })
-        };
         let directories = self.list_directories(get_parts_root(target)).await?;
-        Ok(directories.iter().filter_map(|directory| parse_name(directory.filename()?)).collect())
+        Ok(directories.iter().filter_map(|directory| parse_attempt_id(directory.as_ref())).collect())
     }
 }

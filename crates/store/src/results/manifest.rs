@@ -192,7 +192,7 @@ impl Store {
     pub async fn find_collection_error(&self, target: ResultTarget, query_id: QueryId) -> Option<Error> {
         let is_collected = self.read_outcome(query_id).await.ok()? == Some(Outcome::Aborted)
             || target == ResultTarget::Table
-                && self.read_catalog().await.ok()?.end_versions.contains_key(&query_id.to_string());
+                && self.read_catalog().await.ok()?.ended_writes.contains_key(&query_id.to_string());
         is_collected.then(|| build_collection_error(query_id))
     }
 

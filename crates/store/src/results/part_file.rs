@@ -15,7 +15,6 @@ use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio_util::sync::CancellationToken;
 
 use crate::Store;
-use crate::objects::document::FORMAT_VERSION;
 use crate::objects::layout::{RESULT_PREFIX, TABLE_PREFIX};
 use crate::results::directory_file::{DirectoryFile, MAX_WRITE_BYTES};
 use crate::results::part_upload::StagedPart;
@@ -41,6 +40,12 @@ pub(crate) fn get_attempt_prefix(target: ResultTarget, attempt_id: AttemptId) ->
     format!("{}/{}.{}", get_parts_root(target), attempt_id.query_id, attempt_id.attempt)
 }
 
+/// Returns the attempt of a directory of parts, or of a key in it.
+pub(crate) fn parse_attempt_id(key: &str) -> Option<AttemptId> {
+    let (query_id, attempt) = key.split('/').nth(1)?.split_once('.')?;
+    Some(AttemptId { query_id: query_id.parse().ok()?, attempt: attempt.parse().ok()? })
+}
+
 pub(crate) fn get_part_key(
     target: ResultTarget,
     attempt_id: AttemptId,
@@ -50,9 +55,9 @@ pub(crate) fn get_part_key(
     format!("{}/{}", get_attempt_prefix(target, attempt_id), get_part_name(target, partition, sequence))
 }
 
-pub(crate) fn get_part_name(target: ResultTarget, partition: u32, sequence: u32) -> String {
+fn get_part_name(target: ResultTarget, partition: u32, sequence: u32) -> String {
     let extension = if target == ResultTarget::Table { "parquet" } else { "arrows" };
-    format!("{partition:04}-{sequence:06}.v{FORMAT_VERSION}.{extension}")
+    format!("{partition:04}-{sequence:06}.v1.{extension}")
 }
 
 /// Where one partition's parts go.

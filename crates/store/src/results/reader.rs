@@ -21,10 +21,9 @@ use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::catalog::model::Definition;
 use crate::objects::layout::FORMAT_KEY;
-use crate::results::part_file::{get_attempt_prefix, get_part_key, get_part_name};
-use crate::{Manifest, Outcome, Store};
+use crate::results::part_file::get_part_key;
+use crate::{DataFile, DataFiles, Manifest, Outcome, Store};
 
 /// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.
 const READ_PERMIT_BYTES: u64 = 2 << 20;
@@ -183,8 +182,8 @@ impl Store {
         Ok(reader)
     }
 
-    /// Verifies every file of a new table, saves its block checksums, and returns its definition.
-    pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
+    /// Verifies the files that a query has written for a table, and saves their block checksums.
+    pub async fn verify_table(&self, manifest: &Manifest) -> Result<DataFiles> {
         let verifications = stream::iter(0..manifest.parts.len())
             .map(|index| self.retry_after_outage(move || self.verify_file(manifest, index)));
         let outcome =
@@ -192,7 +191,7 @@ impl Store {
         let query_id = manifest.attempt_id.query_id.to_string();
         if outcome.is_err()
             && let Ok(Ok(catalog)) = timeout(CATALOG_TIMEOUT, self.read_catalog()).await
-            && catalog.end_versions.contains_key(&query_id)
+            && catalog.ended_writes.contains_key(&query_id)
         {
             bail!(
                 SourceChanged,
@@ -200,16 +199,12 @@ impl Store {
             );
         }
         outcome?;
-        let file_sizes = manifest
-            .parts
-            .iter()
-            .map(|part| (get_part_name(manifest.target, part.partition, part.sequence), part.byte_count));
-        Ok(Definition::Managed {
-            directory: get_attempt_prefix(manifest.target, manifest.attempt_id),
-            file_sizes: Some(file_sizes.collect()),
+        let files = manifest.parts.iter().map(|part| DataFile {
+            key: get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence),
+            byte_count: part.byte_count,
             has_checksums: true,
-            variable_scales: Default::default(),
-        })
+        });
+        Ok(Arc::new(files.map(Arc::new).collect()))
     }
 
     /// Calls `verify` again after a storage error, if the store answers within [`OUTAGE_TIMEOUT`] of the first call.

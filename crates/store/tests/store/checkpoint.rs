@@ -1,13 +1,11 @@
 use std::time::Duration;
 
-use super::catalog::{build_end_change, create_table, drop_table};
+use super::catalog::{build_end_change, commit_changes, create_table, drop_table, list_relation_names};
 use super::collector::{FOREVER, collect, list_attempts};
 use super::*;
 
 async fn list_relations_after_restart(directory: &Path) -> Result<Vec<String>> {
-    let store = open_store(directory).await;
-    store.verify_catalog().await?;
-    Ok(store.read_catalog().await?.relations.keys().cloned().collect())
+    Ok(list_relation_names(&start_store(directory).await?.get_cached_catalog()))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -15,7 +13,7 @@ async fn the_checkpoint_and_the_log_cover_each_other() {
     for (damaged_key, is_whole) in [
         ("checkpoint", true),
         ("catalog/00000000000000000001", true),
-        ("catalog/00000000000000000002", false),
+        ("catalog/00000000000000000004", false),
     ] {
         let directory = tempfile::tempdir().unwrap();
         let (store, path) = (open_store(directory.path()).await, directory.path().join(damaged_key));
@@ -42,18 +40,17 @@ async fn files_of_old_queries_are_collected_after_a_checkpoint() {
     create_table(&store, "dropped_after", 2).await;
     create_table(&store, "kept", 3).await;
     drop_table(&store, "dropped_before").await;
-    let last_version = store.update_catalog(|_| Ok(vec![build_end_change(4)])).await.unwrap().version;
-    // The transactions of an earlier release name no parent, so one can be repeated.
-    let json =
-        format!(r#"{{"nonce":0,"changes":[{}]}}"#, serde_json::to_string(&build_end_change(4)).unwrap());
-    let content = format!("plimsoll catalog 1 {:016x}\n{json}", crc_fast::crc64_nvme(json.as_bytes()));
-    for version in last_version + 1..1100 {
-        std::fs::write(directory.path().join(format!("catalog/{version:020}")), &content).unwrap();
-    }
+    let last_version = commit_changes(&store, &[build_end_change(4)]).await.version;
+    let get_path = |version: u64| directory.path().join(format!("catalog/{version:020}"));
+    let last_content = std::fs::read_to_string(get_path(last_version)).unwrap();
+    let last: serde_json::Value = serde_json::from_str(last_content.split_once('\n').unwrap().1).unwrap();
+    // A transaction that has its parent's nonce can be repeated.
+    let json = format!(r#"{{"nonce":{0},"parent_nonce":{0},"changes":{1}}}"#, last["nonce"], last["changes"]);
+    let content = format!("plimsoll catalog 2 {:016x}\n{json}", crc_fast::crc64_nvme(json.as_bytes()));
+    (last_version + 1..1100).for_each(|version| std::fs::write(get_path(version), &content).unwrap());
     collect(&store, FOREVER, FOREVER, &[]).await;
 
     let restarted = open_store(directory.path()).await;
-    restarted.verify_catalog().await.unwrap();
     drop_table(&restarted, "dropped_after").await;
     // A worker of a query that has ended was paused until now.
     write_parts(&store, build_attempt_id(4, 1), ResultTarget::Table, 0, 0..10);

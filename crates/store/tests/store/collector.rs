@@ -4,7 +4,7 @@ use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::result::ResultTarget::{Client, Table};
 use plimsoll_store::{Activity, Change, Collector, Outcome, QueryRecord, Retention};
 
-use super::catalog::{build_table_change, create_table, drop_table};
+use super::catalog::{build_table_change, create_table, drop_table, list_relation_names};
 use super::*;
 
 pub const FOREVER: Duration = Duration::from_secs(1 << 30);
@@ -74,14 +74,10 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
 async fn table_files_go_only_when_the_catalog_excludes_them() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path()).await;
-    let build_pending = |id| Change::SetPending { query_id: QueryId(id).to_string(), is_pending: true };
-    let ended = Change::SetPending { query_id: QueryId(1).to_string(), is_pending: false };
-    let committed = build_table_change("kept", &format!("tables/{}.1", QueryId(1)));
-    store
-        .update_catalog(|_| Ok(vec![ended.clone(), committed.clone(), build_pending(2), build_pending(3)]))
-        .await
-        .unwrap();
-    for query_id in 1..=4 {
+    let build_pending = |id| Change::BeginWrite { query_id: QueryId(id).to_string() };
+    create_table(&store, "kept", 1).await;
+    store.update_catalog(|_| Ok(vec![build_pending(2), build_pending(3)])).await.unwrap();
+    for query_id in 2..=4 {
         let attempt_id = build_attempt_id(query_id, 1);
         publish_parts(&store, attempt_id, Table, write_parts(&store, attempt_id, Table, 0, 0..10))
             .await
@@ -106,7 +102,7 @@ async fn the_outcome_of_a_lost_writing_query_is_not_that_of_its_result() {
     create_table(&store, "kept", 1).await;
     create_table(&store, "dropped", 2).await;
     drop_table(&store, "dropped").await;
-    let begin = Change::SetPending { query_id: QueryId(3).to_string(), is_pending: true };
+    let begin = Change::BeginWrite { query_id: QueryId(3).to_string() };
     store.update_catalog(|_| Ok(vec![begin.clone()])).await.unwrap();
     let writing_query_ids = (1..=4).map(|query_id| QueryId(query_id).to_string()).collect();
     store.write_activity(7, Activity { writing_query_ids, ..build_activity(&[1, 2, 3, 4]) }).await.unwrap();
@@ -148,7 +144,7 @@ async fn a_claim_does_not_expire_while_the_store_refuses_writes() {
         }
         lost_count
     };
-    std::fs::create_dir(&obstacle).unwrap();
+    std::fs::remove_file(&obstacle).and_then(|()| std::fs::create_dir(&obstacle)).unwrap();
     assert_eq!(count_lost_queries(8).await, 0);
     std::fs::remove_dir(&obstacle).unwrap();
     assert_eq!((count_lost_queries(3).await, count_lost_queries(1).await), (0, 1));
@@ -177,16 +173,15 @@ async fn a_running_process_notices_a_lost_catalog_version() {
     for (lost_version, is_reused) in [(1, false), (2, false), (2, true)] {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(directory.path()).await;
-        let create_table = async |store: &Store, name| {
-            store.update_catalog(|_| Ok(vec![build_table_change(name, "")])).await
-        };
+        let create_table =
+            async |store: &Store, name| store.update_catalog(|_| Ok(vec![build_table_change(name)])).await;
         create_table(&store, "a").await.unwrap();
         create_table(&store, "b").await.unwrap();
         let key = format!("catalog/{lost_version:020}");
         let (path, backup) = (directory.path().join(&key), directory.path().join("backup"));
         std::fs::rename(&path, &backup).unwrap();
         if is_reused {
-            // An earlier release neither reads nor writes the head.
+            // The other process finds no head, and its own write of the head is lost.
             let head_path = directory.path().join("catalog_head");
             std::fs::rename(&head_path, backup.with_extension("head")).unwrap();
             create_table(&open_store(directory.path()).await, "other").await.unwrap();
@@ -204,6 +199,6 @@ async fn a_running_process_notices_a_lost_catalog_version() {
 
         std::fs::rename(&backup, &path).unwrap();
         collector.collect([].into()).await.unwrap();
-        assert!(store.read_catalog().await.unwrap().relations.keys().eq(["a", "b"]));
+        assert_eq!(list_relation_names(&store.read_catalog().await.unwrap()), ["a", "b"]);
     }
 }

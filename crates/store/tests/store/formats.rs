@@ -1,7 +1,7 @@
 //! `tests/fixtures/format-1` was written by the first release of that format. Every later build must read it.
 
 use plimsoll_protocol::ErrorKind;
-use plimsoll_store::{Definition, Outcome, Role};
+use plimsoll_store::{Definition, Outcome, RelationKey, Role};
 
 use super::*;
 
@@ -35,29 +35,30 @@ async fn format_1_is_readable() {
 
     let catalog = store.read_catalog().await.unwrap();
     let definitions: Vec<_> =
-        catalog.relations.values().map(|relation| relation.definition.clone()).collect();
+        catalog.list_relations().map(|(_, relation)| relation.definition.clone()).collect();
     let expected = [
         Definition::External {
             location: "s3://lake/sites".into(),
             columns: vec![("id".into(), "bigint".into())],
             has_column_list: None,
         },
-        Definition::Managed {
-            directory: get_table_directory(&store, &*read_manifest(&store, 3).await).await,
-            file_sizes: None,
-            has_checksums: false,
-            variable_scales: Default::default(),
-        },
+        Definition::from_columns(Vec::new(), Default::default()),
         Definition::View {
             sql: "TABLE managed".into(),
             column_names: vec!["n".into()],
             renamed_columns: vec![],
-            dependencies: vec!["managed".into()],
-            has_standard_names: false,
+            dependencies: vec![RelationKey::in_public_schema("managed")],
             time_zone: None,
         },
     ];
     assert_eq!(definitions, expected);
+    let list_files =
+        |files: DataFiles| Vec::from_iter(files.iter().map(|file| (file.key.clone(), file.byte_count)));
+    let written_files = store.verify_table(&*read_manifest(&store, 3).await).await.unwrap();
+    assert_eq!(
+        list_files(catalog.get_files(catalog::get_table_id(&store, "managed"))),
+        list_files(written_files)
+    );
     assert_eq!((catalog.users["walter"].role, catalog.pending_query_ids.len()), (Role::Writer, 1));
 
     let history = store.read_history(10).await.unwrap();
@@ -68,7 +69,7 @@ async fn format_1_is_readable() {
 #[tokio::test]
 async fn a_newer_format_is_refused_by_name() {
     let directory = copy_fixture();
-    let (store, path) = (open_store(directory.path()).await, directory.path().join("format"));
-    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("store 1 ", "store 2 ")).unwrap();
-    assert!(store.initialize_and_verify_format().await.unwrap_err().message.contains("format version 2"));
+    let path = directory.path().join("format");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("store 1 ", "store 3 ")).unwrap();
+    assert!(start_store(directory.path()).await.err().unwrap().message.contains("format version 3"));
 }

@@ -20,16 +20,34 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, Priority, QueryClass, QueryId};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
 use plimsoll_storage::Storage;
-use plimsoll_store::{Manifest, ResultWriter, Store};
+use plimsoll_store::{Column, DataFiles, Manifest, OutputNaming, RelationConverter, ResultWriter, Store};
 
 const TYPES: [DataType; 2] = [DataType::Int64, DataType::Utf8View];
 
+/// Leaves tables without columns, and views as they are.
+struct IdentityConverter;
+
+impl RelationConverter for IdentityConverter {
+    async fn infer_columns(&self, _: &str, _: &DataFiles) -> Result<Vec<Column>> {
+        Ok(Vec::new())
+    }
+
+    async fn alias_outputs(&self, sql: &str, _: OutputNaming) -> Result<String> {
+        Ok(sql.into())
+    }
+}
+
 /// Each call stands for another process.
-async fn open_store(directory: &Path) -> Store {
+async fn start_store(directory: &Path) -> Result<Store> {
     let storage = Storage::new(tokio::runtime::Handle::current(), || ());
-    let store = Store::open(&storage, directory.to_str().unwrap()).await.unwrap();
-    store.initialize_and_verify_format().await.unwrap();
-    store
+    let store = Store::open(&storage, directory.to_str().unwrap()).await?;
+    store.create_if_absent().await?;
+    store.attach_and_verify().await?;
+    store.load_catalog(&IdentityConverter).await.map(|()| store)
+}
+
+async fn open_store(directory: &Path) -> Store {
+    start_store(directory).await.unwrap()
 }
 
 fn build_attempt_id(query_id: u128, attempt: u32) -> AttemptId {
@@ -123,11 +141,4 @@ fn list_entries(directory: &Path) -> Vec<PathBuf> {
         directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
     entries.sort();
     entries
-}
-
-async fn get_table_directory(store: &Store, manifest: &Manifest) -> String {
-    match store.verify_table(manifest).await {
-        Ok(plimsoll_store::Definition::Managed { directory, .. }) => directory,
-        other => panic!("{other:?}"),
-    }
 }

@@ -126,7 +126,8 @@ async fn a_table_is_written_whole_with_any_memory() {
         write_rows(&writer, 0..200_000).unwrap();
         let manifest =
             publish_parts(&store, attempt_id, Table, finish_parts(&writer).unwrap()).await.unwrap();
-        let mut files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
+        store.verify_table(&manifest).await.unwrap();
+        let mut files = list_entries(&directory.path().join(format!("tables/{}.1", QueryId(1))));
         files.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
         let open_file = |path| {
             let options = ArrowReaderOptions::new().with_schema(build_schema());

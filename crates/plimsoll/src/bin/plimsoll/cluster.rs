@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -11,8 +11,9 @@ use clap::{ArgMatches, Args};
 use futures::future::try_join_all;
 use plimsoll::logging::LogConfig;
 use plimsoll::options::{CONFIG_OPTION, get_variable_name};
-use plimsoll_server::{Coordinator, CoordinatorConfig};
+use plimsoll_server::{Coordinator, CoordinatorConfig, StoreConfig};
 use plimsoll_spill::find_memory_file_system;
+use plimsoll_storage::normalize_url;
 use plimsoll_worker::WorkerConfig;
 use tokio::process::{Child, Command};
 use tokio_util::sync::CancellationToken;
@@ -74,7 +75,7 @@ impl LocalCluster {
     pub async fn bind(matches: &ArgMatches) -> Result<Self> {
         let ClusterOptions { workers, state_dir, coordinator: mut config } =
             clap::FromArgMatches::from_arg_matches(matches)?;
-        config.store.get_or_insert_with(|| state_dir.join("store").display().to_string());
+        create_default_store(&mut config.store, &state_dir).await?;
         config.min_workers = workers.into();
         let coordinator = Coordinator::bind(config).await?;
         let workers = (0..workers).map(|index| {
@@ -100,6 +101,21 @@ impl LocalCluster {
         let supervisors = workers.map(|(index, command)| supervise_worker(index, command, &stop_workers));
         tokio::try_join!(serve, try_join_all(supervisors)).map(drop)
     }
+}
+
+/// Creates the store if it is under `state_directory`, as it is by default.
+async fn create_default_store(store: &mut StoreConfig, state_directory: &Path) -> Result<()> {
+    let state_url = normalize_url(&state_directory.display().to_string())?;
+    let location = store.location.get_or_insert_with(|| state_directory.join("store").display().to_string());
+    if Path::new(&normalize_url(location)?).starts_with(state_url) {
+        // These workers have no cgroups of their own, at whose limits the store's files could get them killed.
+        if let Some(name) = find_memory_file_system(state_directory) {
+            tracing::warn!("--state-dir is on {name}, so the store takes memory, and a reboot loses it");
+            store.allow_memory_store = true;
+        }
+        store.create_store().await?;
+    }
+    Ok(())
 }
 
 fn create_worker_command(

@@ -13,7 +13,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use plimsoll::logging::{COORDINATOR_QUEUE_LENGTH, LogConfig};
 use plimsoll::options::parse_options;
 use plimsoll_budget::CountingAllocator;
-use plimsoll_server::{Coordinator, CoordinatorConfig};
+use plimsoll_server::{Coordinator, CoordinatorConfig, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
@@ -31,6 +31,8 @@ enum Subcommand {
         #[command(flatten)]
         logging: LogConfig,
     },
+    /// Creates a store
+    Init(StoreConfig),
     /// Runs one coordinator
     Coordinator {
         #[command(flatten)]
@@ -90,13 +92,25 @@ async fn run_subcommand() -> anyhow::Result<()> {
         Subcommand::Cluster { logging, .. } => {
             let _log_queue = logging.install_subscriber(COORDINATOR_QUEUE_LENGTH)?;
             let matches = matches.subcommand_matches("cluster").expect("it is the selected subcommand");
-            let shutdown = listen_for_shutdown()?;
-            cluster::LocalCluster::bind(matches).await?.run(shutdown).await
+            let mut shutdown = Box::pin(listen_for_shutdown()?);
+            tokio::select! {
+                cluster = cluster::LocalCluster::bind(matches) => cluster?.run(shutdown).await,
+                () = &mut shutdown => Ok(()),
+            }
+        }
+        Subcommand::Init(config) => {
+            let outcome =
+                if config.create_store().await? { "Created a store" } else { "There is already a store" };
+            println!("{outcome} at {}", config.location.unwrap_or_default());
+            Ok(())
         }
         Subcommand::Coordinator { config, logging } => {
             let _log_queue = logging.install_subscriber(COORDINATOR_QUEUE_LENGTH)?;
-            let shutdown = listen_for_shutdown()?;
-            Ok(Coordinator::bind(config).await?.serve(shutdown).await?)
+            let mut shutdown = Box::pin(listen_for_shutdown()?);
+            tokio::select! {
+                coordinator = Coordinator::bind(config) => Ok(coordinator?.serve(shutdown).await?),
+                () = &mut shutdown => Ok(()),
+            }
         }
         Subcommand::Sql(config) => sql::run_sql(config).await,
         Subcommand::Generate(config) => generate::generate_data(config).await,

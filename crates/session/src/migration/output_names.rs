@@ -1,56 +1,129 @@
-//! The default names of outputs in earlier releases, which the views that they stored keep.
+//! The default names of outputs in earlier releases, which the migration writes into their views as aliases.
 //!
 //! Both named an expression after its catalog macros were expanded. 7eb0671 also gave a cast the name of a cast, typed
 //! literal or CASE inside it, and a CASE the name of such an ELSE.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Select, SelectItem, VisitMut, VisitorMut};
-use plimsoll_planner::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, list_arguments};
+use plimsoll_planner::{
+    DEFAULT_NAME, choose_name, derive_name, derive_type_name, list_arguments, normalize_name,
+};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_store::OutputNaming;
 
+use crate::parser::parse_tree;
 use crate::pg_catalog::is_catalog_relation;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Release {
+enum Release {
     /// 7eb0671.
     First,
     /// 73f8706.
     Second,
 }
 
-/// Gives each output of `query` that has no alias the name that `release` gave it.
-pub fn apply_released_names(query: &mut ast::Query, release: Release) {
+pub fn alias_outputs(sql: &str, naming: OutputNaming) -> Result<String> {
+    let mut query = parse_tree(sql)?;
     let (mut has_relations, mut reads_catalog) = (false, false);
-    _ = ast::visit_relations(query, |name| {
+    _ = ast::visit_relations(&query, |name| {
         has_relations = true;
         reads_catalog |= is_catalog_relation(name);
         ControlFlow::<()>::Continue(())
     });
-    _ = query.visit(&mut Namer { release, translates_types: reads_catalog || !has_relations });
+    let mut column_references = list_column_references(&query);
+    if let OutputNaming::Upgraded { dependent_sql } = &naming {
+        let dependents = dependent_sql.iter().filter_map(|sql| parse_tree(sql).ok());
+        column_references.extend(dependents.flat_map(|dependent| list_column_references(&dependent)));
+    }
+    let translates_types = reads_catalog || !has_relations;
+    let mut aliaser = Aliaser { naming, column_references, translates_types, has_changed: false };
+    _ = query.visit(&mut aliaser);
+    if !aliaser.has_changed {
+        return Ok(sql.into());
+    }
+    let aliased_sql = query.to_string();
+    if parse_tree(&aliased_sql)? != query {
+        bail!(Unsupported, "aliases cannot be added to its text");
+    }
+    Ok(aliased_sql)
+}
+
+fn list_column_references(query: &ast::Query) -> HashSet<String> {
+    let mut names = HashSet::new();
+    _ = ast::visit_expressions(query, |expr| {
+        if matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
+            names.insert(choose_name(expr));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names
+}
+
+struct Aliaser {
+    naming: OutputNaming,
+    /// The columns that the view and its dependents name.
+    column_references: HashSet<String>,
+    translates_types: bool,
+    has_changed: bool,
+}
+
+impl Aliaser {
+    /// Omits wildcards.
+    fn list_names(&self, select: &Select, release: Release) -> Vec<String> {
+        let get_name = |item: &SelectItem| match item {
+            SelectItem::UnnamedExpr(expr) => Some(self.choose_name(expr, release)),
+            SelectItem::ExprWithAlias { alias, .. } => Some(normalize_name(alias)),
+            _ => None,
+        };
+        select.projection.iter().filter_map(get_name).collect()
+    }
+
+    fn choose_name(&self, expr: &Expr, release: Release) -> String {
+        if matches!(expr, Expr::Function(_) | Expr::Identifier(_)) {
+            return choose_name(expr);
+        }
+        match (Namer { release, translates_types: self.translates_types }).derive_name(expr) {
+            Some(Name::Inherited(name) | Name::Fallback(name)) => name,
+            None => DEFAULT_NAME.into(),
+        }
+    }
+
+    fn needs_first_names(&self, select: &Select) -> bool {
+        let [first, second] = [Release::First, Release::Second]
+            .map(|release| HashSet::<_>::from_iter(self.list_names(select, release)));
+        second.len() < first.len()
+            || first.difference(&second).any(|name| self.column_references.contains(name))
+    }
+}
+
+impl VisitorMut for Aliaser {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let release = match self.naming {
+            OutputNaming::FirstRelease => Release::First,
+            OutputNaming::Upgraded { .. } if self.needs_first_names(select) => Release::First,
+            _ => Release::Second,
+        };
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let name = self.choose_name(expr, release)
+                && name != choose_name(expr)
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+                self.has_changed = true;
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 struct Namer {
     release: Release,
     /// Whether `release` replaced types such as `oid` and `name` in this query.
     translates_types: bool,
-}
-
-impl VisitorMut for Namer {
-    type Break = ();
-
-    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && !matches!(expr, Expr::Function(_) | Expr::Identifier(_))
-                && let Name::Inherited(name) | Name::Fallback(name) =
-                    self.derive_name(expr).unwrap_or(Name::Fallback(DEFAULT_NAME.into()))
-                && name != choose_name(expr)
-            {
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
-            }
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 enum Name {

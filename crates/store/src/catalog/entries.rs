@@ -1,0 +1,185 @@
+//! The entries of the catalog, as format 2 stores them.
+//!
+//! A field that is added later must be omitted while it has its default. A build refuses an entry with a field that it does
+//! not know, so it keeps working until a newer one uses the feature, and never ignores a constraint, a grant or a deletion.
+
+use std::collections::BTreeMap;
+
+use plimsoll_protocol::execution::UserPriority;
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_object_id {
+    ($($name:ident),*) => {$(
+        /// Survives a rename, and is never reused.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(u64);
+
+        impl $name {
+            /// Ids are random, because transactions would conflict over a counter.
+            pub fn generate() -> Self {
+                Self(rand::random())
+            }
+        }
+    )*};
+}
+
+define_object_id!(SchemaId, RelationId, RoleId);
+
+impl SchemaId {
+    pub const PUBLIC: Self = Self(0);
+}
+
+/// The schema that every store starts with.
+pub const PUBLIC_SCHEMA: &str = "public";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Owner {
+    Role(RoleId),
+    /// The name of a user who has no entry: `admin`, or any user of a coordinator that needs no passwords.
+    Unlisted(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schema {
+    pub id: SchemaId,
+    pub owner: Owner,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelationKey {
+    pub schema_id: SchemaId,
+    pub name: String,
+}
+
+impl RelationKey {
+    pub fn in_public_schema(name: &str) -> Self {
+        Self { schema_id: SchemaId::PUBLIC, name: name.into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relation {
+    pub id: RelationId,
+    pub owner: Owner,
+    pub definition: Definition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Definition {
+    /// `columns` holds names and SQL types. If it is empty, the files decide.
+    External {
+        location: String,
+        columns: Vec<(String, String)>,
+        /// Whether `columns` are all columns. If it is `None`, they are unless all are partition columns.
+        has_column_list: Option<bool>,
+    },
+    /// Its files are not a part of the definition, so a change of its rows conflicts with no other append.
+    Managed {
+        /// Empty only if the files were unreadable when the store was migrated. The files then decide.
+        columns: Vec<Column>,
+        /// The highest id that a column has ever had.
+        last_column_id: u32,
+        /// How the planner recovers the scale of each value of a `numeric` that has one scale in the files, by stored name.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        variable_scales: BTreeMap<String, String>,
+    },
+    View {
+        sql: String,
+        column_names: Vec<String>,
+        /// The columns that `column_names` renamed when the view was created, if `sql` may have a wildcard.
+        renamed_columns: Vec<String>,
+        dependencies: Vec<RelationKey>,
+        /// The `TimeZone` in which its literals are read. `None` is that of the reader.
+        time_zone: Option<String>,
+    },
+}
+
+impl Definition {
+    /// Returns the definition of a managed table whose columns have the ids from 1 on.
+    pub fn from_columns(columns: Vec<Column>, variable_scales: BTreeMap<String, String>) -> Self {
+        Self::Managed { last_column_id: columns.len() as u32, columns, variable_scales }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Column {
+    /// Unique within the table, and never reused.
+    pub id: u32,
+    pub name: String,
+    /// Its name in the table's files, which a rename does not change. It is NULL in a file that lacks this name.
+    pub stored_name: String,
+    pub sql_type: ColumnType,
+}
+
+impl Column {
+    pub fn new(id: u32, name: &str, sql_type: ColumnType) -> Self {
+        Self { id, name: name.into(), stored_name: name.into(), sql_type }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ColumnType {
+    Boolean,
+    Smallint,
+    Integer,
+    Bigint,
+    Real,
+    DoublePrecision,
+    Decimal { precision: u8, scale: i8 },
+    Text,
+    Bytea,
+    Date,
+    Time,
+    Timestamp,
+    Timestamptz,
+}
+
+/// A Parquet file of one managed table. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DataFile {
+    /// Relative to the store, so that a copy of the store is complete.
+    pub key: String,
+    pub byte_count: u64,
+    /// Whether its block checksums must be beside it. Otherwise they are used once they exist.
+    pub has_checksums: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Reader,
+    Writer,
+    Administrator,
+}
+
+impl Role {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Reader => "reader",
+            Self::Writer => "writer",
+            Self::Administrator => "administrator",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct User {
+    pub id: RoleId,
+    pub role: Role,
+    pub salt: Vec<u8>,
+    /// SCRAM-SHA-256's `SaltedPassword`.
+    pub salted_password: Vec<u8>,
+    /// The default and the highest priority of the user's sessions.
+    pub priority: UserPriority,
+    /// Microseconds since the Unix epoch. It distinguishes users of one name in results and in the history.
+    pub created_at: u64,
+}

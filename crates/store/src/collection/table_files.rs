@@ -1,0 +1,101 @@
+//! The collection of managed tables' files: those of writes that never committed, and those that a commit has removed.
+
+use std::collections::HashSet;
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::result::ResultTarget;
+use plimsoll_storage::block_checksums::get_checksum_path;
+
+use crate::collection::collector::{Collector, Pass};
+use crate::objects::document::skip_unreadable;
+use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
+use crate::{Catalog, Outcome};
+
+/// A pending table without files takes no space, and its query may only be queued on a paused coordinator. The catalog
+/// may also be half restored, and a commit would fork it.
+const EMPTY_TABLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3600);
+
+impl Catalog {
+    /// Returns the attempts whose directories have a file of a table.
+    pub(crate) fn list_referenced_attempts(&self) -> HashSet<AttemptId> {
+        self.files
+            .values()
+            .flat_map(|files| files.iter())
+            .filter_map(|file| parse_attempt_id(&file.key))
+            .collect()
+    }
+}
+
+impl Collector {
+    pub(super) async fn collect_tables(&mut self, pass: &mut Pass) -> Result<()> {
+        let attempts = self.store.list_attempts(ResultTarget::Table).await?;
+        let catalog = self.store.read_catalog().await?;
+        let mut candidates = &attempts - &catalog.list_referenced_attempts();
+        let removed_keys = catalog.removed_files.keys().filter(|key| !self.deleted_keys.contains(*key));
+        candidates
+            .extend(removed_keys.filter_map(|key| parse_attempt_id(key)).filter(|id| attempts.contains(id)));
+        self.add_renewed_claims(pass, ResultTarget::Table, candidates).await;
+        for query_id in &catalog.pending_query_ids {
+            self.end_write_if_abandoned(pass, query_id, &attempts).await?;
+        }
+        self.delete_unused_files(pass, &attempts).await
+    }
+
+    async fn end_write_if_abandoned(
+        &mut self,
+        pass: &Pass,
+        query_id: &str,
+        attempts: &HashSet<AttemptId>,
+    ) -> Result<()> {
+        let parsed_id = query_id.parse()?;
+        let outcome = skip_unreadable(self.store.read_outcome(parsed_id).await)?.flatten();
+        let own_attempts = attempts.iter().filter(|attempt_id| attempt_id.query_id == parsed_id);
+        let prefixes = Vec::from_iter(own_attempts.map(|&id| get_attempt_prefix(ResultTarget::Table, id)));
+        let is_orphan = self.is_orphan(pass, query_id.into())
+            && (!prefixes.is_empty() || self.candidate_ages[query_id] >= EMPTY_TABLE_TIMEOUT);
+        if (outcome == Some(Outcome::Aborted) || is_orphan)
+            && self.store.make_room_for_orphan(&prefixes).await.is_ok()
+        {
+            self.end_pending_query(query_id).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes each directory of `attempts` in which nothing is needed, and the removed files in the others.
+    async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<()> {
+        let catalog = self.store.get_cached_catalog();
+        let (mut retained, mut expired_keys) = (catalog.list_referenced_attempts(), Vec::new());
+        self.deleted_keys.retain(|key| catalog.removed_files.contains_key(key));
+        for (key, removal) in catalog.removed_files.iter() {
+            let attempt_id = parse_attempt_id(key).filter(|id| attempts.contains(id));
+            let Some(attempt_id) = attempt_id.filter(|_| !self.deleted_keys.contains(key)) else { continue };
+            if pass.claims.includes_file(removal) {
+                retained.insert(attempt_id);
+            } else if self.is_unclaimed(pass, attempt_id, key.clone()) {
+                expired_keys.push((attempt_id, key));
+            }
+        }
+        for &attempt_id in attempts.difference(&retained) {
+            let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
+            // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
+            if self.is_unclaimed(pass, attempt_id, directory.clone())
+                && catalog.ended_writes.contains_key(&attempt_id.query_id.to_string())
+            {
+                self.store.delete_directory(&directory).await?;
+            }
+        }
+        for (_, key) in expired_keys.into_iter().filter(|(attempt_id, _)| retained.contains(attempt_id)) {
+            self.store.delete_object(key).await?;
+            self.store.delete_object(&get_checksum_path(key)).await?;
+            self.deleted_keys.insert(key.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns whether the file or directory at `key` has gone unclaimed for the orphan timeout. Within that time, a
+    /// statement that saw a file before its removal has written its claim.
+    fn is_unclaimed(&mut self, pass: &Pass, attempt_id: AttemptId, key: String) -> bool {
+        !pass.is_needed(&attempt_id.query_id.to_string()) && self.advance_age(pass, key, pass.dropped_elapsed)
+    }
+}

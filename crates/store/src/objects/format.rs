@@ -1,0 +1,138 @@
+//! The object `format`, whose presence makes a location a store.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use object_store::{ObjectStoreExt, RetryError};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::{check_mount, replace_recorded_mounts};
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::catalog::log::Head;
+use crate::collection::reserve::is_store_full;
+use crate::objects::document::{Document, FORMAT_VERSION};
+use crate::objects::layout::{FORMAT_KEY, RESULT_PREFIX, TABLE_PREFIX};
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Format {
+    /// The last version of the catalog's log that has format 1, if the store was migrated.
+    pub migrated_from: Option<Head>,
+}
+
+impl Document for Format {
+    const KIND: &'static str = "store";
+    const VERSION: u32 = FORMAT_VERSION;
+    const MIN_VERSION: u32 = 1;
+}
+
+/// Returns whether `error` shows wrong credentials or permissions, or a location that cannot be a store.
+fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
+    use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied, ReadOnlyFilesystem};
+    std::iter::successors(Some(error), |cause| cause.source()).any(|cause| {
+        let status = cause.downcast_ref().and_then(RetryError::status).map(|status| status.as_u16());
+        let kind = cause.downcast_ref().map(std::io::Error::kind);
+        matches!(status, Some(401 | 403 | 404 | 405 | 501))
+            || matches!(kind, Some(AlreadyExists | NotADirectory | PermissionDenied | ReadOnlyFilesystem))
+    })
+}
+
+impl Store {
+    /// Creates the store unless it exists, and returns whether it did.
+    pub async fn create_if_absent(&self) -> Result<bool> {
+        if self.read_format().await?.is_some() {
+            return Ok(false);
+        }
+        self.prepare_directory().await?;
+        let is_created = self.create_format(self.encode_missing_format().await?).await?;
+        self.sync_directory(FORMAT_KEY).await.map(|()| is_created)
+    }
+
+    /// Checks that the store exists, is mounted, has a known format and honours conditional create.
+    ///
+    /// It creates a store only in a bucket. An empty directory may be a mount point, and the mount would hide every commit.
+    pub async fn attach_and_verify(&self) -> Result<()> {
+        if self.directory.is_none() {
+            self.create_if_absent().await?;
+        }
+        let url = &self.url;
+        let content = self.read_format().await?.ok_or_else(|| {
+            error!(
+                InvalidArgument,
+                "there is no store at {url}; mount it, or create a new one with `plimsoll init --store {}`",
+                url.trim_start_matches("file://")
+            )
+        })?;
+        Format::decode(&content, FORMAT_KEY)?;
+        // A backup may have been restored to the local disk, in place of a file system that was lost.
+        if let Some(directory) = &self.directory
+            && self.is_certain_backup().await?
+        {
+            replace_recorded_mounts(directory);
+        }
+        self.prepare_directory().await?;
+        self.sync_directory(FORMAT_KEY).await?;
+        self.is_attached.store(true, Relaxed);
+        match self.create_format(content).await {
+            Ok(false) => Ok(()),
+            // Only a running coordinator can free space.
+            Err(error) if is_store_full(&error) => {
+                tracing::warn!("the store is full: {error}");
+                Ok(())
+            }
+            Err(error) => Err(error),
+            Ok(true) => {
+                bail!(
+                    Unsupported,
+                    "store {url} overwrote an object despite If-None-Match; a store needs conditional create"
+                )
+            }
+        }
+    }
+
+    async fn read_format(&self) -> Result<Option<Bytes>> {
+        self.run_startup_request(FORMAT_KEY, async {
+            match self.objects.get(&FORMAT_KEY.into()).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                response => response?.bytes().await.map(Some),
+            }
+        })
+        .await
+    }
+
+    /// Returns false if it exists.
+    async fn create_format(&self, content: Bytes) -> Result<bool> {
+        self.run_startup_request(FORMAT_KEY, self.request_creation(FORMAT_KEY, content)).await
+    }
+
+    /// Like [`Self::run_request`], but a refusal is an invalid option and not an outage, so that a start does not wait for it.
+    async fn run_startup_request<T, E: std::error::Error + 'static>(
+        &self,
+        key: &str,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T> {
+        self.run_request(key, async {
+            match request.await {
+                Err(source) if is_refusal(&source) => {
+                    Ok(Err(error!(InvalidArgument, "{}", self.build_error(key, source))))
+                }
+                response => response.map(Ok),
+            }
+        })
+        .await?
+    }
+
+    async fn prepare_directory(&self) -> Result<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        check_mount(directory)
+            .map_err(|cause| error!(InvalidArgument, "cannot use store {}: {cause}", self.url))?;
+        for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
+            // It holds every user's results, and the password hashes.
+            let mut builder = tokio::fs::DirBuilder::new();
+            let creation = builder.recursive(true).mode(0o700).create(directory.join(prefix));
+            self.run_startup_request(prefix, creation).await?;
+        }
+        Ok(())
+    }
+}

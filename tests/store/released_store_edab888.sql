@@ -1,0 +1,10 @@
+ALTER USER rita PRIORITY low;
+CREATE TABLE fees AS SELECT n, n * 1.25 AS fee, n * 1.25 / 7 AS share, coalesce(nullif(n * 1.25, 2.5), 0) AS rest FROM generate_series(1, 3) t(n);
+CREATE TABLE every_type AS SELECT true AS a, 1::smallint AS b, 2 AS c, 3::bigint AS d, 1.5::real AS e, 2.5::float8 AS f, 1.50::numeric(10,2) AS g, 'x' AS "H", '\x01'::bytea AS h, date '2026-01-02' AS i, time '03:04' AS j, timestamp '2026-01-02 03:04' AS k, timestamptz '2026-01-02 03:04+01' AS l, NULL AS m;
+CREATE TABLE no_rows AS SELECT n, 'x' AS label FROM series WHERE n < 0;
+COPY fees TO 'monthly/fees.parquet';
+CREATE EXTERNAL TABLE exported_fees LOCATION 's3://plimsoll/store/exports/monthly';
+SET TIME ZONE 'Asia/Tokyo';
+CREATE VIEW new_year AS SELECT timestamptz '2026-01-01' AS at, CASE WHEN true THEN 1 END::int;
+CREATE VIEW renamed (number) AS SELECT * FROM fees;
+SELECT n, fee / 3 AS third FROM fees ORDER BY n;
