@@ -14,7 +14,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_command, wait_until
-from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background
+from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background, watch_query_ids
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
@@ -93,8 +93,10 @@ def test_statement_that_fills_the_store_is_deleted(cluster, disk, prefix):
 @pytest.mark.parametrize("used_block_indexes", [[], [0, 1, 2]], ids=["whole_reserve", "half_reserve"])
 def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk, used_block_indexes):
     with cluster.connect() as connection:
+        query_ids = watch_query_ids(connection)
         connection.execute(f"BEGIN; CREATE TABLE uncommitted AS {LARGE_SQL.format(2)}")
-        wait_until(lambda: store.is_claimed("uncommitted"), "the table is claimed")
+        query_id = query_ids.get_nowait()
+        wait_until(lambda: store.is_claimed(query_id), "the table is claimed")
         wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
         cluster.coordinators[0].kill()
         for index in used_block_indexes:
