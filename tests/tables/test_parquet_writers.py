@@ -213,3 +213,28 @@ def test_unsupported_codec_or_encoding_affects_only_its_column(cluster, table):
     assert cluster.fetch_value(f"SELECT sum(b) FROM {table}") == 15
     with pytest.raises(psycopg.errors.FeatureNotSupported, match='column "a"'):
         cluster.execute(f"SELECT sum(a) FROM {table}")
+
+
+def test_null_type_of_parquet_cpp_1_5(cluster, data):
+    content = encode_file(pa.table({"a": pa.nulls(2), "b": [1, 2]}), store_schema=False)
+    # The logical type UNKNOWN becomes the converted type 24, and a scale of 0 keeps the footer's length.
+    content = replace_first(content, b"\x01a\x6c\xbc\x00\x00", b"\x01a\x25\x30\x15\x00")
+    (data / "old_null_type.parquet").write_bytes(content)
+    assert cluster.fetch_rows("TABLE old_null_type ORDER BY b") == [(None, 1), (None, 2)]
+
+
+def test_chunk_size_of_an_early_parquet_mr_lacks_the_dictionary_header(cluster, data):
+    content = encode_file(
+        pa.table({"a": ["x", "y"], "b": ["z", "w"]}), compression="none", write_statistics=False
+    )
+    chunk_bytes = pq.read_metadata(pa.BufferReader(content)).row_group(0).column(0).total_compressed_size
+    header_bytes = 14
+    # The uncompressed size precedes the compressed one. Thrift doubles a positive integer.
+    old, new = (
+        bytes([0x16, 2 * chunk_bytes, 0x16, 2 * size]) for size in (chunk_bytes, chunk_bytes - header_bytes)
+    )
+    assert content.count(old) == 2
+    writer = b"parquet-cpp-arrow version"
+    content = replace_first(content.replace(old, new), writer, b"parquet-mr".ljust(len(writer)))
+    (data / "short_chunks.parquet").write_bytes(content)
+    assert cluster.fetch_rows("TABLE short_chunks ORDER BY a") == [("x", "z"), ("y", "w")]

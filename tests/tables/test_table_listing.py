@@ -92,6 +92,20 @@ def test_files_are_fixed_before_the_query_waits(cluster, data):
     assert cluster.fetch_value(sql) == 41
 
 
+def test_files_are_fixed_while_no_worker_is_usable(data, tmp_path):
+    write_files(data / "queued", {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+    with (
+        Cluster(ClusterConfig(data=data, worker_count=0), tmp_path) as cluster,
+        cluster.connect() as connection,
+        run_in_background(connection, "SELECT sum(v) FROM queued") as (query_id, future),
+    ):
+        status_sql = f"SELECT wait_reason LIKE '%worker%' FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(lambda: cluster.fetch_value(status_sql), "the query waits for a worker")
+        write_files(data / "queued", {"day=102/b": ONE_ROW})
+        cluster.add_worker()
+        assert future.result(60).fetchone() == (40,)
+
+
 @pytest.mark.parametrize(
     ("table", "names"),
     [("moving_file", ["day=101/a", "day=138/b"]), ("moving_directory", ["day=102", "day=150"])],

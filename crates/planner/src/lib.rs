@@ -39,7 +39,7 @@ pub use plimsoll_expr::{FieldOrder, LiteralSource};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
     list_variable_scales, resolve_calls, restore_variable_scales, type_null_columns,
@@ -124,6 +124,15 @@ pub async fn plan_query(
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
     build_plan(state, plan, shape, false).await
+}
+
+/// Takes the snapshots that [`plan_query`] will use, which do not depend on the cluster.
+pub async fn freeze_query(state: &Arc<SessionState>, plan: Arc<LogicalPlan>) -> Result<()> {
+    let freeze_tables = |state: &SessionState, runtime: &Handle| {
+        let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
+        optimize::prepare_scans(state, &mut bind::bind_query(state, runtime, &plan)?, runtime).map(drop)
+    };
+    run_planning_task(state, freeze_tables).await
 }
 
 /// Like [`plan_query`], for a plan that is never sent to a worker.

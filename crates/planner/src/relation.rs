@@ -14,7 +14,7 @@ use plimsoll_protocol::expr::{ColumnReference, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::{define_id, expr, plan, window};
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 
 use crate::expression::{build_conjunction, collect_columns, resolve_columns};
 

@@ -16,7 +16,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, Visit, Visitor};
 use futures::future::try_join_all;
 use plimsoll_protocol::scan::ScanSpec;
-use plimsoll_scan::{NameUsage, Table};
+use plimsoll_table::{NameUsage, Table};
 
 use crate::normalize_name;
 use crate::relation::{ColumnSet, Operator, Query, Relation};
@@ -136,16 +136,21 @@ pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {
 
 /// Passes `usage` to each table that `plan` scans.
 pub fn report_name_usage(plan: &LogicalPlan, usage: &NameUsage) -> Result<()> {
-    let report_to_scan = |node: &LogicalPlan| {
+    visit_tables(plan, |provider| provider.get_table().add_name_usage(usage))
+}
+
+/// Calls `visit` for each scan of a table in `plan`.
+pub fn visit_tables(plan: &LogicalPlan, mut visit: impl FnMut(&ParquetTable)) -> Result<()> {
+    let visit_scan = |node: &LogicalPlan| {
         plimsoll_budget::check_budget();
         if let LogicalPlan::TableScan(scan) = node
             && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
         {
-            table.table.add_name_usage(usage);
+            visit(table);
         }
         Ok(TreeNodeRecursion::Continue)
     };
-    plan.apply_with_subqueries(report_to_scan).map(drop)
+    plan.apply_with_subqueries(visit_scan).map(drop)
 }
 
 struct NameCollector(NameUsage);

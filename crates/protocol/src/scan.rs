@@ -63,7 +63,7 @@ impl RowGroup {
     pub fn list_chunks(&self) -> impl Iterator<Item = &ColumnChunk> {
         self.columns.iter().filter_map(|source| match source {
             ColumnSource::Chunk(chunk) => Some(chunk),
-            ColumnSource::Constant(_) => None,
+            ColumnSource::Constant(_) | ColumnSource::Sequence { .. } => None,
         })
     }
 }
@@ -73,6 +73,11 @@ pub enum ColumnSource {
     /// A partition value, or NULL for a column that the file lacks or that the row group does not need.
     Constant(Scalar),
     Chunk(ColumnChunk),
+    /// The integers `start + step * row`, where `row` counts from the start of the row group.
+    Sequence {
+        start: i64,
+        step: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

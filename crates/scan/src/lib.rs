@@ -1,25 +1,29 @@
-//! Parquet tables, splits and bounded batches.
+//! Parquet files to bounded batches.
 //!
-//! A coordinator opens a [`Table`], which lists files, reads footers and prunes row groups. A worker's
-//! [`Scanner`] turns the resulting splits into batches, page by page.
+//! A coordinator reduces each file's metadata to a [`Footer`], and describes the row groups that a query needs as
+//! splits. A worker's [`Scanner`] turns those into batches, page by page. Both skip rows with a [`prune::Pruner`].
 
 mod conjunct;
 mod duration;
 mod metadata;
+mod monotonic;
+pub mod prune;
+mod range_index;
 mod read;
-mod table;
+mod summary;
 mod table_storage;
 mod temporal;
 mod thrift;
-mod types;
+pub mod types;
 mod varint;
 mod writer;
 
+pub use conjunct::Conjunct;
+pub use range_index::RangeIndex;
 pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
-pub use table::{
-    ColumnStatistics, CombinedScans, DataDirectory, File, FileList, ManagedFiles, NameUsage, ScanEstimate,
-    ScanFiles, Table, VARIABLE_SCALE_PREFIX,
+pub use summary::{
+    ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, VARIABLE_SCALE_PREFIX, summarize_file,
 };
 pub use table_storage::TableStorage;

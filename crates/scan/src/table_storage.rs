@@ -1,37 +1,28 @@
-//! Storage, with the prefetching and the caches that reading tables needs.
+//! Storage, with the prefetching and the cache that scans need.
 
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use plimsoll_protocol::Result;
 use plimsoll_storage::{Fetcher, Storage};
 use tokio::runtime::Handle;
 
 use crate::InputCache;
-use crate::table::{FooterCache, SampleCache, SharedEntries};
 
 /// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
 /// this long. It is below the time in which a bucket's request fails.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-type CheckLink = dyn Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync;
-
 #[derive(Clone)]
 pub struct TableStorage {
     storage: Storage,
     check_cancellation: fn() -> Result<()>,
-    pub(crate) check_link: Option<Arc<CheckLink>>,
     pub(crate) fetcher: Arc<Fetcher>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
     pub(crate) input_cache: Option<Arc<InputCache>>,
-    /// Only a coordinator creates these two.
-    pub(crate) footers: Arc<OnceLock<Arc<FooterCache>>>,
-    pub(crate) samples: Arc<OnceLock<Arc<SampleCache>>>,
-    pub(crate) entries: Arc<SharedEntries>,
 }
 
 impl TableStorage {
@@ -40,13 +31,9 @@ impl TableStorage {
         Self {
             storage: Storage::new(runtime, before_io),
             check_cancellation: || Ok(()),
-            check_link: None,
             fetcher: Arc::default(),
             prefetch_bytes: 4 << 20,
             input_cache: None,
-            footers: Arc::default(),
-            samples: Arc::default(),
-            entries: Arc::default(),
         }
     }
 
@@ -64,14 +51,6 @@ impl TableStorage {
     /// `check_cancellation` fails if the calling thread's task is cancelled. It must not block.
     pub fn with_cancellation_check(self, check_cancellation: fn() -> Result<()>) -> Self {
         Self { check_cancellation, ..self }
-    }
-
-    /// `check_link` gets the URL of each symbolic link below a table's directory, and fails if it may not be followed.
-    pub fn with_link_check(
-        self,
-        check_link: impl Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
-    ) -> Self {
-        Self { check_link: Some(Arc::new(check_link)), ..self }
     }
 
     /// Like [`Storage::block_on`], but fails once the calling task is cancelled.

@@ -1,18 +1,21 @@
 //! The types in which files store columns, and the conversions between them and a table's types.
 
 use arrow::array::ArrayRef;
+use arrow::compute::kernels::cmp::neq;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
-use plimsoll_expr::get_type_name;
+use arrow::util::display::array_value_to_string;
 pub use plimsoll_expr::{get_engine_type, get_exact_digits};
+use plimsoll_expr::{get_scalar, get_type_name};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
 use crate::metadata::SchemaElement;
+use crate::prune::compare_scalars;
 use crate::writer::Writer;
 
 /// Describes a top-level column, or returns the name of its unsupported type.
-pub fn describe_column(element: &SchemaElement, writer: &Writer) -> Result<ColumnFormat, String> {
+pub(crate) fn describe_column(element: &SchemaElement, writer: &Writer) -> Result<ColumnFormat, String> {
     const OPTIONAL: i64 = 1;
     const REPEATED: i64 = 2;
     let physical_type = match (element.physical_type, u32::try_from(element.type_length)) {
@@ -65,7 +68,8 @@ impl Annotation {
             (Some(7), _, Some(unit)) => Self::Time(unit),
             (Some(8), _, Some(unit)) => Self::Timestamp { unit, is_utc: element.is_adjusted_to_utc },
             (Some(10), ..) => Self::Integer { bit_width, is_signed },
-            (Some(11), ..) => Self::Null,
+            // parquet-cpp 1.5 wrote its own number for this type, which the format does not define.
+            (Some(11), ..) | (None, Some(24), _) => Self::Null,
             (Some(14), ..) => Self::Uuid,
             (Some(15), ..) => Self::Float16,
             (Some(1 | 4 | 12), ..) | (_, Some(0 | 4 | 19), _) => Self::Text,
@@ -136,6 +140,21 @@ impl Annotation {
     }
 }
 
+/// Returns the type of a column that some files store as `left` and others as `right`. pandas stores integers as
+/// floats in the files that have a NULL, so an integer that no float holds fails only the scans that read it.
+pub fn merge_types(left: &DataType, right: &DataType) -> Option<DataType> {
+    let is_integer = |data_type| matches!(get_exact_digits(data_type), Some((_, 0)));
+    let is_mixed = is_integer(left) && right.is_floating() || left.is_floating() && is_integer(right);
+    widen_types(left, right).or(is_mixed.then_some(DataType::Float64))
+}
+
+/// Returns whether a cast between two engine types may round, since exactly one of them is a float.
+fn may_round(from: &DataType, to: &DataType) -> bool {
+    let is_exact = |data_type| get_exact_digits(data_type).is_some();
+    (is_exact(from) && to.is_floating() || from.is_floating() && is_exact(to))
+        && widen_types(from, to).as_ref() != Some(to)
+}
+
 /// Returns the narrowest engine type that holds every value of two engine types.
 pub fn widen_types(left: &DataType, right: &DataType) -> Option<DataType> {
     use DataType::*;
@@ -162,6 +181,7 @@ pub fn is_convertible(format: &ColumnFormat, table_type: &DataType) -> bool {
     let Ok(stored_type) = get_engine_type(&format.stored_type) else { return false };
     let digits = get_exact_digits(&stored_type).zip(get_exact_digits(table_type));
     widen_types(&stored_type, table_type).as_ref() == Some(table_type)
+        || may_round(&stored_type, table_type)
         || digits.is_some_and(|(stored, table)| stored.1 <= table.1)
         || (&stored_type, table_type) == (&DataType::Utf8View, &DataType::BinaryView)
         // INT96 does not say whether it is an instant or a local time.
@@ -195,9 +215,38 @@ pub fn convert_array(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> 
     if array.data_type() == data_type {
         return Ok(array);
     }
-    cast_with_options(&array, data_type, &CastOptions { safe: false, ..CastOptions::default() }).map_err(
-        |source| error!(InvalidData, "a value does not fit in type {} ({source})", format_type(data_type)),
-    )
+    let cast = |array: &ArrayRef, target_type| {
+        cast_with_options(array, target_type, &CastOptions { safe: false, ..CastOptions::default() }).map_err(
+            |source| {
+                error!(InvalidData, "a value does not fit in type {} ({source})", format_type(data_type))
+            },
+        )
+    };
+    let converted = cast(&array, data_type)?;
+    if !get_engine_type(array.data_type()).is_ok_and(|stored_type| may_round(&stored_type, data_type)) {
+        return Ok(converted);
+    }
+    // Slices keep the memory of the reverse cast small.
+    const SLICE_ROW_COUNT: usize = 1024;
+    for start in (0..array.len()).step_by(SLICE_ROW_COUNT) {
+        let row_count = SLICE_ROW_COUNT.min(array.len() - start);
+        let original = array.slice(start, row_count);
+        let restored = cast(&converted.slice(start, row_count), array.data_type())?;
+        // Unlike SQL, Arrow distinguishes -0 from 0.
+        let is_rounded = |&row: &usize| {
+            compare_scalars(&get_scalar(&original, row), &get_scalar(&restored, row))
+                .is_some_and(|order| order.is_ne())
+        };
+        if let Some(row) = neq(&original, &restored)?.values().set_indices().find(is_rounded) {
+            let value = array_value_to_string(&original, row)?;
+            return Err(error!(
+                InvalidData,
+                "type {} cannot hold the value {value} exactly",
+                format_type(data_type)
+            ));
+        }
+    }
+    Ok(converted)
 }
 
 /// Parses the big-endian two's complement of a decimal's unscaled value, if it fits.

@@ -93,6 +93,11 @@ impl<'a> Writer<'a> {
         }
     }
 
+    /// Whether a chunk's size may leave out the header of its dictionary page, as it did until parquet-mr 1.2.9.
+    pub fn may_understate_chunk_sizes(&self) -> bool {
+        self.name == "parquet-mr" && self.version <= (1, 2)
+    }
+
     pub fn get_calendar(&self, physical_type: PhysicalType, stored_type: &DataType) -> Calendar {
         if self.is_managed {
             return Calendar::Native;

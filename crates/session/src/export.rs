@@ -14,6 +14,7 @@ use plimsoll_scan::VARIABLE_SCALE_PREFIX;
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
 
 use crate::command::Query;
+use crate::export_name::{Compressor, ExportName};
 use crate::memory::FileWriterMemory;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
@@ -101,6 +102,7 @@ impl Execution<'_> {
                         &mut upload,
                         rows,
                         RowEncoder { format, message_type: None, time_zone },
+                        ExportName::parse(location)?.compression.map(Compressor::new).transpose()?,
                     )
                     .await
                 }
@@ -121,13 +123,29 @@ async fn write_encoded(
     upload: &mut FileUpload,
     mut rows: RowStream,
     encoder: RowEncoder,
+    mut compressor: Option<Compressor>,
 ) -> Result<u64> {
-    upload.write(encoder.encode_header(&rows.schema)).await?;
+    write_compressed(upload, &mut compressor, encoder.encode_header(&rows.schema)).await?;
     let mut delivery = service.encode_rows(&mut rows, None, encoder.clone());
     while let Some(bytes) = delivery.read_bytes(usize::MAX).await? {
-        upload.write(bytes).await?;
+        write_compressed(upload, &mut compressor, bytes).await?;
     }
-    upload.write(encoder.encode_trailer()).await.map(|()| delivery.row_count)
+    write_compressed(upload, &mut compressor, encoder.encode_trailer()).await?;
+    if let Some(compressor) = compressor {
+        upload.write(compressor.finish_stream()?).await?;
+    }
+    Ok(delivery.row_count)
+}
+
+async fn write_compressed(
+    upload: &mut FileUpload,
+    compressor: &mut Option<Compressor>,
+    bytes: Vec<u8>,
+) -> Result<()> {
+    let Some(active) = compressor.take() else { return upload.write(bytes).await };
+    let (active, output) = active.compress_bytes(bytes).await?;
+    *compressor = Some(active);
+    upload.write(output).await
 }
 
 /// Returns the memory that [`write_parquet`] will probably need for the footer.

@@ -8,6 +8,7 @@ mod definition;
 mod delivery;
 mod delivery_status;
 mod export;
+mod export_name;
 mod identity;
 mod interrupt;
 mod local;

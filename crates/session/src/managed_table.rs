@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use arrow::datatypes::{DataType, Schema};
 use plimsoll_planner::ParquetTable;
 use plimsoll_protocol::{Result, bail};
-use plimsoll_scan::{ManagedFiles, Table, TableStorage};
 use plimsoll_store::{Column, ColumnType, DataFiles};
+use plimsoll_table::{ManagedFiles, MetadataStorage, Table};
 
 pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
     Ok(match *data_type {
@@ -36,7 +36,7 @@ pub fn build_columns(names: &[String], schema: &Schema) -> Result<Vec<Column>> {
 }
 
 pub async fn open_managed_files(
-    storage: &TableStorage,
+    storage: &MetadataStorage,
     store_url: &str,
     table_name: &str,
     files: &DataFiles,

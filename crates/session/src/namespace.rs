@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail};
-use plimsoll_scan::DataDirectory;
 use plimsoll_store::{Catalog, CatalogTransaction, PUBLIC_SCHEMA, Relation, RelationKey, TableClaim};
+use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
 use crate::{Service, Session};

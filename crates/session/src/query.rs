@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
+use futures::FutureExt;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    format_plan, get_planning_budget, get_result_schema, plan_local_query, plan_query, run_planning_task,
+    format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
+    run_planning_task,
 };
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -241,6 +243,10 @@ impl Execution<'_> {
                 Arc::unwrap_or_clone(budget),
             ))
         };
+        // The first plan fixes the query's files, but the scheduler asks for none until a worker is usable.
+        if !matches!(self.session.service.cluster.get_shape().now_or_never(), Some(Ok(_))) {
+            freeze_query(state, plan.clone()).await?;
+        }
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
             session_id: self.session.id,

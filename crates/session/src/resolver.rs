@@ -29,8 +29,8 @@ use plimsoll_planner::{
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_scan::Table;
 use plimsoll_store::{Definition, Relation, RelationKey, SpanKind};
+use plimsoll_table::Table;
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};

@@ -17,8 +17,8 @@ use futures::TryStreamExt;
 use plimsoll_planner::{ParquetTable, convert_error, list_variable_scales, restore_variable_scales};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::{ManagedFiles, Table};
 use plimsoll_store::{Manifest, Outcome};
+use plimsoll_table::{ManagedFiles, Table};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};

@@ -14,8 +14,9 @@ use plimsoll_coordinator::{Cluster, QueryInfo};
 use plimsoll_planner::create_session_state;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::{DataDirectory, TableStorage};
+use plimsoll_scan::TableStorage;
 use plimsoll_store::{QueryRecord, Retention, Store};
+use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 
 use crate::identity::Credentials;
@@ -86,7 +87,7 @@ pub struct Service {
     pub(crate) config: ServiceConfig,
     pub(crate) cluster: Cluster,
     pub(crate) store: Store,
-    pub(crate) storage: TableStorage,
+    pub(crate) storage: MetadataStorage,
     pub(crate) locations: Arc<Locations>,
     pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
@@ -118,13 +119,14 @@ impl Service {
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let locations = Arc::new(Locations::new(&config, &store).await?);
         let link_locations = locations.clone();
-        let storage = storage.with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)));
+        let storage = MetadataStorage::new(storage)
+            .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)));
         let service = Arc::new(Self {
             locations,
             memory: MemoryPools::new(config.memory_budget)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),
-            local_executor: LocalExecutor::new(storage.clone(), store.clone())?,
+            local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),

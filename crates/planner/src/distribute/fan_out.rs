@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, StageId};
 use plimsoll_protocol::sharing::{self, MaskTest};
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 
 use super::fragment::{Fragment, Layout};
 use super::{Distributor, Shared};

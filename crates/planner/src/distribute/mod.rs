@@ -23,7 +23,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 
 pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};

@@ -12,7 +12,7 @@ use plimsoll_page::get_decoded_width;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
-use plimsoll_scan::ColumnStatistics;
+use plimsoll_table::ColumnStatistics;
 use tokio::runtime::Handle;
 
 use self::histogram::Histogram;

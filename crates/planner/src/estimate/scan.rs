@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 
 use super::histogram::Histogram;
 use super::sampling::{ValueCounts, measure_hot_fraction};

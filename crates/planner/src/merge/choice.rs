@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::sharing::{MAX_MASK_BIT_COUNT, MergeOptions};
-use plimsoll_scan::CombinedScans;
+use plimsoll_table::CombinedScans;
 use tokio::runtime::Handle;
 
 use super::MergeableQuery;

@@ -9,7 +9,7 @@ use plimsoll_page::get_decoded_width;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::sharing::{MAX_MASK_BIT_COUNT, MaskTest, MemberSet};
-use plimsoll_scan::CombinedScans;
+use plimsoll_table::CombinedScans;
 use tokio::runtime::Handle;
 
 use super::shape::{Remainder, Shape, Usage, build_reader, is_reader};

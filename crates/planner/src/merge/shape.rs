@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plimsoll_scan::Table;
+use plimsoll_table::Table;
 
 use super::MergeableQuery;
 use super::sites::{JoinSite, ScanSite};

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use plimsoll_protocol::Result;
-use plimsoll_scan::ScanFiles;
+use plimsoll_table::ScanFiles;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 

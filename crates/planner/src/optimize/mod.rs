@@ -19,16 +19,11 @@ use tokio::runtime::Handle;
 use self::rewriter::Rewriter;
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
-use crate::relation::Query;
+use crate::relation::{ColumnSet, Query};
 use crate::table::{check_name_usage, freeze_tables, observe_listing};
 
-/// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
-pub fn optimize_query(
-    state: &SessionState,
-    query: &mut Query,
-    cost_model: &CostModel,
-    runtime: &Handle,
-) -> Result<Estimator> {
+/// Pushes predicates into the scans of `query`, and fixes their files. Returns the used columns of each shared relation.
+pub fn prepare_scans(state: &SessionState, query: &mut Query, runtime: &Handle) -> Result<Vec<ColumnSet>> {
     runtime.block_on(check_name_usage(query))?;
     columns::prune_columns(query);
     sharing::inline_shared_relations(query, true);
@@ -39,6 +34,17 @@ pub fn optimize_query(
     }
     let shared_columns = columns::prune_columns(query);
     runtime.block_on(observe_listing(state, freeze_tables(query)))?;
+    Ok(shared_columns)
+}
+
+/// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
+pub fn optimize_query(
+    state: &SessionState,
+    query: &mut Query,
+    cost_model: &CostModel,
+    runtime: &Handle,
+) -> Result<Estimator> {
+    let shared_columns = prepare_scans(state, query, runtime)?;
     let mut estimator = Estimator::new(runtime.clone());
     estimator.plan_sampling(query);
     let root_columns = query.collect_result_columns();

@@ -14,8 +14,8 @@ use super::from::convert_name;
 use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
-    NamedValue, add_definition, build_qualifier, find_column, find_output, get_depth, is_volatile,
-    list_references, reads_definition,
+    NamedValue, add_definition, build_qualifier, find_output, get_depth, is_volatile, list_references,
+    reads_definition,
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use crate::convert_error;
@@ -125,13 +125,16 @@ impl Planner<'_> {
             return self.resolve_name(name);
         }
         let relation = convert_name(qualifier.to_vec().into())?;
-        let value = find_column(self.resolve_relation(&relation)?, name)?;
-        value.cloned().ok_or_else(|| error!(UndefinedColumn, "column {relation}.{name} does not exist"))
+        let column = self.spellings.find_column(self.resolve_relation(&relation)?, name)?;
+        column
+            .map(|column| column.value.clone())
+            .ok_or_else(|| error!(UndefinedColumn, "column {relation}.{name} does not exist"))
     }
 
     fn resolve_name(&self, name: &str) -> Result<Expr> {
         for (depth, level) in self.levels.iter().enumerate().rev() {
-            if let Some(value) = find_column(level.scopes.iter().flat_map(|scope| &scope.columns), name)? {
+            let columns = level.scopes.iter().flat_map(|scope| &scope.columns);
+            if let Some(NamedValue { value, .. }) = self.spellings.find_column(columns, name)? {
                 if self.levels[depth + 1..].iter().any(|inner| !inner.inputs.is_empty()) {
                     self.outer_names.borrow_mut().insert(name.into());
                 }

@@ -13,7 +13,8 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::clauses::refuse_clauses;
 use super::query::{NamedPlan, Planner, VIEW_MARK, apply_column_aliases};
-use super::scope::{NamedValue, Scope, find_column};
+use super::scope::{NamedValue, Scope};
+use super::spellings::Spellings;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function};
@@ -83,8 +84,10 @@ impl Planner<'_> {
         left.scope = self.get_level().scopes.pop().unwrap_or_default();
 
         let (mut merged_columns, mut equalities) = (Vec::new(), Vec::new());
-        for name in list_merged_names(&constraint, &left.scope, &right.scope)? {
-            let sides = [take_column(&mut left.scope, &name)?, take_column(&mut right.scope, &name)?];
+        for name in list_merged_names(&constraint, &left.scope, &right.scope, &self.spellings)? {
+            let right_value = take_column(&mut right.scope, &name, &self.spellings)?.value;
+            let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
+            let sides = [value, right_value];
             equalities.push(build_logical_call("=", sides.to_vec()));
             merged_columns
                 .push(NamedValue { name, value: merge_values(sides, join_type).map_err(convert_error)? });
@@ -163,6 +166,7 @@ impl Planner<'_> {
                 .and_then(LogicalPlanBuilder::build)
                 .map_err(convert_error)?,
         };
+        self.spellings.add_tables(&plan)?;
         let defaults = &self.state.config_options().catalog;
         let full_name = name.resolve(&defaults.default_catalog, &defaults.default_schema);
         Ok((NamedPlan::from_field_names(plan), full_name.into()))
@@ -206,7 +210,12 @@ fn split_operator(operator: JoinOperator) -> Result<(JoinType, JoinConstraint)> 
     Ok((join_type, constraint))
 }
 
-fn list_merged_names(constraint: &JoinConstraint, left: &Scope, right: &Scope) -> Result<Vec<String>> {
+fn list_merged_names(
+    constraint: &JoinConstraint,
+    left: &Scope,
+    right: &Scope,
+    spellings: &Spellings,
+) -> Result<Vec<String>> {
     let mut names = Vec::new();
     match constraint {
         JoinConstraint::Using(columns) => {
@@ -222,21 +231,21 @@ fn list_merged_names(constraint: &JoinConstraint, left: &Scope, right: &Scope) -
             }
         }
         JoinConstraint::Natural => {
-            let is_common = |name: &String| right.columns.iter().any(|column| column.name == *name);
-            names.extend(left.columns.iter().map(|column| column.name.clone()).filter(is_common));
+            let find_name = |column| spellings.find_common_name(column, &right.columns);
+            names.extend(left.columns.iter().filter_map(find_name).cloned());
         }
         _ => {}
     }
     Ok(names)
 }
 
-/// Removes the column `name` from one side of a join, and returns its value.
-fn take_column(side: &mut Scope, name: &str) -> Result<Expr> {
-    let Some(value) = find_column(&side.columns, name)?.cloned() else {
+/// Removes the column `name` from one side of a join, and returns it.
+fn take_column(side: &mut Scope, name: &str, spellings: &Spellings) -> Result<NamedValue> {
+    let Some(found) = spellings.find_column(&side.columns, name)?.cloned() else {
         bail!(UndefinedColumn, "column \"{name}\" of USING must exist in both sides of the join");
     };
-    side.columns.retain(|column| column.name != name);
-    Ok(value)
+    side.columns.retain(|column| column.name != found.name);
+    Ok(found)
 }
 
 /// Returns the value of a merged column, in the common type of both sides.

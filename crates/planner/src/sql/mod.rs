@@ -13,6 +13,7 @@ mod rewrite;
 mod scope;
 mod select;
 mod set_functions;
+mod spellings;
 mod subqueries;
 mod syntax;
 mod targets;

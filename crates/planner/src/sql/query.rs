@@ -18,6 +18,7 @@ use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
 };
+use super::spellings::Spellings;
 use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
@@ -36,6 +37,7 @@ pub struct Planner<'a> {
     pub query_count: usize,
     /// The unqualified names that resolved to an enclosing query, past the FROM clause of a subquery.
     pub outer_names: RefCell<HashSet<String>>,
+    pub spellings: Spellings,
     volatile_relation_count: usize,
 }
 
@@ -133,6 +135,7 @@ impl<'a> Planner<'a> {
             levels: vec![],
             query_count: 0,
             outer_names: RefCell::default(),
+            spellings: Spellings::default(),
             volatile_relation_count: 0,
         }
     }

@@ -17,7 +17,7 @@ use super::scratch::Charge;
 use super::selection::{Selection, ValueSelection, is_sparse};
 use super::values::{Entries, Values};
 use crate::conjunct::Conjunct;
-use crate::table::{Domain, ValueSet};
+use crate::prune::{Domain, ValueSet};
 use crate::temporal::convert_integer_bounds;
 use crate::types::get_engine_type;
 use crate::writer::Statistic;

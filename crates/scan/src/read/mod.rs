@@ -30,6 +30,7 @@ mod row_group;
 mod runtime_filters;
 mod scratch;
 mod selection;
+mod sequence;
 mod snappy;
 mod temporal;
 mod transcode;

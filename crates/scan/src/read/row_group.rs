@@ -21,9 +21,10 @@ use super::page::ChunkContext;
 use super::runtime_filters::KEY_FILTER_BYTES;
 use super::scratch::Charge;
 use super::selection::Selection;
+use super::sequence::SequenceReader;
 use super::values::Values;
 use crate::conjunct::Conjunct;
-use crate::table::{Domain, Pruner};
+use crate::prune::{Domain, Pruner};
 
 /// A column's levels, its indexes or offsets, and a selection of them.
 const DECODER_ROW_BYTES: usize = 12;
@@ -41,6 +42,7 @@ enum Column<'a, 'b> {
     /// An array of one value.
     Constant(ArrayRef),
     Stored(Box<ColumnReader<'a, 'b>>),
+    Sequence(SequenceReader<'b>),
 }
 
 struct ConjunctState<'b> {
@@ -84,6 +86,7 @@ pub fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usiz
             Values::new(&chunk.format).get_width().max(get_decoded_width(&column.data_type))
         }
         ColumnSource::Constant(_) => get_decoded_width(&column.data_type),
+        ColumnSource::Sequence { .. } => size_of::<i64>().max(get_decoded_width(&column.data_type)),
     };
     columns.iter().zip(&row_group.columns).map(get_width).sum()
 }
@@ -119,6 +122,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         let open_column = |(index, column): (usize, &'b ScanColumn)| match &row_group.columns[index] {
             ColumnSource::Constant(value) => {
                 build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)
+            }
+            &ColumnSource::Sequence { start, step } => {
+                Ok(Column::Sequence(SequenceReader::new(column, start, step)))
             }
             ColumnSource::Chunk(chunk) => {
                 let literals = scanner.compared_literals[index].as_deref();
@@ -190,8 +196,12 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             }
             let selected_count = selection.get_count();
             for &index in self.scanner.distinct_output.iter().filter(|_| selected_count > 0) {
-                if let Column::Stored(reader) = &mut self.columns[index] {
-                    access_column(reader, |reader| reader.append_rows(row_count, &selection, capacity))?;
+                match &mut self.columns[index] {
+                    Column::Constant(_) => {}
+                    Column::Stored(reader) => {
+                        access_column(reader, |reader| reader.append_rows(row_count, &selection, capacity))?
+                    }
+                    Column::Sequence(reader) => reader.append_rows(self.row, &selection),
                 }
             }
             output_count += selected_count;
@@ -242,6 +252,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         for &index in &self.scanner.distinct_output {
             arrays[index] = Some(match &mut self.columns[index] {
                 Column::Constant(value) => repeat_value(value, row_count)?,
+                Column::Sequence(reader) => reader.take_output()?,
                 Column::Stored(reader) => {
                     access_column(reader, |reader| reader.take_output(self.scanner.is_for_filter))?
                 }
@@ -335,6 +346,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     fn read_column(&mut self, index: usize, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
         match &mut self.columns[index] {
             Column::Constant(value) => repeat_value(value, selection.get_count()),
+            Column::Sequence(reader) => reader.read_rows(self.row, selection),
             Column::Stored(reader) => access_column(reader, |reader| reader.read_rows(row_count, selection)),
         }
     }

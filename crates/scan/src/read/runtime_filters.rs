@@ -60,7 +60,7 @@ impl RuntimeFilters {
             ColumnSource::Chunk(chunk) => {
                 chunk.guarantees.has_ordinary_times || TemporalFormat::new(&chunk.format).is_none()
             }
-            ColumnSource::Constant(_) => true,
+            ColumnSource::Constant(_) | ColumnSource::Sequence { .. } => true,
         };
         !self.key_filters.is_empty()
             && self.key_filters.iter().flat_map(|filter| &filter.columns).all(is_exact)

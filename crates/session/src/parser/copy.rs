@@ -9,6 +9,7 @@ use plimsoll_protocol::{Result, bail};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
 use crate::command::Command;
+use crate::export_name::ExportName;
 use crate::namespace::quote_name;
 use crate::settings::parse_boolean;
 
@@ -62,11 +63,27 @@ fn parse_options(tokens: &mut Tokens) -> Result<Options> {
     Ok(distinct_options)
 }
 
-/// Returns `None` for Parquet, which is the default for a file whose name does not end in `.csv`.
+/// Returns `None` for Parquet.
 fn build_format(mut options: Options, location: Option<&str>) -> Result<Option<RowFormat>> {
-    let default_name = location.map_or("text", |name| if name.ends_with(".csv") { "csv" } else { "parquet" });
-    let name = options.remove("format").map_or(default_name.into(), |name| name.to_lowercase());
+    let file_name = location.map(ExportName::parse).transpose()?;
+    let name = match (options.remove("format"), &file_name) {
+        (Some(name), _) => name.to_lowercase(),
+        (None, None) => "text".into(),
+        (None, Some(file_name)) => {
+            let (name, delimiter) = file_name.get_default_format()?;
+            if let Some(delimiter) = delimiter {
+                options.entry("delimiter".into()).or_insert(delimiter.into());
+            }
+            name.into()
+        }
+    };
     let format = match name.as_str() {
+        "parquet" if file_name.is_some_and(|name| name.compression.is_some()) => {
+            bail!(
+                Unsupported,
+                "COPY does not compress a whole Parquet file; end the name in .parquet or .csv.gz"
+            )
+        }
         "parquet" => None,
         "binary" => Some(RowFormat::BinaryCopy),
         "csv" | "text" => Some(RowFormat::Delimited(build_delimited_format(&mut options, name == "csv")?)),

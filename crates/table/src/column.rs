@@ -1,0 +1,243 @@
+//! A table's columns, and where each is in a file.
+
+use std::collections::{BTreeSet, HashSet};
+
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::ColumnFormat;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::types::{advise_declaration, format_type, is_convertible, is_exact_declaration};
+use plimsoll_scan::{FileColumn, Footer, RangeIndex};
+
+use crate::file::File;
+
+pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+/// Tables with equal definitions read equal rows from equal files.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableDefinition {
+    pub url: String,
+    pub columns: Vec<TableColumn>,
+    /// The zone of a `timestamptz` partition value that has no offset.
+    pub time_zone: String,
+    /// Whether the columns were inferred without reading every footer.
+    pub may_lack_columns: bool,
+}
+
+/// How a table's files and partitions identify a column. Renaming the column does not change it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum FieldId {
+    /// This name, or in a file that lacks it, the same in another letter case.
+    Name(String),
+    ExactName(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableColumn {
+    pub id: FieldId,
+    pub name: String,
+    /// The other letter cases in which SQL can name it.
+    pub other_names: BTreeSet<String>,
+    /// An engine type. An unreadable column appears as text, and scanning it is refused.
+    pub data_type: DataType,
+    /// What the files' writer recorded about the scale of a computed `numeric`. The planner interprets it.
+    pub variable_scale: Option<String>,
+    pub(crate) type_source: TypeSource,
+    /// The unit of a `bigint` that the files mark as a duration.
+    pub(crate) duration_unit: Option<TimeUnit>,
+    /// It is false if files store other values than their partition has, such as the times within its day.
+    pub(crate) prunes_partitions: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum TypeSource {
+    Declaration,
+    Files,
+    Partitions,
+}
+
+/// Where a column is in every row group of one file.
+pub(crate) enum Placement<'a> {
+    Constant(Scalar),
+    /// The index of its chunk, and its format.
+    Stored(usize, ColumnFormat),
+    Range(&'a RangeIndex),
+}
+
+/// The parts of a statement whose meaning depends on which columns a table lacks.
+#[derive(Clone, Default)]
+pub struct NameUsage {
+    /// Unqualified names, which may have resolved to an outer query's column or to an alias instead.
+    pub names: HashSet<String>,
+    /// Those of `names` that a subquery's own tables lack.
+    pub outer_names: HashSet<String>,
+    pub has_natural_join: bool,
+}
+
+pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
+    left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+}
+
+/// Returns the names in SQL of an inferred column that a file spells `stored_name`.
+pub(crate) fn list_sql_names(stored_name: &str) -> [String; 3] {
+    [stored_name.into(), stored_name.to_ascii_lowercase(), stored_name.to_lowercase()]
+}
+
+impl FieldId {
+    pub(crate) fn matches_name(&self, stored_name: &str) -> bool {
+        match self {
+            Self::Name(name) => name == stored_name || is_same_name(name, stored_name),
+            Self::ExactName(name) => name == stored_name,
+        }
+    }
+}
+
+impl TableColumn {
+    /// Returns a column whose type is declared.
+    pub fn new(id: FieldId, name: &str, data_type: DataType) -> Self {
+        Self {
+            id,
+            name: name.into(),
+            other_names: BTreeSet::new(),
+            data_type,
+            variable_scale: None,
+            type_source: TypeSource::Declaration,
+            duration_unit: None,
+            prunes_partitions: true,
+        }
+    }
+
+    /// Returns an inferred column, which has the first of `spellings` as its name.
+    pub(crate) fn from_spellings(spellings: &[&str], data_type: DataType, type_source: TypeSource) -> Self {
+        let mut column =
+            Self { type_source, ..Self::new(FieldId::Name(spellings[0].into()), spellings[0], data_type) };
+        spellings.iter().for_each(|spelling| column.add_spelling(spelling));
+        column
+    }
+
+    pub(crate) fn add_spelling(&mut self, stored_name: &str) {
+        self.other_names.extend(list_sql_names(stored_name).into_iter().filter(|name| *name != self.name));
+    }
+
+    pub(crate) fn find_stored_column<'a>(&self, footer: &'a Footer) -> Result<Option<&'a FileColumn>> {
+        let (FieldId::Name(name) | FieldId::ExactName(name)) = &self.id;
+        let has_exact_name = footer.columns.iter().any(|stored| stored.name == *name);
+        let mut matches = footer.columns.iter().filter(|stored| {
+            if has_exact_name { stored.name == *name } else { self.id.matches_name(&stored.name) }
+        });
+        match (matches.next(), matches.next()) {
+            (stored, None) => Ok(stored),
+            _ => bail!(AmbiguousColumn, "several columns of the file match the name \"{name}\""),
+        }
+    }
+
+    /// `stored` is the result of [`Self::find_stored_column`].
+    pub(crate) fn locate_values<'a>(
+        &self,
+        footer: &'a Footer,
+        stored: Option<&FileColumn>,
+    ) -> Result<Placement<'a>> {
+        match (stored, &footer.range_index) {
+            (Some(stored), _) => self.locate_chunk(stored),
+            (None, Some(index)) if self.id.matches_name(index.get_column_name()) => self.locate_range(index),
+            _ => Ok(Placement::Constant(Scalar::Null)),
+        }
+    }
+
+    fn locate_chunk(&self, stored: &FileColumn) -> Result<Placement<'static>> {
+        let Self { name, data_type, .. } = self;
+        let (index, mut format) = (stored.storage.clone()).map_err(|type_name| {
+            error!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}")
+        })?;
+        match stored.duration_unit {
+            Some(unit) if *data_type == INTERVAL => format.stored_type = DataType::Duration(unit),
+            Some(unit) if !stored.is_all_null && self.duration_unit.is_some_and(|other| other != unit) => {
+                bail!(
+                    TypeMismatch,
+                    "column \"{name}\" holds durations in another unit in this file, {unit:?}, than in others: {}",
+                    advise_declaration("interval")
+                )
+            }
+            _ => {}
+        }
+        let is_declared = self.type_source == TypeSource::Declaration;
+        if is_convertible(&format, data_type) || is_declared && is_exact_declaration(&format, data_type) {
+            return Ok(Placement::Stored(index, format));
+        }
+        if stored.is_all_null {
+            return Ok(Placement::Constant(Scalar::Null));
+        }
+        bail!(
+            TypeMismatch,
+            "column \"{name}\" has type {} in this file, but {data_type} in the table",
+            format.stored_type
+        )
+    }
+
+    fn locate_range<'a>(&self, index: &'a RangeIndex) -> Result<Placement<'a>> {
+        let Self { name, data_type, .. } = self;
+        match index {
+            RangeIndex { matches_row_count: true, .. } if data_type.is_numeric() => {
+                Ok(Placement::Range(index))
+            }
+            // Every frame has a default index, which is no data.
+            RangeIndex { name: None, .. } => Ok(Placement::Constant(Scalar::Null)),
+            RangeIndex { matches_row_count: true, .. } => bail!(
+                TypeMismatch,
+                "column \"{name}\" is a pandas index of integers in this file, but has type {} in the table",
+                format_type(data_type)
+            ),
+            RangeIndex { matches_row_count: false, .. } => bail!(
+                InvalidData,
+                "column \"{name}\" is a pandas index whose range does not match the file's rows: write the file with index=True"
+            ),
+        }
+    }
+}
+
+impl TableDefinition {
+    pub(crate) fn build_schema(&self) -> Schema {
+        let fields =
+            self.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
+        Schema::new(Vec::from_iter(fields))
+    }
+
+    pub(crate) fn has_sql_name(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.name == name || column.other_names.contains(name))
+    }
+
+    /// Fails if the file, or its path, has a column that the table lacks. Unless `needs_all_columns`, only one that
+    /// SQL would call by one of `needed_names` counts.
+    pub(crate) fn check_no_other_column(
+        &self,
+        file: &File,
+        footer: &Footer,
+        needed_names: &HashSet<String>,
+        needs_all_columns: bool,
+    ) -> Result<()> {
+        let is_known = |name: &str| {
+            let is_partition_key = file.partition.iter().any(|(key, _)| key == name);
+            let is_stored = |name: &str| footer.list_column_names().any(|stored_name| stored_name == name);
+            self.columns.iter().any(|column| column.name == name)
+                || self.columns.iter().any(|column| {
+                    column.id.matches_name(name) && (is_partition_key || !is_stored(&column.name))
+                })
+        };
+        let is_missed = |name: &&str| {
+            let is_needed = || list_sql_names(name).iter().any(|name| needed_names.contains(name));
+            (needs_all_columns || !needed_names.is_empty() && is_needed()) && !is_known(name)
+        };
+        file.list_column_names(footer)
+            .find(is_missed)
+            .map_or(Ok(()), |name| Err(build_sample_error(file, name)))
+    }
+}
+
+pub(crate) fn build_sample_error(file: &File, name: &str) -> plimsoll_protocol::Error {
+    error!(
+        TypeMismatch,
+        "{} has a column \"{name}\" that the sampled files lack, and the query could depend on it: \
+         declare the table's columns in CREATE EXTERNAL TABLE",
+        file.url
+    )
+}

@@ -1,0 +1,141 @@
+//! Recognizes the table formats whose directories also hold deleted or uncommitted rows, at a location or above it.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_storage::{Entries, Preview};
+
+use super::names::split_partition_name;
+use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
+use crate::MetadataStorage;
+use crate::partition::is_number;
+
+/// The subdirectories by which a table's root is recognized.
+const MARKER_NAMES: [&str; 7] =
+    ["_delta_log", ".hoodie", "metadata", "schema", "snapshot", "manifest", STREAM_LOG_NAME];
+
+/// Fails if the directory `url`, which has `entries`, is part of a table in an unsupported format.
+pub async fn check_directory(storage: &MetadataStorage, url: &str, entries: &Entries) -> Result<()> {
+    let file_names = entries.files.iter().map(|file| &*file.name);
+    let names: Vec<_> = file_names.chain(entries.directories.iter().map(String::as_str)).collect();
+    // This format's log is in a database, so only the names of its data files show it.
+    if names.iter().any(|name| name.starts_with("ducklake-") && name.matches('-').count() >= 5) {
+        return refuse_format(url, "DuckLake");
+    }
+    check_names(storage, url, &names).await
+}
+
+/// Checks each directory above `url`, and above `target_url` which has its links resolved, as [`check_directory`] does.
+/// If `url` is a partition of a table that has a stream log, returns the partition's committed files.
+pub async fn check_ancestors(
+    storage: &MetadataStorage,
+    url: &str,
+    target_url: &str,
+) -> Result<Option<Arc<CommittedTree>>> {
+    let mut checks = Vec::new();
+    for url in [Some(url), Some(target_url).filter(|&target| target != url)].into_iter().flatten() {
+        // The first two slashes belong to the scheme.
+        for (index, _) in url.match_indices('/').skip(2) {
+            checks.push(check_ancestor(storage, &url[..index], &url[index + 1..]));
+        }
+    }
+    Ok(try_join_all(checks).await?.into_iter().flatten().next_back())
+}
+
+async fn check_ancestor(
+    storage: &MetadataStorage,
+    url: &str,
+    relative_path: &str,
+) -> Result<Option<Arc<CommittedTree>>> {
+    let Preview { mut names, is_complete } = preview_directory(storage, url).await?.unwrap_or_default();
+    if !is_complete {
+        let probes = MARKER_NAMES.map(|name| async move {
+            Result::<_>::Ok(
+                preview_directory(storage, &format!("{url}/{name}")).await?.map(|_| name.to_owned()),
+            )
+        });
+        names.extend(try_join_all(probes).await?.into_iter().flatten());
+    }
+    let names: Vec<_> = names.iter().map(String::as_str).collect();
+    check_names(storage, url, &names).await?;
+    let segments: Vec<_> = relative_path.split('/').map(str::to_owned).collect();
+    if !names.contains(&STREAM_LOG_NAME) || !segments.iter().all(|name| split_partition_name(name).is_some())
+    {
+        return Ok(None);
+    }
+    let tree = CommittedTree::read_log(storage, url, &segments[..1]).await?;
+    Ok(Some(segments.iter().fold(tree, |tree, name| tree.get_subtree(name))))
+}
+
+/// Returns `None` also if listing `url` is not permitted.
+async fn preview_directory(storage: &MetadataStorage, url: &str) -> Result<Option<Preview>> {
+    match storage.preview_directory(url).await {
+        Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(None),
+        outcome => outcome,
+    }
+}
+
+async fn check_names(storage: &MetadataStorage, url: &str, names: &[&str]) -> Result<()> {
+    let has_file = |directory: &'static str, is_match: fn(&str) -> bool| async move {
+        if !names.contains(&directory) {
+            return Ok(false);
+        }
+        let preview = preview_directory(storage, &format!("{url}/{directory}")).await?;
+        Result::<_>::Ok(preview.is_some_and(|preview| preview.names.iter().any(|name| is_match(name))))
+    };
+    let paimon_name_count =
+        ["schema", "snapshot", "manifest"].iter().filter(|name| names.contains(name)).count();
+    let format = if names.contains(&"_delta_log") {
+        "Delta Lake"
+    } else if names.contains(&".hoodie") {
+        "Hudi"
+    } else if is_hive_acid_directory(url, names) {
+        "Hive ACID"
+    } else if has_file("metadata", is_iceberg_metadata).await? {
+        "Iceberg"
+    } else if paimon_name_count >= 2
+        && (has_file("schema", |name| name.strip_prefix("schema-").is_some_and(is_number)).await?
+            || has_file("snapshot", |name| name.strip_prefix("snapshot-").is_some_and(is_number)).await?)
+    {
+        "Paimon"
+    } else {
+        return Ok(());
+    };
+    refuse_format(url, format)
+}
+
+fn refuse_format(url: &str, format: &str) -> Result<()> {
+    bail!(
+        Unsupported,
+        "{url} belongs to a table in the {format} format, which is not supported: its files can include deleted rows"
+    )
+}
+
+/// Matches `v3.metadata.json`, `00003-UUID.metadata.json`, their compressed forms, manifests and manifest lists.
+fn is_iceberg_metadata(name: &str) -> bool {
+    if let Some(stem) = name.strip_suffix(".avro") {
+        return stem.starts_with("snap-")
+            || stem.rsplit_once("-m").is_some_and(|(_, index)| is_number(index));
+    }
+    let version = name.split(['.', '-']).next().unwrap_or_default();
+    let is_version = version.strip_prefix('v').map_or(version.len() == 5 && is_number(version), is_number);
+    is_version && name.contains(".metadata.json") || name == "version-hint.text"
+}
+
+/// Matches `base_N`, `delta_N_M` and `delete_delta_N_M`. Hive pads the write ids to 7 digits. Impala does not, and
+/// is recognized by its files, so that `delta_20260101_20260131` is an ordinary directory.
+fn is_hive_acid_directory(url: &str, names: &[&str]) -> bool {
+    let parts: Vec<_> = url.rsplit('/').next().unwrap_or_default().split('_').collect();
+    let write_ids = match parts[..] {
+        ["base", id, ..] => [id, id],
+        ["delta", first, last, ..] | ["delete", "delta", first, last, ..] => [first, last],
+        _ => return false,
+    };
+    let is_acid_file = |name: &&str| {
+        matches!(*name, "_orc_acid_version" | "_metadata_acid")
+            || name.contains("_data.") && name.ends_with(".parq")
+    };
+    write_ids.into_iter().all(is_number)
+        && (write_ids.iter().all(|id| id.len() == 7 && id.starts_with('0')) || names.iter().any(is_acid_file))
+}

@@ -1,0 +1,122 @@
+//! Infers partition columns from the names of the directories that hold rows.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::Result;
+use plimsoll_scan::Footer;
+
+use super::names::is_staged_value;
+use super::sample::{SampleLimits, SampledFile, visit_sample};
+use super::tree::Directory;
+use crate::MetadataStorage;
+use crate::column::{TableColumn, TypeSource, is_same_name};
+use crate::partition::{NULL_LITERAL, Partition, infer_value_type, is_printed_form};
+
+struct Key<'a> {
+    spellings: Vec<&'a str>,
+    values: Vec<&'a str>,
+    /// The type of `values`, if there is one.
+    data_type: Option<DataType>,
+}
+
+#[derive(Default)]
+struct Keys<'a>(Vec<Key<'a>>);
+
+/// Returns whether `value` says anything about its key's type.
+fn is_evidence(value: &&str) -> bool {
+    *value != NULL_LITERAL && !is_staged_value(value)
+}
+
+impl Key<'_> {
+    fn accepts_value(&self, value: &str) -> bool {
+        self.data_type.as_ref().is_some_and(|data_type| is_printed_form(value, data_type))
+    }
+}
+
+impl<'a> Keys<'a> {
+    fn find_index(&self, name: &str) -> Option<usize> {
+        self.0.iter().position(|key| is_same_name(key.spellings[0], name))
+    }
+
+    fn add_partition(&mut self, partition: &'a Partition) {
+        for (name, value) in partition.iter() {
+            let index = self.find_index(name).unwrap_or_else(|| {
+                self.0.push(Key { spellings: Vec::new(), values: Vec::new(), data_type: None });
+                self.0.len() - 1
+            });
+            let key = &mut self.0[index];
+            if !key.spellings.contains(&name.as_str()) {
+                key.spellings.push(name);
+            }
+            if let Some(value) = value.as_deref().filter(is_evidence) {
+                key.values.push(value);
+                if !key.accepts_value(value) {
+                    key.data_type = Some(infer_value_type(&key.values));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the last entry of `partition` would add a key, or change one's type.
+    fn is_changed_by(&self, partition: &Partition) -> bool {
+        partition.last().is_some_and(|(name, value)| {
+            self.find_index(name).is_none_or(|index| {
+                value
+                    .as_deref()
+                    .is_some_and(|value| !self.0[index].accepts_value(value) && is_evidence(&value))
+            })
+        })
+    }
+}
+
+/// Uses the sampled files, and each directory whose name is known. It is searched for a row if its name matters.
+pub async fn infer_partition_columns(
+    storage: &MetadataStorage,
+    root: &Arc<Directory>,
+    sample: &[SampledFile],
+) -> Result<Vec<TableColumn>> {
+    let mut keys = Keys::default();
+    let has_no_rows = sample.iter().all(|(_, footer)| footer.row_groups.is_empty());
+    for (file, _) in sample.iter().filter(|(_, footer)| has_no_rows || !footer.row_groups.is_empty()) {
+        keys.add_partition(&file.partition);
+    }
+    let mut candidates = Vec::new();
+    collect_known_directories(root, &mut candidates);
+    // A change of type can make a name matter that did not before, so the search then starts again.
+    let mut index = 0;
+    while let Some(&directory) = candidates.get(index) {
+        if !keys.is_changed_by(&directory.partition) {
+            index += 1;
+        } else if has_rows(storage, candidates.remove(index)).await? {
+            keys.add_partition(&directory.partition);
+            index = 0;
+        }
+    }
+    let build_column = |key: &Key| {
+        TableColumn::from_spellings(&key.spellings, infer_value_type(&key.values), TypeSource::Partitions)
+    };
+    Ok(keys.0.iter().map(build_column).collect())
+}
+
+fn collect_known_directories<'a>(parent: &'a Directory, directories: &mut Vec<&'a Arc<Directory>>) {
+    for directory in parent.get_known_directories() {
+        directories.push(directory);
+        collect_known_directories(directory, directories);
+    }
+}
+
+async fn has_rows(storage: &MetadataStorage, directory: &Arc<Directory>) -> Result<bool> {
+    let mut is_found = false;
+    for limits in [SampleLimits::DEFAULT, SampleLimits::ALL_FILES] {
+        let search_file = |_, footer: Arc<Footer>| {
+            is_found = !footer.row_groups.is_empty();
+            Ok(if is_found { Break(()) } else { Continue(()) })
+        };
+        if !visit_sample(storage, directory, limits, search_file).await?.exceeds_limits || is_found {
+            break;
+        }
+    }
+    Ok(is_found)
+}

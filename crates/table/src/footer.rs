@@ -1,0 +1,205 @@
+//! Reads, checks and caches footers.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::BlockChecksums;
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_storage::Fetcher;
+use plimsoll_storage::add_checksum;
+use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
+use tokio::sync::Semaphore;
+
+use crate::MetadataStorage;
+use crate::file::{File, FileId, Origin};
+use plimsoll_scan::{ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, summarize_file};
+
+pub const MAGIC: &[u8; 4] = b"PAR1";
+const ENCRYPTED_MAGIC: &[u8; 4] = b"PARE";
+/// The footer's length, and the magic bytes.
+const TRAILER_BYTES: u64 = 8;
+/// The end of a file that the first request reads. Most footers fit in it.
+const TAIL_BYTES: u64 = 32 << 10;
+const MAX_FOOTER_BYTES: u64 = 64 << 20;
+const CACHE_BYTES: u64 = 256 << 20;
+const MAX_CONCURRENT_READS: usize = 256;
+const TABLE_READ_COUNT: usize = 4;
+const MAX_FETCHER_COUNT: usize = 4096;
+
+/// The footers of recently used file versions, shared by all queries.
+pub struct FooterCache {
+    footers: quick_cache::sync::Cache<FileId, Arc<Footer>, FooterWeighter>,
+    /// The latest failed read of a URL, and when it ended.
+    failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
+    /// One for each directory, so that requests which hang below one prefix delay no others.
+    fetchers: quick_cache::sync::Cache<String, Arc<Fetcher>>,
+    reads: Semaphore,
+    /// Further permits for each table, so that it advances while hung reads of other tables hold all of `reads`.
+    table_reads: quick_cache::sync::Cache<String, Arc<Semaphore>>,
+    /// One permit a byte, for the footers larger than the tail.
+    large_reads: Semaphore,
+}
+
+#[derive(Clone)]
+struct FooterWeighter;
+
+impl quick_cache::Weighter<FileId, Arc<Footer>> for FooterWeighter {
+    fn weight(&self, FileId { url, .. }: &FileId, footer: &Arc<Footer>) -> u64 {
+        const ENTRY_BYTES: usize = 384;
+        const ALLOCATION_BYTES: usize = 24;
+        let get_bound_bytes = |bound: &Scalar| match bound {
+            Scalar::Text(text) => ALLOCATION_BYTES + text.len(),
+            Scalar::Binary(bytes) => ALLOCATION_BYTES + bytes.len(),
+            _ => 0,
+        };
+        let columns = footer.columns.iter().map(|column| {
+            let value_bytes = match &column.stated_values {
+                StatedValues::Constant(value) => {
+                    ALLOCATION_BYTES + size_of::<Scalar>() + get_bound_bytes(value)
+                }
+                _ => 0,
+            };
+            size_of::<FileColumn>() + ALLOCATION_BYTES + column.name.len() + value_bytes
+        });
+        let chunks = footer.row_groups.iter().flat_map(|row_group| &row_group.chunks).map(|chunk| {
+            let bound_bytes =
+                chunk.bounds.as_ref().map_or(0, |(min, max)| get_bound_bytes(min) + get_bound_bytes(max));
+            size_of::<ChunkSummary>() + bound_bytes
+        });
+        let row_group_bytes = footer.row_groups.len() * (size_of::<RowGroupSummary>() + ALLOCATION_BYTES);
+        let checksum_bytes = footer.checksums.as_ref().map_or(0, |checksums| size_of_val(&*checksums.values));
+        let scales = footer
+            .variable_scales
+            .iter()
+            .map(|(name, scale)| 2 * (size_of::<String>() + ALLOCATION_BYTES) + name.len() + scale.len());
+        let element_bytes: usize = columns.chain(chunks).chain(scales).sum();
+        (ENTRY_BYTES + url.len() + row_group_bytes + checksum_bytes + element_bytes) as u64
+    }
+}
+
+impl Default for FooterCache {
+    fn default() -> Self {
+        // A footer is cached only if it fits in one shard.
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(2)
+            .weight_capacity(CACHE_BYTES)
+            .estimated_items_capacity(100_000)
+            .build();
+        let options = options.expect("the capacities are set");
+        Self {
+            footers: quick_cache::sync::Cache::with_options(
+                options,
+                FooterWeighter,
+                Default::default(),
+                Default::default(),
+            ),
+            failures: quick_cache::sync::Cache::new(MAX_CONCURRENT_READS),
+            fetchers: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
+            reads: Semaphore::new(MAX_CONCURRENT_READS),
+            table_reads: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
+            large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
+        }
+    }
+}
+
+impl FooterCache {
+    pub fn get_fetcher(&self, directory_url: &str) -> Arc<Fetcher> {
+        let Ok(fetcher) =
+            self.fetchers.get_or_insert_with(directory_url, || Ok::<_, Infallible>(Arc::default()));
+        fetcher
+    }
+
+    pub fn get_footer(&self, file: &File) -> Option<Arc<Footer>> {
+        self.footers.get(&file.get_id())
+    }
+
+    /// Concurrent calls for one file version share a read, also if the storage fails it.
+    pub async fn load_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
+        let key = file.get_id();
+        let start_time = Instant::now();
+        let reading = async {
+            if let Some((_, error)) = self.failures.get(&file.url).filter(|(time, _)| *time > start_time) {
+                return Err(error);
+            }
+            self.read_footer(storage, file).await.inspect_err(|error| {
+                if error.kind == ErrorKind::Io {
+                    self.failures.insert(file.url.clone(), (Instant::now(), error.clone()));
+                }
+            })
+        };
+        self.footers.get_or_insert_async(&key, reading).await
+    }
+
+    async fn read_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
+        let create_permits = || Ok::<_, Infallible>(Arc::new(Semaphore::new(TABLE_READ_COUNT)));
+        let Ok(table_reads) = self.table_reads.get_or_insert_with(file.get_table_url(), create_permits);
+        let _permit = tokio::select! {
+            permit = self.reads.acquire() => permit,
+            permit = table_reads.acquire() => permit,
+        };
+        let file_bytes = file.bytes;
+        let (checksums, is_managed) = (file.read_checksums(storage).await?, file.origin != Origin::External);
+        let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
+        let tail = read_verified_range(storage, file, checksums.as_ref(), tail_range).await?;
+        let version = add_checksum(&file.url, &file.version, &tail);
+        let (tail, footer_bytes) = parse_trailer(&tail, file_bytes)?;
+        let data_end = file_bytes - TRAILER_BYTES - footer_bytes;
+        if let Some(start) = tail.len().checked_sub(footer_bytes as usize) {
+            return parse_footer(&tail[start..], data_end, version, is_managed, checksums);
+        }
+        let _permit = self.large_reads.acquire_many(footer_bytes as u32).await;
+        let bytes =
+            read_verified_range(storage, file, checksums.as_ref(), data_end..data_end + footer_bytes).await?;
+        let parsing = tokio::task::spawn_blocking(move || {
+            parse_footer(&bytes, data_end, version, is_managed, checksums)
+        });
+        parsing.await.map_err(|source| error!(Internal, "{source}"))?
+    }
+}
+
+async fn read_verified_range(
+    storage: &MetadataStorage,
+    file: &File,
+    checksums: Option<&BlockChecksums>,
+    range: Range<u64>,
+) -> Result<Vec<u8>> {
+    let Some(checksums) = checksums else { return file.read_range(storage, range).await };
+    let block_range = align_to_blocks(checksums, range.clone());
+    let mut bytes = file.read_range(storage, block_range.clone()).await?;
+    verify_blocks(checksums, block_range.start, &bytes)?;
+    bytes.truncate((range.end - block_range.start) as usize);
+    bytes.drain(..(range.start - block_range.start) as usize);
+    Ok(bytes)
+}
+
+/// Returns `tail` without the trailer, and the footer's length.
+fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
+    if tail.ends_with(ENCRYPTED_MAGIC) {
+        bail!(Unsupported, "encrypted Parquet files are not supported");
+    }
+    let Some((tail, &length)) = tail.strip_suffix(MAGIC).and_then(<[u8]>::split_last_chunk) else {
+        bail!(DataCorrupted, "the file is truncated or is not a Parquet file: it does not end with PAR1")
+    };
+    match u64::from(u32::from_le_bytes(length)) {
+        length if length + TRAILER_BYTES > file_bytes => {
+            bail!(DataCorrupted, "the footer's length of {length} bytes exceeds the file")
+        }
+        length if length > MAX_FOOTER_BYTES => {
+            bail!(LimitExceeded, "the footer of {length} bytes exceeds the limit of {MAX_FOOTER_BYTES} bytes")
+        }
+        length => Ok((tail, length)),
+    }
+}
+
+fn parse_footer(
+    bytes: &[u8],
+    data_end: u64,
+    version: Arc<str>,
+    is_managed: bool,
+    checksums: Option<BlockChecksums>,
+) -> Result<Arc<Footer>> {
+    Ok(Arc::new(Footer { checksums, ..summarize_file(bytes, data_end, version, is_managed)? }))
+}

@@ -1,0 +1,41 @@
+//! Tables, as a coordinator sees them. Workers do not link this crate.
+//!
+//! ```text
+//! directory, managed     each implements TableSource
+//!         | TableSnapshot: columns, and groups of file versions
+//! table                  fixes one snapshot for a statement (combination: for several)
+//!         | footers, cached by file version
+//! selector               prunes groups and row groups (estimate, splits)
+//! ```
+//!
+//! Only a source knows the kind of its table.
+
+mod column;
+mod combination;
+mod directory;
+mod estimate;
+mod file;
+mod footer;
+mod managed;
+mod partition;
+mod row_sample;
+mod selector;
+mod snapshot;
+mod source;
+mod splits;
+mod statistics;
+mod storage;
+mod table;
+mod weak_map;
+
+pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
+pub use combination::{CombinedScans, ScanFiles};
+pub use directory::DataDirectory;
+pub use estimate::ScanEstimate;
+pub use file::{File, FileId};
+pub use managed::ManagedFiles;
+pub use snapshot::{FileGroup, SnapshotDifference, TableSnapshot};
+pub use source::{SnapshotRequest, TableSource};
+pub use statistics::ColumnStatistics;
+pub use storage::MetadataStorage;
+pub use table::Table;

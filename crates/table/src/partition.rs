@@ -1,0 +1,185 @@
+//! The values that a partition gives to columns, which are text until a column's type is known.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use chrono::{NaiveDate, NaiveTime, Timelike};
+use plimsoll_expr::{Binder, evaluate_constant};
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::prune::compare_scalars;
+use plimsoll_scan::types::{format_type, get_engine_type};
+use plimsoll_scan::{FileColumn, StatedValues};
+
+use crate::column::{TableColumn, TypeSource};
+
+/// How older versions of DuckDB name the partition of NULL. In a column of text it is an ordinary value.
+pub const NULL_LITERAL: &str = "NULL";
+/// Decimals of this precision are computed in 64 bits.
+const INFERRED_PRECISION: u8 = 18;
+
+/// Keys, each with its value or `None` for NULL.
+pub type Partition = Arc<[(String, Option<String>)]>;
+
+/// Whether a partition may hold rows that a query needs. It rejects every extension of one that it rejects.
+pub type PartitionFilter<'a> = &'a (dyn Fn(&Partition) -> bool + Sync);
+
+/// Returns the first type of which each of `values` is a printed form.
+pub fn infer_value_type(values: &[&str]) -> DataType {
+    use DataType::*;
+    let Some(first) = values.first() else { return Utf8View };
+    let scale =
+        first.split_once('.').map_or(0, |(_, fraction)| fraction.len().min(INFERRED_PRECISION.into()));
+    let has_fraction = values.iter().any(|value| value.contains('.'));
+    let candidates = [
+        Some(Int64),
+        (scale > 0).then_some(Decimal128(INFERRED_PRECISION, scale as i8)),
+        has_fraction.then_some(Float64),
+        Some(Boolean),
+        Some(Date32),
+        Some(Time64(TimeUnit::Microsecond)),
+        Some(Timestamp(TimeUnit::Microsecond, None)),
+        Some(Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
+    ];
+    let is_match = |data_type: &DataType| values.iter().all(|value| is_printed_form(value, data_type));
+    let data_type = candidates.into_iter().flatten().find(is_match);
+    data_type.and_then(|data_type| get_engine_type(&data_type).ok()).unwrap_or(Utf8View)
+}
+
+pub fn is_typed_value(text: &str) -> bool {
+    infer_value_type(&[text]) != DataType::Utf8View
+}
+
+/// Returns whether a writer prints a value of `data_type` as `text`. None prints a leading zero, for example.
+pub fn is_printed_form(text: &str, data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Int64 | DataType::Date32 => parse_canonical(text, data_type).is_some(),
+        &DataType::Decimal128(precision, scale) => {
+            let digits = text.strip_prefix('-').unwrap_or(text);
+            digits.split_once('.').is_some_and(|(integer, fraction)| {
+                integer.parse::<u64>().is_ok_and(|value| value.to_string() == integer)
+                    && is_number(fraction)
+                    && fraction.len() == scale as usize
+                    && integer.len() + fraction.len() <= precision.into()
+            })
+        }
+        DataType::Float64 => text.parse::<f64>().is_ok_and(|value| {
+            let has_exponent = value != 0.0 && ["e-", "e+", "E"].iter().any(|marker| text.contains(marker));
+            value.is_finite()
+                && (value.to_string() == text.strip_suffix(".0").unwrap_or(text) || has_exponent)
+        }),
+        DataType::Boolean => matches!(text, "true" | "false" | "True" | "False"),
+        DataType::Time64(_) => is_time(text, "%H:%M:%S%.f"),
+        DataType::Timestamp(_, time_zone) => is_timestamp(text, time_zone.is_some()),
+        _ => true,
+    }
+}
+
+pub fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_time(text: &str, format: &str) -> bool {
+    let is_representable =
+        |time: NaiveTime| time.nanosecond().is_multiple_of(1000) && time.nanosecond() < 1_000_000_000;
+    text.split('.').next().unwrap_or_default().split(':').all(|field| field.len() == 2)
+        && NaiveTime::parse_from_str(text, format).is_ok_and(is_representable)
+}
+
+fn is_timestamp(text: &str, has_offset: bool) -> bool {
+    let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
+    let (time, offset) = time.split_at(time.find(['Z', '+', '-']).unwrap_or(time.len()));
+    let is_offset = offset == "Z"
+        || offset.strip_prefix(['+', '-']).is_some_and(|digits| {
+            digits.split(':').all(|field| matches!(field.len(), 2 | 4) && is_number(field))
+        });
+    parse_canonical(date, &DataType::Date32).is_some()
+        && (is_time(time, "%H:%M:%S%.f") || is_time(time, "%H:%M"))
+        && if has_offset { is_offset } else { offset.is_empty() }
+}
+
+/// Parses an integer or a date only if printing it gives `text` again, so that no leading zero is lost.
+fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
+    let integer = match data_type {
+        DataType::Int64 => text.parse::<i64>().ok().filter(|value| value.to_string() == text)?.into(),
+        DataType::Date32 => {
+            text.parse::<NaiveDate>().ok().filter(|date| date.to_string() == text)?.to_epoch_days().into()
+        }
+        _ => return None,
+    };
+    Some(Scalar::Integer(integer))
+}
+
+/// Parses `text` as a cast in SQL does, unless that drops decimals or guesses at an escape.
+fn parse_exactly(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {
+    const MICROSECOND_DIGITS: usize = 6;
+    let binder = Binder::new(&[], time_zone);
+    let literal: Expr = Expr::Literal(Scalar::Text(text.into()), DataType::Utf8);
+    let value = binder.cast(literal.clone(), data_type).ok()?;
+    let is_exact = match data_type {
+        DataType::Decimal128(..) => {
+            let comparison =
+                binder.bind_call("=", vec![value.clone(), binder.cast_to_numeric(literal).ok()?]);
+            evaluate_constant(&comparison.ok()?).ok()? == Scalar::Boolean(true)
+        }
+        DataType::Time64(_) | DataType::Timestamp(..) | DataType::Interval(_) => {
+            let fraction = text.rsplit_once('.').unwrap_or_default().1.bytes().take_while(u8::is_ascii_digit);
+            fraction.skip(MICROSECOND_DIGITS).all(|digit| digit == b'0')
+        }
+        // Some writers escape bytes with a backslash, and others do not.
+        DataType::BinaryView => !text.contains('\\'),
+        _ => true,
+    };
+    evaluate_constant(&value).ok().filter(|_| is_exact)
+}
+
+/// Returns the entry of `partition` for `column`, if it has one.
+pub fn find_partition_text<'a>(
+    partition: &'a Partition,
+    column: &TableColumn,
+) -> Result<Option<Option<&'a str>>> {
+    let mut values =
+        partition.iter().filter(|(key, _)| column.id.matches_name(key)).map(|(_, value)| value.as_deref());
+    let value = values.next();
+    if values.any(|other| Some(other) != value) {
+        bail!(AmbiguousColumn, "the path gives column \"{}\" different values", column.name);
+    }
+    Ok(value)
+}
+
+pub fn parse_partition_value(text: Option<&str>, column: &TableColumn, time_zone: &str) -> Result<Scalar> {
+    let (TableColumn { name, data_type, .. }, Some(text)) = (column, text) else { return Ok(Scalar::Null) };
+    let is_accepted = column.type_source != TypeSource::Partitions
+        || text == NULL_LITERAL
+        || is_printed_form(text, data_type);
+    is_accepted.then(|| parse_value(text, data_type, time_zone)).flatten().ok_or_else(|| {
+        error!(
+            TypeMismatch,
+            "partition value \"{text}\" is not exactly a value of type {}: declare the type of column \"{name}\" in \
+             CREATE EXTERNAL TABLE",
+            format_type(data_type)
+        )
+    })
+}
+
+fn parse_value(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {
+    match data_type {
+        DataType::Utf8View => Some(Scalar::Text(text.into())),
+        _ if text == NULL_LITERAL => Some(Scalar::Null),
+        _ => parse_canonical(text, data_type).or_else(|| parse_exactly(text, data_type, time_zone)),
+    }
+}
+
+/// Returns whether every value of `stored` equals the partition value `text`, or `None` if no statistic tells.
+pub fn compare_stored_values(stored: &FileColumn, text: Option<&str>, time_zone: &str) -> Option<bool> {
+    let stored_value = match &stored.stated_values {
+        StatedValues::Constant(value) => &**value,
+        StatedValues::Several => return Some(false),
+        StatedValues::Unknown => return None,
+    };
+    let stored_type = get_engine_type(&stored.storage.as_ref().ok()?.1.stored_type).ok()?;
+    let value = text.map_or(Some(Scalar::Null), |text| parse_value(text, &stored_type, time_zone));
+    Some(value.is_some_and(|value| {
+        value == *stored_value || compare_scalars(&value, stored_value).is_some_and(|order| order.is_eq())
+    }))
+}

@@ -1,0 +1,277 @@
+//! Applies one scan to partitions and footers: which row groups it needs, and where its columns are.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::block_checksums::select_checksums;
+use plimsoll_storage::name_file;
+
+use crate::column::{Placement, TableColumn, TableDefinition};
+use crate::file::File;
+use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
+use crate::splits::divide_row_group;
+use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
+use plimsoll_scan::types::get_engine_type;
+use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
+
+pub struct Selector {
+    spec: ScanSpec,
+    types: Vec<DataType>,
+    conjuncts: Vec<Conjunct>,
+    /// It excludes partitions and row groups, and is not applied to rows.
+    runtime_predicate: Option<Expr>,
+    filter_columns: BTreeSet<usize>,
+    definition: Arc<TableDefinition>,
+    /// The index in `definition` of each of the scan's columns.
+    column_indexes: Vec<usize>,
+    /// The conjunct that last excluded a partition or a row group, or `usize::MAX`.
+    last_failed_index: AtomicUsize,
+}
+
+pub struct SelectedRowGroup<'a> {
+    /// In [`Footer::row_groups`].
+    pub index: usize,
+    pub row_count: u64,
+    /// By index in [`ScanSpec::columns`].
+    pub columns: Vec<SelectedColumn<'a>>,
+    /// The conjuncts that are not proven true.
+    conjuncts: Vec<usize>,
+    footer: &'a Footer,
+}
+
+pub enum SelectedColumn<'a> {
+    Constant(Scalar),
+    Stored { format: ColumnFormat, chunk: &'a ChunkSummary, domain: Domain },
+    Sequence { start: i64, step: i64, domain: Domain },
+}
+
+impl SelectedColumn<'_> {
+    pub fn get_bounds(&self) -> Option<(&Scalar, &Scalar)> {
+        match self {
+            Self::Constant(Scalar::Null) => None,
+            Self::Constant(value) => Some((value, value)),
+            Self::Stored { domain, .. } | Self::Sequence { domain, .. } => match &domain.values {
+                ValueSet::Between(min, max) => Some((min, max)),
+                _ => None,
+            },
+        }
+    }
+
+    fn into_domain(self) -> Domain {
+        let mut domain = match self {
+            Self::Constant(value) => return Domain::from_constant(&value),
+            Self::Stored { domain, .. } | Self::Sequence { domain, .. } => domain,
+        };
+        // Statistics leave out NaN, which is the greatest value.
+        if let ValueSet::Between(_, Scalar::Float(max)) = &mut domain.values {
+            *max = f64::NAN.to_bits();
+        }
+        domain
+    }
+}
+
+impl Selector {
+    pub fn new(
+        spec: &ScanSpec,
+        runtime_predicate: Option<Expr>,
+        definition: Arc<TableDefinition>,
+    ) -> Result<Self> {
+        let conjuncts = Conjunct::split_filter(spec)?;
+        let mut filter_columns =
+            BTreeSet::from_iter(conjuncts.iter().flat_map(|conjunct| conjunct.columns.clone()));
+        runtime_predicate
+            .iter()
+            .for_each(|expr| expr.visit_columns(&mut |index| _ = filter_columns.insert(index)));
+        let types = spec.columns.iter().map(|column| column.data_type.clone()).collect();
+        let indexes_by_name: HashMap<_, _> =
+            definition.columns.iter().map(|column| &column.name).zip(0..).collect();
+        let find_index = |ScanColumn { name, .. }: &ScanColumn| {
+            indexes_by_name
+                .get(name)
+                .copied()
+                .ok_or_else(|| error!(Internal, "the table has no column \"{name}\""))
+        };
+        let column_indexes = spec.columns.iter().map(find_index).collect::<Result<_>>()?;
+        Ok(Self {
+            spec: spec.clone(),
+            types,
+            conjuncts,
+            runtime_predicate,
+            filter_columns,
+            definition,
+            column_indexes,
+            last_failed_index: usize::MAX.into(),
+        })
+    }
+
+    fn get_column(&self, index: usize) -> &TableColumn {
+        &self.definition.columns[self.column_indexes[index]]
+    }
+
+    /// Returns whether the values of `partition` allow a matching row. An invalid value allows any, so that it fails
+    /// the scan only if the partition has rows.
+    pub fn select_partition(&self, partition: &Partition) -> bool {
+        let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
+        for &index in &self.filter_columns {
+            let column = self.get_column(index);
+            if column.prunes_partitions
+                && let Ok(Some(text)) = find_partition_text(partition, column)
+                && let Ok(value) = parse_partition_value(text, column, &self.definition.time_zone)
+            {
+                domains[index] = Domain::from_constant(&value);
+            }
+        }
+        self.list_unproven_conjuncts(&domains).is_some()
+    }
+
+    /// A file's own values take precedence over that of its partition.
+    fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
+        let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
+        let stored = column.find_stored_column(footer)?;
+        if let Some(text) = find_partition_text(&file.partition, column)? {
+            let with_values = stored.filter(|stored| !stored.is_all_null);
+            match with_values.map_or(Some(true), |stored| compare_stored_values(stored, text, time_zone)) {
+                Some(true) => return parse_partition_value(text, column, time_zone).map(Placement::Constant),
+                Some(false) if column.prunes_partitions && self.filter_columns.contains(&index) => bail!(
+                    TypeMismatch,
+                    "unlike in the sampled files, column \"{}\" has other values than the partition's name, so the \
+                     filter may have skipped matching rows: move the rows, or give the directories another key",
+                    column.name
+                ),
+                _ => {}
+            }
+        }
+        column.locate_values(footer, stored)
+    }
+
+    /// Returns `None` if no row can match.
+    fn list_unproven_conjuncts(&self, domains: &[Domain]) -> Option<Vec<usize>> {
+        let pruner = Pruner { types: &self.types, domains };
+        if self.runtime_predicate.as_ref().is_some_and(|expr| !pruner.bound_predicate(expr).may_be_true) {
+            return None;
+        }
+        let mut unproven = Vec::new();
+        for (index, conjunct) in self.conjuncts.iter().enumerate() {
+            match pruner.bound_conjunct(conjunct) {
+                outcomes if !outcomes.may_be_true => {
+                    self.last_failed_index.store(index, Relaxed);
+                    return None;
+                }
+                outcomes if !outcomes.is_always_true() => unproven.push(index),
+                _ => {}
+            }
+        }
+        Some(unproven)
+    }
+
+    pub fn select_row_groups<'a>(
+        &self,
+        file: &File,
+        footer: &'a Footer,
+    ) -> Result<Vec<SelectedRowGroup<'a>>> {
+        if footer.row_groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let placements = (0..self.spec.columns.len()).map(|index| self.place_column(index, file, footer));
+        let placements =
+            placements.collect::<Result<Vec<_>>>().map_err(|error| name_file(&file.url, error))?;
+        let mut domains = vec![Domain::UNKNOWN; placements.len()];
+        let select_row_group = |(row_group_index, row_group): (usize, &'a RowGroupSummary)| {
+            let select =
+                |index: usize| select_column(&self.spec.columns[index], &placements[index], row_group);
+            // Neighbouring row groups tend to fail the same conjunct, whose columns are then the only ones visited.
+            if let Some(conjunct) = self.conjuncts.get(self.last_failed_index.load(Relaxed)) {
+                conjunct.columns.iter().for_each(|&index| domains[index] = select(index).into_domain());
+                if !(Pruner { types: &self.types, domains: &domains }).bound_conjunct(conjunct).may_be_true {
+                    return None;
+                }
+            }
+            for &index in &self.filter_columns {
+                domains[index] = select(index).into_domain();
+            }
+            let conjuncts = self.list_unproven_conjuncts(&domains)?;
+            let columns = (0..placements.len()).map(select).collect();
+            Some(SelectedRowGroup {
+                index: row_group_index,
+                row_count: row_group.row_count,
+                columns,
+                conjuncts,
+                footer,
+            })
+        };
+        Ok(footer.row_groups.iter().enumerate().filter_map(select_row_group).collect())
+    }
+
+    /// Returns whether a worker reads the column, which it does not if only proven conjuncts use it.
+    fn is_column_needed(&self, row_group: &SelectedRowGroup, index: usize) -> bool {
+        self.spec.output.contains(&index)
+            || row_group.conjuncts.iter().any(|&conjunct| self.conjuncts[conjunct].columns.contains(&index))
+    }
+
+    /// Returns the row group, or the parts of a large one.
+    pub fn describe_row_group(&self, file: &File, row_group: &SelectedRowGroup) -> Vec<RowGroup> {
+        let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
+            _ if !self.is_column_needed(row_group, index) => ColumnSource::Constant(Scalar::Null),
+            SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
+            &SelectedColumn::Sequence { start, step, .. } => ColumnSource::Sequence { start, step },
+            SelectedColumn::Stored { format, chunk, .. } => {
+                ColumnSource::Chunk(chunk.describe_chunk(format, &self.types[index]))
+            }
+        };
+        let columns = Vec::from_iter(row_group.columns.iter().enumerate().map(describe_column));
+        let has_equal_rows = row_group.conjuncts.is_empty()
+            && columns.iter().all(|column| matches!(column, ColumnSource::Constant(_)));
+        let mut described = RowGroup {
+            url: file.url.clone(),
+            version: row_group.footer.version.clone(),
+            rows: 0..if has_equal_rows && self.spec.ignores_duplicates { 1 } else { row_group.row_count },
+            columns,
+            conjuncts: row_group.conjuncts.clone(),
+            checksums: None,
+        };
+        let ranges = described.list_chunks().map(|chunk| chunk.byte_range.clone());
+        let range = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        described.checksums =
+            row_group.footer.checksums.as_ref().zip(range).map(|(all, range)| select_checksums(all, range));
+        divide_row_group(described)
+    }
+}
+
+fn select_column<'a>(
+    column: &ScanColumn,
+    placement: &Placement,
+    row_group: &'a RowGroupSummary,
+) -> SelectedColumn<'a> {
+    let (chunk, format) = match placement {
+        Placement::Constant(value) => return SelectedColumn::Constant(value.clone()),
+        Placement::Stored(index, format) => (&row_group.chunks[*index], format),
+        Placement::Range(index) => {
+            let [start, last] =
+                [0, row_group.row_count - 1].map(|row| index.get_value(row_group.first_row_position + row));
+            let [min, max] = [start.min(last), start.max(last)].map(|bound| Scalar::Integer(bound.into()));
+            let domain = Domain { may_be_null: false, values: ValueSet::Between(min, max) };
+            return SelectedColumn::Sequence {
+                start,
+                step: index.step,
+                domain: domain.convert(&DataType::Int64, &column.data_type),
+            };
+        }
+    };
+    let stored_type = get_engine_type(&format.stored_type).expect("a readable column has an engine type");
+    let values = match &chunk.bounds {
+        _ if stored_type.is_null() => return SelectedColumn::Constant(Scalar::Null),
+        _ if matches!(format.stored_type, DataType::Duration(_)) => ValueSet::Any,
+        Some((min, max)) => ValueSet::Between(min.clone(), max.clone()),
+        None if chunk.null_count == Some(row_group.row_count) => ValueSet::Empty,
+        None => ValueSet::Any,
+    };
+    let domain =
+        Domain { may_be_null: chunk.null_count != Some(0), values }.convert(&stored_type, &column.data_type);
+    SelectedColumn::Stored { format: format.clone(), chunk, domain }
+}

@@ -1,0 +1,47 @@
+//! The interface between a kind of table and the rest of the engine.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::scan::ScanSpec;
+
+use crate::MetadataStorage;
+use crate::column::{NameUsage, TableDefinition};
+use crate::partition::PartitionFilter;
+use crate::snapshot::TableSnapshot;
+
+/// A table that has been opened for one statement, whose names and types are resolved before its files are chosen.
+#[async_trait]
+pub trait TableSource: Send + Sync {
+    /// Returns the storage through which the snapshot's files are read.
+    fn get_storage(&self) -> &MetadataStorage;
+
+    fn get_definition(&self) -> &Arc<TableDefinition>;
+
+    /// Returns the approximate rows of all partitions.
+    fn get_estimated_row_count(&self) -> f64;
+
+    /// Fails if any file has a column that the definition lacks, and that a natural join or an outer name of `usage`
+    /// would have matched. Only a source that sets [`TableDefinition::may_lack_columns`] needs to implement it.
+    async fn check_all_columns(&self, _usage: &NameUsage) -> Result<()> {
+        Ok(())
+    }
+
+    /// Returns every file that `request` needs, and possibly others, as of one state of the table. That state
+    /// includes every commit and file that was complete before the source was opened.
+    async fn take_snapshot(&self, request: &SnapshotRequest<'_>) -> Result<TableSnapshot>;
+
+    /// Opens the table again, because a file of its snapshot was replaced or removed.
+    async fn reopen_source(&self) -> Result<Arc<dyn TableSource>>;
+}
+
+/// What a statement reads of a table.
+pub struct SnapshotRequest<'a> {
+    /// All its scans of the table, with their predicates pushed down.
+    pub scans: &'a [ScanSpec],
+    /// Whether any of `scans` may match a row of a partition.
+    pub filter: PartitionFilter<'a>,
+    /// It is set if `scans` have no predicate, and the statement uses only this many of their rows.
+    pub row_limit: Option<u64>,
+}

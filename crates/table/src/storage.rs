@@ -1,0 +1,58 @@
+//! Storage, with the metadata of tables that a coordinator's statements share.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use plimsoll_protocol::Result;
+use plimsoll_scan::TableStorage;
+
+use crate::directory::SharedListings;
+use crate::footer::FooterCache;
+use crate::row_sample::SampleCache;
+use crate::snapshot::FileGroup;
+use crate::weak_map::WeakMap;
+
+type CheckLink = dyn Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync;
+
+#[derive(Clone)]
+pub struct MetadataStorage {
+    storage: Arc<TableStorage>,
+    pub(crate) check_link: Arc<CheckLink>,
+    pub(crate) caches: Arc<Caches>,
+}
+
+#[derive(Default)]
+pub(crate) struct Caches {
+    pub footers: FooterCache,
+    pub samples: SampleCache,
+    pub listings: SharedListings,
+    /// By the hash of their content.
+    pub groups: WeakMap<u64, FileGroup>,
+}
+
+impl MetadataStorage {
+    pub fn new(storage: TableStorage) -> Self {
+        Self {
+            storage: storage.into(),
+            check_link: Arc::new(|_| Box::pin(async { Ok(()) })),
+            caches: Arc::default(),
+        }
+    }
+
+    /// `check_link` gets the URL of each symbolic link below a table's directory, and fails if it may not be followed.
+    pub fn with_link_check(
+        self,
+        check_link: impl Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { check_link: Arc::new(check_link), ..self }
+    }
+}
+
+impl Deref for MetadataStorage {
+    type Target = TableStorage;
+
+    fn deref(&self) -> &TableStorage {
+        &self.storage
+    }
+}
