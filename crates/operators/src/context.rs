@@ -1,13 +1,14 @@
 //! The resources and statistics of one plan node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
-use plimsoll_protocol::execution::NodeMetrics;
+use plimsoll_protocol::metrics::{NodeMetrics, NodeProgress, WaitCause};
 use plimsoll_protocol::{Error, Result, error};
 use plimsoll_spill::SpillSpace;
 
@@ -18,12 +19,32 @@ use crate::pipeline::OPERATOR_SCRATCH_BYTES;
 pub struct Counters {
     pub output_row_count: AtomicU64,
     pub cpu_nanoseconds: AtomicU64,
-    pub credit_wait_microseconds: AtomicU64,
+    wait_nanoseconds: [AtomicU64; WaitCause::NAMES.len()],
+    pub completed_input_count: AtomicU64,
+    pub is_finished: AtomicBool,
     pub recursion_depth: AtomicU64,
     pub stripe_count: AtomicU64,
     pub role_reversal_count: AtomicU64,
     pub pair_count: AtomicU64,
     pub cache_hit_count: AtomicU64,
+}
+
+impl Counters {
+    pub fn add_cpu_time(&self, duration: Duration) {
+        self.cpu_nanoseconds.fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
+    pub fn add_wait_time(&self, cause: WaitCause, duration: Duration) {
+        self.wait_nanoseconds[cause as usize].fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
+    /// Adds the CPU and wait times of `other`, which belongs to no plan node.
+    pub fn add_times(&self, other: &Self) {
+        self.cpu_nanoseconds.fetch_add(other.cpu_nanoseconds.load(Relaxed), Relaxed);
+        for (total, time) in self.wait_nanoseconds.iter().zip(&other.wait_nanoseconds) {
+            total.fetch_add(time.load(Relaxed), Relaxed);
+        }
+    }
 }
 
 pub struct Context {
@@ -100,12 +121,17 @@ impl Context {
         self.revocation_error.get().cloned().map_or(Ok(()), Err)
     }
 
+    pub fn get_progress(&self) -> NodeProgress {
+        self.get_metrics().get_progress(self.counters.is_finished.load(Relaxed))
+    }
+
     pub fn get_metrics(&self) -> NodeMetrics {
         let counters = &self.counters;
         NodeMetrics {
             output_row_count: counters.output_row_count.load(Relaxed),
             cpu_microseconds: counters.cpu_nanoseconds.load(Relaxed) / 1000,
-            credit_wait_microseconds: counters.credit_wait_microseconds.load(Relaxed),
+            wait_microseconds: counters.wait_nanoseconds.each_ref().map(|time| time.load(Relaxed) / 1000),
+completed_input_count: counters.completed_input_count.load(Relaxed),
             peak_memory_bytes: self.reservation.get_consumer_peak_bytes() as u64,
             spilled_bytes: self.spill_space.get_written_bytes(),
             recursion_depth: counters.recursion_depth.load(Relaxed),

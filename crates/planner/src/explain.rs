@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use bytesize::ByteSize;
-use plimsoll_protocol::execution::NodeMetrics;
+use plimsoll_protocol::metrics::{NodeMetrics, WaitCause};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{
     AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, ScanId,
@@ -41,9 +41,10 @@ pub fn format_plan(plan: &QueryPlan, member_index: usize, metrics: Option<&[Vec<
         let stage_metrics = metrics.and_then(|stages| stages.get(index)).into_iter().flatten();
         lines
             .iter_mut()
-            .zip(stage_metrics)
+            .zip(stage_metrics.clone())
             .for_each(|(line, node)| line.push_str(&format_metrics(node, stage.width)));
         lines.rotate_right(1);
+        lines[0].push_str(&format_waits(stage_metrics));
         sections.push(lines.join("\n"));
         formatter.stage_names.push(names);
     }
@@ -270,6 +271,16 @@ fn format_output(output: &Output, names: &[String]) -> String {
     }
 }
 
+/// Describes what the lanes of a stage with these `nodes` waited for.
+fn format_waits<'a>(nodes: impl Iterator<Item = &'a NodeMetrics> + Clone) -> String {
+    let waits = WaitCause::NAMES.iter().enumerate().filter_map(|(cause, name)| {
+        let milliseconds = nodes.clone().map(|node| node.wait_microseconds[cause]).sum::<u64>() / 1000;
+        (milliseconds > 0).then(|| format!("{name} wait: {milliseconds} ms"))
+    });
+    let text = Vec::from_iter(waits).join(", ");
+    if text.is_empty() { text } else { format!("  ({text})") }
+}
+
 type FormatValue = fn(u64) -> String;
 
 fn format_metrics(metrics: &NodeMetrics, worker_count: u32) -> String {
@@ -277,7 +288,6 @@ fn format_metrics(metrics: &NodeMetrics, worker_count: u32) -> String {
         format!("  (rows: {}, CPU: {} ms", metrics.output_row_count, metrics.cpu_microseconds / 1000);
     let format_bytes = |bytes| ByteSize(bytes).to_string();
     let figures: [(_, _, FormatValue); _] = [
-        ("credit wait", metrics.credit_wait_microseconds / 1000, |milliseconds| format!("{milliseconds} ms")),
         ("peak memory", metrics.peak_memory_bytes, format_bytes),
         ("spilled", metrics.spilled_bytes, format_bytes),
         ("recursion depth", metrics.recursion_depth, |count| count.to_string()),

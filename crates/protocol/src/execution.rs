@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::expr::Expr;
+pub use crate::metrics::NodeMetrics;
+use crate::metrics::NodeProgress;
 use crate::partition_map::Weight;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
@@ -144,6 +146,8 @@ pub enum StageEvent {
     Summarized { filter: FilterId, summary: ValueSummary },
     /// The key hashes whose rows this partition of `stage` has kept back, or whose build rows it will broadcast.
     HotKeysFound { stage: StageId, hashes: Vec<u64> },
+    /// Sent on a tick if the stage has advanced, and never after its `Finished`. `nodes` is ordered as there.
+    Progressed { stage: StageId, nodes: Vec<NodeProgress> },
     /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
     Finished {
         stage: StageId,
@@ -162,49 +166,6 @@ pub enum StageEvent {
 pub struct Traffic {
     pub byte_count: u64,
     pub frame_count: u64,
-}
-
-/// One node's figures in one partition. A stage reports its nodes in pre-order, and then its output.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeMetrics {
-    pub output_row_count: u64,
-    pub cpu_microseconds: u64,
-    pub credit_wait_microseconds: u64,
-    pub peak_memory_bytes: u64,
-    pub spilled_bytes: u64,
-    /// The deepest level of repartitioning or merging. The first partitioning is level 0.
-    pub recursion_depth: u64,
-    pub stripe_count: u64,
-    pub role_reversal_count: u64,
-    /// The probe rows that a join found in its cache of spilled build rows.
-    pub cache_hit_count: u64,
-    /// The candidate row pairs that a join enumerated.
-    pub pair_count: u64,
-    /// The figures of the busiest partition, which only [`Self::merge`] sets.
-    #[serde(skip)]
-    pub max_output_row_count: u64,
-    #[serde(skip)]
-    pub max_cpu_microseconds: u64,
-}
-
-impl NodeMetrics {
-    /// Adds another partition's figures. The peak memory and the depth are those of the worst partition.
-    pub fn merge(&mut self, other: &Self) {
-        *self = Self {
-            output_row_count: self.output_row_count + other.output_row_count,
-            cpu_microseconds: self.cpu_microseconds + other.cpu_microseconds,
-            credit_wait_microseconds: self.credit_wait_microseconds + other.credit_wait_microseconds,
-            peak_memory_bytes: self.peak_memory_bytes.max(other.peak_memory_bytes),
-            spilled_bytes: self.spilled_bytes + other.spilled_bytes,
-            recursion_depth: self.recursion_depth.max(other.recursion_depth),
-            stripe_count: self.stripe_count + other.stripe_count,
-            role_reversal_count: self.role_reversal_count + other.role_reversal_count,
-            cache_hit_count: self.cache_hit_count + other.cache_hit_count,
-            pair_count: self.pair_count + other.pair_count,
-            max_output_row_count: self.max_output_row_count.max(other.output_row_count),
-            max_cpu_microseconds: self.max_cpu_microseconds.max(other.cpu_microseconds),
-        };
-    }
 }
 
 /// One execution's figures on one worker so far.

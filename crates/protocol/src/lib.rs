@@ -10,6 +10,7 @@ pub mod execution;
 pub mod expr;
 pub mod failure;
 mod id;
+pub mod metrics;
 pub mod partition_map;
 pub mod plan;
 pub mod preemption;

@@ -23,13 +23,13 @@ pub(super) const SEPARATION_REASON: &str = "the query could not finish in a shar
 
 impl Query {
     /// Adds to a member's `statistics` an equal share of this group's.
-    pub(super) fn add_share(&self, statistics: &mut QueryStatistics) {
+    pub(super) fn add_share(&self, member_index: usize, statistics: &mut QueryStatistics) {
         let Phase::Running(execution) = &self.phase else { return };
         let member_count = u64::from(statistics.shared_with_count) + 1;
         statistics.cpu_ms += self.statistics.cpu_ms.div_ceil(member_count);
         statistics.spilled_bytes += self.statistics.spilled_bytes.div_ceil(member_count);
         statistics.peak_memory_bytes = statistics.peak_memory_bytes.max(self.statistics.peak_memory_bytes);
-        statistics.progress = execution.driver.get_progress();
+        statistics.progress = execution.driver.get_progress(member_index);
     }
 }
 
@@ -126,7 +126,7 @@ impl Scheduler {
         };
         let mut statistics = statistics.clone();
         let group = self.queries.get_mut(&group_id).expect("a group outlives its members");
-        group.add_share(&mut statistics);
+        group.add_share(member_index, &mut statistics);
         group.members[member_index] = None;
         let is_last = group.members.iter().all(Option::is_none);
         let is_restarting = self.queries[&query_id].restart.pending.is_some();

@@ -163,8 +163,8 @@ impl Scheduler {
         let query = self.queries.get(&query_id)?;
         let mut statistics =
             QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) };
-        if let Phase::Grouped { group_id, .. } = &query.phase {
-            self.queries[group_id].add_share(&mut statistics);
+        if let Phase::Grouped { group_id, member_index, .. } = &query.phase {
+            self.queries[group_id].add_share(*member_index, &mut statistics);
         }
         Some(statistics)
     }

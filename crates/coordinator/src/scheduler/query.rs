@@ -213,7 +213,7 @@ impl Query {
             statistics.queued_ms = (now - self.submitted_at).as_millis() as u64;
         }
         if let Phase::Running(execution) = &self.phase {
-            statistics.progress = execution.driver.get_progress();
+            statistics.progress = execution.driver.get_progress(0);
         }
         statistics
     }

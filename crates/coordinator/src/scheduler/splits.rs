@@ -13,6 +13,7 @@ use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
 
 use super::affinity::{SplitReassignments, UnassignedSplits};
+use super::progress::SplitProgress;
 
 pub const SPLIT_TIMER_INTERVAL: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
@@ -168,9 +169,12 @@ impl SplitQueue {
         self.unassigned.get_length() == 0 && self.listing == Listing::Complete
     }
 
-    /// Returns the fraction of the splits listed so far that are assigned.
-    pub fn get_progress(&self) -> f64 {
-        (self.listed_count - self.unassigned.get_length()) as f64 / self.listed_count.max(1) as f64
+    pub fn get_progress(&self) -> SplitProgress {
+        let assigned_count = self.listed_count - self.unassigned.get_length();
+        SplitProgress {
+            total_count: (self.listing == Listing::Complete).then_some(self.listed_count),
+            assigned_fraction: assigned_count as f64 / self.listed_count.max(1) as f64,
+        }
     }
 }
 

@@ -26,13 +26,11 @@ use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 
 use super::affinity::SplitReassignments;
+use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
-
-/// The part of a scanning stage's progress that the assignment of its splits accounts for.
-const SCAN_PROGRESS_SHARE: f64 = 0.9;
 
 pub enum StageAction {
     Send(Range<u32>, StageCommand),
@@ -67,15 +65,12 @@ struct StageState {
     hot_hashes: BTreeSet<u64>,
     producers: Vec<StageId>,
     scans: Vec<ScanId>,
-    /// The estimated rows of all nodes, which is the stage's weight in the execution's progress.
-    weight: f64,
     metrics: Vec<NodeMetrics>,
     parts: Vec<ResultPart>,
 }
 
 impl StageState {
     fn add_node(&mut self, node: &Node) {
-        self.weight += node.estimated_row_count.max(1) as f64;
         match node.kind {
             NodeKind::Scan(scan) => self.scans.push(scan),
             NodeKind::Receive(producer) => self.producers.push(producer),
@@ -89,6 +84,7 @@ pub struct StageDriver {
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
     bounds: ScanBounds,
+    progress: ProgressEstimator,
     /// By scan.
     scan_stages: Vec<StageId>,
     /// By partition.
@@ -140,6 +136,7 @@ impl StageDriver {
             .collect();
         let mut driver = Self {
             bounds: ScanBounds::new(&plan),
+            progress: ProgressEstimator::new(&plan),
             roots: RootQueue::new(&plan),
             live_members: stages.iter().fold(0, |members, stage| members | stage.members),
             plan,
@@ -165,6 +162,7 @@ impl StageDriver {
     }
 
     pub fn handle_tick(&mut self) {
+        self.progress.update_fractions(&self.plan, &Vec::from_iter(self.scans.iter().map(SplitQueue::get_progress)));
         self.roots.advance_tick();
         self.start_roots();
     }
@@ -224,14 +222,9 @@ impl StageDriver {
         }
     }
 
-    /// Estimates the fraction of the work that is done.
-    pub fn get_progress(&self) -> f64 {
-        let done_weights = self.stages.iter().zip(&self.plan.stages).map(|(state, stage)| {
-            let finished = 1.0 - f64::from(state.unfinished_count) / f64::from(stage.width);
-            let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan].get_progress()).sum();
-            state.weight * finished.max(SCAN_PROGRESS_SHARE * scanned / state.scans.len().max(1) as f64)
-        });
-        done_weights.sum::<f64>() / self.stages.iter().map(|stage| stage.weight).sum::<f64>()
+    /// Estimates the fraction of a member's work that is done.
+    pub fn get_progress(&self, member_index: usize) -> f64 {
+        self.progress.get_fraction(member_index)
     }
 
     /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
@@ -249,9 +242,11 @@ impl StageDriver {
             StageEvent::Summarized { filter, summary } => self.bounds.add_summary(filter, summary),
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
             StageEvent::Finished { stage, .. } if self.is_dropped(stage) => {}
+            StageEvent::Progressed { stage, nodes } => self.progress.record_progress(stage, partition, nodes),
             StageEvent::HotKeysFound { stage, hashes } => self.stages[stage].hot_hashes.extend(hashes),
             StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
                 self.recorder.record_finish(stage, partition, traffic, self.now);
+                self.progress.record_finish(stage, partition, &nodes);
                 self.stages[stage].parts.extend(parts);
                 self.finish_partition(stage, partition, &sent_row_counts, &nodes);
             }

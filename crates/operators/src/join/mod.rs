@@ -33,6 +33,7 @@ mod table;
 mod table_builder;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 pub use cache::CachingProbe;
@@ -90,6 +91,11 @@ impl HashJoin {
     /// Whether the build input alone shows that the join emits nothing, so that its probe input is not needed.
     pub fn is_output_empty(&self) -> bool {
         self.build_pages.get_statistics().row_count == 0 && !self.plan.emits_unmatched_rows(plan::PROBE)
+    }
+
+    /// Counts probe rows that have met all their candidates.
+    fn count_completed_rows(&self, row_count: usize) {
+        self.context.counters.completed_input_count.fetch_add(row_count as u64, Relaxed);
     }
 
     fn list_resident_partitions_first(&self) -> Vec<usize> {

@@ -65,6 +65,8 @@ pub struct PairJoiner {
 struct StreamedRows {
     pages: Arc<PartitionedPages>,
     partition: usize,
+    /// The probe rows that count as completed for each row that passes one stripe.
+    row_weight: f64,
 }
 
 impl Source for PairJoiner {
@@ -87,6 +89,7 @@ impl PairJoiner {
     fn join_pair(&self, pair: &Pair, output: &mut dyn Output) -> Result<()> {
         let (plan, context) = (&self.join.plan, &self.join.context);
         if [PROBE, BUILD].iter().any(|&side| pair.get_size(side).0 == 0) {
+self.join.count_completed_rows(pair.get_size(PROBE).0 as usize);
             for (side, pages) in pair.pages.iter().enumerate() {
                 if plan.sides[side].is_tracked() {
                     pages.drain_batches(pair.partition, &plan.sides[side].types, |batch| {
@@ -188,8 +191,9 @@ impl PairJoiner {
         let side = &self.join.plan.sides[hashed_side];
         let (layout, _) = self.plan_stripes(pair, hashed_side, stripe_count);
         let stripe_row_count = (pair.get_size(hashed_side).0 as usize).div_ceil(stripe_count);
+        let row_weight = pair.get_size(PROBE).0 as f64 / (pair.get_size(1 - hashed_side).0 as f64 * stripe_count as f64);
         let mut streamed =
-            StreamedRows { pages: pair.pages[1 - hashed_side].clone(), partition: pair.partition };
+            StreamedRows { pages: pair.pages[1 - hashed_side].clone(), partition: pair.partition, row_weight };
         let mut builder = TableBuilder::with_capacity(&layout, stripe_row_count);
         let mut is_striped = false;
         pair.pages[hashed_side].drain_batches(pair.partition, &side.types, |mut batch| {
@@ -235,13 +239,15 @@ impl PairJoiner {
             max_hashed_row_bytes: pair.pages[hashed_side].get_max_row_bytes(),
             context,
         };
+        let row_weight = streamed.row_weight;
         let match_batch = |batch: Batch, output: &mut dyn Output| {
+self.join.count_completed_rows((batch.row_count as f64 * row_weight) as usize);
             let hashes = streamed_side.hash_keys(&batch);
             output.yield_cpu()?;
             matcher.match_batch(batch, &hashes, output)
         };
         context.counters.stripe_count.fetch_add(u64::from(!is_last), Relaxed);
-        let StreamedRows { pages, partition } = &*streamed;
+        let StreamedRows { pages, partition, .. } = &*streamed;
         if is_last {
             pages.drain_batches(*partition, &streamed_side.types, |batch| {
                 plan.emit_rows(1 - hashed_side, &match_batch(batch, output)?, output)
@@ -260,7 +266,7 @@ impl PairJoiner {
                 plan.emit_rows(1 - hashed_side, &select(1)?, output)?;
                 rewritten.append_batch(0, &select(0)?)
             })?;
-            *streamed = StreamedRows { pages: rewritten, partition: 0 };
+            *streamed = StreamedRows { pages: rewritten, partition: 0, row_weight };
         } else {
             for chunk in pages.read_chunks(*partition) {
                 chunk?.decode(&streamed_side.types, |batch| match_batch(batch, output).map(drop))?;

@@ -108,7 +108,10 @@ async fn run_execution(
                     report_metrics();
                 }
                 Some(Some(command)) => execution.handle_command(command),
-                Some(None) => report_metrics(),
+                Some(None) => {
+                    execution.report_progress();
+                    report_metrics();
+                }
                 None => return Ok(()),
             },
             Some(event) = events.recv() => {

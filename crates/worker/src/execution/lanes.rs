@@ -5,7 +5,8 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::DataType;
 use futures::FutureExt;
@@ -17,6 +18,7 @@ use plimsoll_operators::evaluation::clear_pattern_cache;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATCH_BYTES, Source, Step};
 use plimsoll_page::{OVERSIZE_ROW_COPIES, decode_batches};
 use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::{ErrorKind, Result, error};
 use plimsoll_scan::{ScanOutcome, Scanner};
@@ -32,7 +34,7 @@ use crate::scheduler::{TaskKind, TaskSpec};
 const PIPELINE_SCRATCH_DIVISOR: usize = 4;
 /// ...within these bounds for each lane. The upper bound also limits the depth of a task's stack.
 const PIPELINE_SCRATCH_BYTES: RangeInclusive<usize> = 8 << 20..=32 << 20;
-/// A task that could go on ends after this much CPU time, so that its scratch can go to a more urgent one.
+/// A task that could go on ends once it has held a CPU this long, so that its scratch can go to a more urgent one.
 const TASK_DURATION: Duration = Duration::from_millis(10);
 
 /// One run of a pipeline.
@@ -106,7 +108,7 @@ impl Lanes {
         inbox: &Arc<Inbox>,
         types: &Arc<[DataType]>,
     ) -> Result<()> {
-        while let Some(row_bytes) = self.wait_unless_stopped(inbox.wait_for_frame()).await?? {
+        while let Some(row_bytes) = self.wait_unless_stopped(WaitCause::Input, inbox.wait_for_frame()).await?? {
             let (lanes, inbox, types) = (self.clone(), inbox.clone(), types.clone());
             let produce = move |lane: &Lane, output: &mut dyn Output| {
                 while let Some(frame) = inbox.try_take(row_bytes)? {
@@ -156,7 +158,7 @@ impl Lanes {
         loop {
             let mut suspension = execution.is_suspended.subscribe();
             while *suspension.borrow_and_update() {
-                self.wait_unless_stopped(suspension.changed())
+                self.wait_unless_stopped(WaitCause::Memory, suspension.changed())
                     .await?
                     .expect("the execution holds the sender");
             }
@@ -165,7 +167,7 @@ impl Lanes {
                 scan,
                 lane_count: execution.config.thread_count as u32,
             });
-            let assignment = self.wait_unless_stopped(splits.recv()).await?;
+            let assignment = self.wait_unless_stopped(WaitCause::Input, splits.recv()).await?;
             let Some(queued) = assignment.expect("the scan holds the sender") else { return Ok(()) };
             let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&queued.split));
             let url = queued.split.row_groups.first().map(|row_group| row_group.url.clone());
@@ -188,6 +190,7 @@ impl Lanes {
                     _ => error,
                 })?;
             }
+            self.source_context.counters.completed_input_count.fetch_add(1, Relaxed);
         }
     }
 
@@ -274,19 +277,17 @@ impl Lanes {
             scratch_bytes: scratch_bytes + condition_bytes,
             has_condition_scratch: condition_bytes > 0,
         };
-        let lanes = self.clone();
-        let mut result = self
-            .execution
-            .scheduler
-            .run(spec, move |task| {
-                let lane =
-                    Lane { task, index, condition_bytes, stopped: &lanes.stopped, runtime: &lanes.runtime };
-                let result =
-                    lanes.pipeline.execute(&lane, &lanes.source_context, |output| produce(&lane, output));
-                clear_pattern_cache();
-                result
-            })
-            .await;
+        let (lanes, submitted_at) = (self.clone(), Instant::now());
+        let outcome = self.execution.scheduler.run(spec, move |task| {
+            let Self { stopped, runtime, pipeline, source_context, .. } = &*lanes;
+            let lane = Lane { task, index, condition_bytes, stopped, runtime, credit_wait_time: Default::default() };
+            let result = pipeline.execute(&lane, source_context, |output| produce(&lane, output));
+            clear_pattern_cache();
+            Ok((result, lanes.record_task_waits(&lane)))
+        });
+        let (mut result, recorded_time) = outcome.await?;
+        let cpu_wait_time = submitted_at.elapsed().saturating_sub(recorded_time);
+        self.source_context.counters.add_wait_time(WaitCause::Cpu, cpu_wait_time);
         while !has_failed(&result)
             && let Some((rows, remainder)) = self.pipeline.take_deferred_rows(index)
         {
@@ -300,15 +301,27 @@ impl Lanes {
     async fn run_remainder(&self, lane: usize, rows: &Arc<dyn Source>, remainder: &Pipeline) -> Result<()> {
         let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
         let context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
-        Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await
+        let result = Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await;
+        self.source_context.counters.add_times(&context.counters);
+        result
+    }
+
+    /// Records the waits of a task that is ending, except for a CPU. Returns their sum with its CPU time.
+    fn record_task_waits(&self, lane: &Lane) -> Duration {
+        let (counters, task) = (&self.source_context.counters, lane.task);
+        let (blocked_time, credit_time) = (task.measure_blocked_time(), lane.credit_wait_time.get());
+        counters.add_wait_time(WaitCause::Memory, task.scratch_wait_time);
+        counters.add_wait_time(WaitCause::Credit, credit_time);
+        counters.add_wait_time(WaitCause::Storage, blocked_time.saturating_sub(credit_time));
+        task.scratch_wait_time + blocked_time + task.clock.estimate_cpu_time()
     }
 
     fn should_end_task(&self, lane: &Lane) -> bool {
-        lane.task.get_cpu_time() >= TASK_DURATION || self.pipeline.is_congested()
+        lane.task.get_held_time() >= TASK_DURATION || self.pipeline.is_congested()
     }
 
     async fn wait_for_credit(&self) -> Result<()> {
-        self.wait_unless_stopped(async {
+        self.wait_unless_stopped(WaitCause::Credit, async {
             match &self.pipeline.outbox {
                 Some(outbox) => outbox.wait_until_ready().await,
                 None => Ok(()),
@@ -317,7 +330,10 @@ impl Lanes {
         .await?
     }
 
-    async fn wait_unless_stopped<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        self.stopped.run_until_cancelled(future).await.ok_or_else(build_closed_error)
+    async fn wait_unless_stopped<T>(&self, cause: WaitCause, future: impl Future<Output = T>) -> Result<T> {
+        let start_time = Instant::now();
+        let value = self.stopped.run_until_cancelled(future).await;
+        self.source_context.counters.add_wait_time(cause, start_time.elapsed());
+        value.ok_or_else(build_closed_error)
     }
 }

@@ -9,6 +9,7 @@ mod early_rows;
 mod fan_out;
 mod lanes;
 mod pipeline;
+mod progress;
 mod queued_split;
 mod sinks;
 mod stage;
@@ -41,6 +42,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::fan_out::Branch;
+use self::progress::ProgressReporter;
 use self::stage::{FilterRegistry, StageRunner};
 use crate::scheduler::{CpuCounters, TaskGroup, TaskScheduler};
 
@@ -74,6 +76,11 @@ impl Executor {
             _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
             config: Arc::new(config),
         }
+    }
+
+    /// Returns the CPU time of all executions so far.
+    pub fn get_total_cpu_time(&self) -> Duration {
+        self.scheduler.get_total_cpu_time()
     }
 
     pub fn get_cpu_counters(&self) -> CpuCounters {
@@ -183,6 +190,17 @@ impl Execution {
         }
     }
 
+    /// Reports [`StageEvent::Progressed`] for each stage that has advanced.
+    pub fn report_progress(&self) {
+        for (stage, state) in StageId::iterate_ids().zip(&self.state.stages) {
+            // The stage takes this lock before it reports its end.
+            let mut reporter = state.progress.lock();
+            if let Some(nodes) = reporter.take_update() {
+                (self.state.report)(StageEvent::Progressed { stage, nodes });
+            }
+        }
+    }
+
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
             cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
@@ -224,6 +242,7 @@ struct StageState {
     hot_hashes: SetOnce<Vec<u64>>,
     /// What a join has saved for the stage, if that broadcasts the build rows of hot keys.
     hot_build_rows: Mutex<Option<Arc<Spool>>>,
+    progress: Mutex<ProgressReporter>,
 }
 
 /// Serves the stages that one set of members owns, and is released once all those members have ended.

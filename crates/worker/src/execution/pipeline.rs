@@ -1,5 +1,6 @@
 //! A chain of operators, which may end in several branches, and its execution within one task.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -205,7 +206,7 @@ impl Pipeline {
             outbox: self.outbox.as_deref(),
             waits_for_credit: true,
             subscriber: None,
-            charged_time: lane.task.get_cpu_time(),
+            charged_time: Duration::ZERO,
         };
         let mut output = ChainOutput {
             producer: source,
@@ -232,6 +233,7 @@ impl Pipeline {
                 result = pushed.and(result);
             }
         }
+        source.counters.add_cpu_time(lane.task.clock.measure_cpu_time().saturating_sub(state.charged_time));
         result
     }
 }
@@ -261,6 +263,7 @@ pub struct Lane<'a> {
     /// Fires when the pipeline needs no more rows from its source.
     pub stopped: &'a CancellationToken,
     pub runtime: &'a Handle,
+    pub credit_wait_time: Cell<Duration>,
 }
 
 struct TaskState<'a> {
@@ -275,14 +278,13 @@ struct TaskState<'a> {
 
 impl TaskState<'_> {
     fn charge_cpu_time(&mut self, context: &Context) {
-        let time = self.lane.task.get_cpu_time();
-        let nanoseconds = (time - self.charged_time).as_nanos() as u64;
-        context.counters.cpu_nanoseconds.fetch_add(nanoseconds, Relaxed);
+        let time = self.lane.task.clock.estimate_cpu_time().max(self.charged_time);
+        context.counters.add_cpu_time(time - self.charged_time);
         self.charged_time = time;
     }
 
     /// Waits for the outbox to drain, but not for long if another task needs this task's scratch.
-    fn wait_for_credit(&mut self, context: &Context) -> Result<()> {
+    fn wait_for_credit(&mut self) -> Result<()> {
         let Some(outbox) = self.outbox.filter(|outbox| self.waits_for_credit && outbox.is_congested()) else {
             return Ok(());
         };
@@ -299,7 +301,7 @@ impl TaskState<'_> {
             task.check_cancellation()?;
             self.waits_for_credit = start.elapsed() < CREDIT_TIMEOUT || !task.is_blocking_others();
         }
-        context.counters.credit_wait_microseconds.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+        self.lane.credit_wait_time.update(|time| time + start.elapsed());
         task.yield_cpu()
     }
 }
@@ -353,7 +355,7 @@ fn push_batch(
         Consumer::FanOut(branches) => return push_to_branches(branches, state, batch),
     };
     if nodes.is_empty() {
-        state.wait_for_credit(&node.context)?;
+        state.wait_for_credit()?;
     }
     let mut output = ChainOutput { producer: &node.context, nodes, coalescers, is_source: false, state };
     let result = node.context.owner.run(|| operator.push(batch, &mut output));

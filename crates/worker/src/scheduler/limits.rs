@@ -31,6 +31,8 @@ pub struct StartRequest {
     pub claim_signal: Arc<Notify>,
     /// The answer to that signal: a granted request for [`TaskLimits::compute_claim_bytes`].
     pub claim: Option<ScratchRequest>,
+    /// When the task was first refused although a CPU was free.
+    pub denied_at: Option<std::time::Instant>,
 }
 
 /// Where a live task's scratch comes from.

@@ -38,6 +38,7 @@ use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
 pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
+use self::cpu_time::TaskClock;
 use self::limits::{Scratch, StartRequest};
 use self::queue::{Queue, Waiter};
 
@@ -197,6 +198,8 @@ struct State {
     /// The most recently used thread is last.
     idle_threads: Vec<mpsc::Sender<Launch>>,
     cpu_counters: CpuCounters,
+    /// That of all tasks, with or without a CPU of the scheduler.
+    total_cpu_time: Duration,
 }
 
 pub struct TaskScheduler {
@@ -212,6 +215,7 @@ impl TaskScheduler {
                 queue: Queue::new(thread_count, scratch_bytes),
                 idle_threads: Vec::new(),
                 cpu_counters: CpuCounters::default(),
+total_cpu_time: Duration::ZERO,
             }),
             pool,
             next_sequence: 0.into(),
@@ -301,7 +305,8 @@ impl TaskScheduler {
             }
             return Err(error);
         }
-        let start = Some(StartRequest { claim: claim.ok(), ..StartRequest::default() });
+        let denied_at = waiter.start.as_ref().and_then(|request| request.denied_at);
+        let start = Some(StartRequest { claim: claim.ok(), denied_at, ..StartRequest::default() });
         state.queue.push(Waiter { start, ..waiter });
         self.dispatch_tasks(state);
         Ok(())
@@ -325,6 +330,10 @@ impl TaskScheduler {
 
     pub fn get_cpu_counters(&self) -> CpuCounters {
         self.state.lock().cpu_counters
+    }
+
+    pub fn get_total_cpu_time(&self) -> Duration {
+        self.state.lock().total_cpu_time
     }
 
     /// Makes the group's tasks fail at their next yield, and runs them ahead of all others until they do. That
@@ -351,13 +360,13 @@ impl TaskScheduler {
             .map(|(waiter, scratch)| (waiter, scratch.map(|scratch| (scratch, idle_threads.pop()))))
             .collect();
         drop(state);
-        for (Waiter { spec, sequence, action, .. }, resources) in launches {
+        for (Waiter { spec, sequence, action, start, .. }, resources) in launches {
             match action {
                 Action::Resume(resumption) => resumption.send_signal(),
                 Action::Start(job) => {
                     let (scratch, thread) = resources.expect("a new task gets scratch");
                     let thread = thread.unwrap_or_else(|| Owner::WORKER.run(spawn_thread));
-                    let launch = (job, Task::new(self, spec, sequence, false), scratch);
+                    let launch = (job, Task::new(self, spec, sequence, start, false), scratch);
                     thread.send(launch).expect("compute threads never exit");
                 }
             }
@@ -396,7 +405,7 @@ fn run_task<T>(
 ) -> T {
     let task = Rc::new(task);
     let outer_task = CURRENT_TASK.replace(Some(task.clone()));
-    task.slice_start_cpu_time.set(read_thread_cpu_time());
+    task.clock.skip_cpu_time();
     let notify = run_with_check(preempt_task, || job(&task));
     CURRENT_TASK.set(outer_task);
     let mut state = task.end_slice();
@@ -431,34 +440,53 @@ pub struct Task {
     sequence: u64,
     /// Whether the task runs on the thread of a scan, which cannot continue until it ends.
     is_nested: bool,
+    /// The time before its start since a CPU was first free for it.
+    pub scratch_wait_time: Duration,
     /// `None` while the task has no CPU.
     slice_start: Cell<Option<Instant>>,
-    /// The thread's CPU time when it began to run the current slice.
-    slice_start_cpu_time: Cell<Duration>,
+    pub clock: TaskClock,
+    /// The part of the clock's time that has been added to the task group's.
+    charged_cpu_time: Cell<Duration>,
+    /// The length of the slices that have ended.
     completed_time: Cell<Duration>,
+    /// When the task called [`Self::release_cpu`], unless it has asked for a CPU since.
+    released_at: Cell<Option<Instant>>,
+    blocked_time: Cell<Duration>,
     resumption: Arc<Resumption>,
     /// The group whose operators the task is running, if that is not its own.
     branch_group: RefCell<Option<Arc<TaskGroup>>>,
 }
 
 impl Task {
-    fn new(scheduler: &Arc<TaskScheduler>, spec: Arc<TaskSpec>, sequence: u64, is_nested: bool) -> Self {
-        let slice_start = Cell::new(Some(Instant::now()));
+    fn new(scheduler: &Arc<TaskScheduler>, spec: Arc<TaskSpec>, sequence: u64, request: Option<StartRequest>, is_nested: bool) -> Self {
+        let now = Instant::now();
         Self {
             scheduler: scheduler.clone(),
             spec,
             sequence,
             is_nested,
-            slice_start,
-            slice_start_cpu_time: Cell::default(),
+            scratch_wait_time: now - request.and_then(|request| request.denied_at).unwrap_or(now),
+            slice_start: Cell::new(Some(now)),
+            clock: TaskClock::new(now),
+            charged_cpu_time: Cell::default(),
+            released_at: Cell::default(),
+            blocked_time: Cell::default(),
             completed_time: Cell::default(),
             resumption: Arc::default(),
             branch_group: RefCell::default(),
         }
     }
 
+    /// Returns how long the task has not computed after its calls of [`Self::release_cpu`].
+    pub fn measure_blocked_time(&self) -> Duration {
+        let current = self.released_at.get().map_or(Duration::ZERO, |released_at| {
+            released_at.elapsed().saturating_sub(self.clock.measure_cpu_time() - self.charged_cpu_time.get())
+        });
+        self.blocked_time.get() + current
+    }
+
     /// Returns how long the task has held a CPU.
-    pub fn get_cpu_time(&self) -> Duration {
+    pub fn get_held_time(&self) -> Duration {
         self.completed_time.get() + self.slice_start.get().map_or(Duration::ZERO, |start| start.elapsed())
     }
 
@@ -490,36 +518,32 @@ impl Task {
 
     fn offer_cpu(&self, may_nest: bool) -> Result<()> {
         if self.slice_start.get().is_none_or(|start| start.elapsed() >= TIME_SLICE) {
-            let had_cpu = self.slice_start.get().is_some();
             let mut turn = self.requeue(self.end_slice(), may_nest);
-            let is_uninterrupted = had_cpu && matches!(turn, Turn::Own);
             while let Turn::Nested(launch) = turn {
                 turn = run_task(*launch, |_, state| self.requeue(state, may_nest));
+self.clock.skip_cpu_time();
             }
             if matches!(turn, Turn::Queued) {
                 self.resumption.wait_for_signal();
             }
             self.slice_start.set(Some(Instant::now()));
-            if !is_uninterrupted {
-                self.slice_start_cpu_time.set(read_thread_cpu_time());
-            }
         }
         self.check_cancellation()
     }
 
     /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue again.
     fn requeue(&self, mut state: MutexGuard<State>, may_nest: bool) -> Turn {
-        let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
+        let is_boosted = self.spec.kind == TaskKind::Drain && self.get_held_time() < MAX_BOOST_TIME;
         let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
         let (branch_group, sequence) = (self.branch_group.borrow().clone(), self.sequence);
         state.queue.push(Waiter { spec, branch_group, sequence, start: None, is_boosted, action });
         let (turn, popped) = match state.queue.pop(Instant::now()) {
             Some((waiter, _)) if waiter.sequence == self.sequence => (Turn::Own, None),
-            Some((Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch)))
+            Some((Waiter { action: Action::Start(job), spec, sequence, start, .. }, Some(scratch)))
                 if may_nest && self.can_nest(&spec) =>
             {
                 state.queue.remove(self.sequence);
-                (Turn::Nested((job, Task::new(&self.scheduler, spec, sequence, true), scratch).into()), None)
+                (Turn::Nested((job, Task::new(&self.scheduler, spec, sequence, start, true), scratch).into()), None)
             }
             popped => (Turn::Queued, popped),
         };
@@ -538,22 +562,26 @@ impl Task {
     pub fn release_cpu(&self) {
         if self.slice_start.get().is_some() {
             self.scheduler.dispatch_tasks(self.end_slice());
+self.released_at.set(Some(Instant::now()));
         }
     }
 
-    /// Locks the scheduler, and returns the task's CPU if it holds one.
+    /// Charges the task's CPU time, locks the scheduler, and returns the task's CPU if it holds one.
     fn end_slice(&self) -> MutexGuard<'_, State> {
-        let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) else {
-            return self.scheduler.state.lock();
-        };
-        self.completed_time.set(self.completed_time.get() + elapsed);
-        let (task_group, end_cpu_time) = (&self.spec.task_group, read_thread_cpu_time());
-        let cpu_time = end_cpu_time - self.slice_start_cpu_time.replace(end_cpu_time);
+        let held_time = self.slice_start.take().map(|start| start.elapsed());
+        let (task_group, end_cpu_time) = (&self.spec.task_group, self.clock.measure_cpu_time());
+        let cpu_time = end_cpu_time - self.charged_cpu_time.replace(end_cpu_time);
+        if let Some(released_at) = self.released_at.take() {
+            self.blocked_time.update(|time| time + released_at.elapsed().saturating_sub(cpu_time));
+        }
         task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         if let Some(branch_group) = &*self.branch_group.borrow() {
             branch_group.branch_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         }
         let (class, mut state) = (task_group.get_priority().class, self.scheduler.state.lock());
+        state.total_cpu_time += cpu_time;
+        let Some(elapsed) = held_time else { return state };
+        self.completed_time.update(|time| time + elapsed);
         state.cpu_counters.held_time += elapsed;
         state.cpu_counters.cpu_time += cpu_time;
         state.queue.release_cpu(class, elapsed);

@@ -213,6 +213,7 @@ impl Operator for CachingProbe {
         self.segments
             .read_requested_records(output, |segment, records| self.cache.insert_records(segment, records))?;
         let misses = self.probe_cache(&batch, &hashes, output)?;
+        join.count_completed_rows(batch.row_count - misses.row_count);
         drop((batch, hashes));
         if misses.row_count >= MAX_BATCH_ROWS / 4 {
             return phase.push(misses, output);

@@ -65,7 +65,7 @@ impl<'a> StageRunner<'a> {
         phase: &Arc<ProbePhase>,
         sender: StageId,
     ) -> Result<()> {
-        let (spec, hashes) = (&self.execution.spec, self.wait_for_hot_hashes(sender).await?);
+        let (spec, hashes) = (&self.execution.spec, self.wait_for_hot_hashes(&join.context, sender).await?);
         let owners = assign_partitions(hashes, &self.create_partition_map(self.stage.width as usize));
         let hashes: Vec<_> = hashes
             .iter()
@@ -84,6 +84,7 @@ impl<'a> StageRunner<'a> {
         let pipeline = Pipeline::new(PipelineNode::new(spool.clone(), &join.context), None);
         let source = HotBuildRows { phase: phase.clone(), hashes: hashes.clone() };
         self.create_lanes(&context, &pipeline).run_source(Arc::new(source)).await?;
+        join.context.counters.add_times(&context.counters);
         *self.execution.get_stage(broadcaster).hot_build_rows.lock() = Some(spool);
         self.report_hot_keys(broadcaster, hashes);
         Ok(())
@@ -96,24 +97,28 @@ impl<'a> StageRunner<'a> {
         self.create_lanes(context, output).run_source(spool.create_reader()).await
     }
 
-    /// Returns the pipeline for the rows of `spool`. If they are a join's hot rows, it drops those of unconfirmed keys.
+    /// Emits the `rows` of stage `spool`. If they are a join's hot rows, it drops those of unconfirmed keys.
     /// Their owner has left the join early, as under a `LIMIT`, and would have dropped them too.
-    pub(super) async fn drop_unconfirmed_keys(
+    pub(super) async fn read_spool(
         &self,
         run: &NodeRun<'a>,
         spool: StageId,
+        rows: Arc<Spool>,
         output: &Pipeline,
-    ) -> Result<Pipeline> {
+    ) -> Result<()> {
         let (Output::Exchange { distribution: Distribution::HashExceptHotKeys(keys), .. }, Some(broadcaster)) =
             (&self.execution.spec.plan.stages[spool].output, self.find_broadcaster(spool))
         else {
-            return Ok(output.clone());
+            return self.create_lanes(&run.context, output).run_source(rows.create_reader()).await;
         };
         let hashes =
-            if self.lacks_hot_keys(run.node) { &[] } else { self.wait_for_hot_hashes(broadcaster).await? };
+            if self.lacks_hot_keys(run.node) { &[] } else { self.wait_for_hot_hashes(&run.context, broadcaster).await? };
         let filter = HashFilter { keys: keys.clone(), hashes: hashes.to_vec() };
         let context = self.create_context("Filter", Usage::State);
-        Ok(output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types))
+        let output = output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types);
+        let result = self.create_lanes(&run.context, &output).run_source(rows.create_reader()).await;
+        run.context.counters.add_times(&context.counters);
+        result
     }
 
     /// Several stages of a merged plan may join the rows of one `sender`, each with a broadcaster of its own.
@@ -133,9 +138,8 @@ impl<'a> StageRunner<'a> {
     }
 
     /// This partition must have received all rows of `stage`, so the hashes are on their way.
-    async fn wait_for_hot_hashes(&self, stage: StageId) -> Result<&[u64]> {
-        let (closed, hashes) =
-            (&self.execution.get_stage(self.id).closed, &self.execution.get_stage(stage).hot_hashes);
-        Ok(closed.run_until_cancelled(hashes.wait()).await.ok_or_else(build_closed_error)?)
+    async fn wait_for_hot_hashes(&self, context: &Context, stage: StageId) -> Result<&[u64]> {
+        let hashes = self.execution.get_stage(stage).hot_hashes.wait();
+        Ok(self.wait_unless_closed(context, WaitCause::Input, hashes).await.ok_or_else(build_closed_error)?)
     }
 }

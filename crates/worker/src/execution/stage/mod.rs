@@ -7,6 +7,7 @@ mod runtime_filters;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -21,6 +22,7 @@ use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Limit, Values};
 use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::{StageEvent, Traffic};
+use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
 
@@ -28,6 +30,7 @@ pub use self::runtime_filters::FilterRegistry;
 use super::ExecutionState;
 use super::lanes::Lanes;
 use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
+use super::progress::ProgressReporter;
 
 /// A plan node with its context.
 struct NodeRun<'a> {
@@ -55,6 +58,7 @@ impl<'a> StageRunner<'a> {
         let run = execution.memory.get_owner().run_future(runner.run().boxed());
         let (run, state) = (std::panic::AssertUnwindSafe(run).catch_unwind(), execution.get_stage(id));
         let outcome = state.dropped.run_until_cancelled(run).await;
+        *state.progress.lock() = ProgressReporter::default();
         // The runner may have stored a spool or a filter while another thread dropped the stage.
         let Some(outcome) = outcome.filter(|_| !state.dropped.is_cancelled()) else {
             return execution.release_stage_state(id);
@@ -69,6 +73,9 @@ impl<'a> StageRunner<'a> {
     async fn run(&self) -> Result<StageEvent> {
         let (root, context) =
             (self.create_node_run(&self.stage.root), self.create_context("Output", Usage::State));
+        let contexts: Vec<_> =
+            root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
+        *self.execution.get_stage(self.id).progress.lock() = ProgressReporter::new(&contexts);
         let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
         let mut subscribers = Vec::new();
         match &self.stage.output {
@@ -95,8 +102,6 @@ impl<'a> StageRunner<'a> {
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
-        let contexts: Vec<_> =
-            root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         contexts.iter().try_for_each(|context| context.check_revocations())?;
         context.memory.check_revocations()?;
         subscribers.iter().for_each(|subscriber| subscriber.finish_input());
@@ -131,6 +136,14 @@ impl<'a> StageRunner<'a> {
 
     fn create_lanes(&self, source_context: &Arc<Context>, pipeline: &Pipeline) -> Arc<Lanes> {
         Lanes::new(self.execution, self.id, source_context, pipeline)
+    }
+
+    /// Waits for `future` while no lane runs. Returns `None` if the stage's output is closed first.
+    async fn wait_unless_closed<T>(&self, context: &Context, cause: WaitCause, future: impl Future<Output = T>) -> Option<T> {
+        let start_time = Instant::now();
+        let value = self.execution.get_stage(self.id).closed.run_until_cancelled(future).await;
+        context.counters.add_wait_time(cause, start_time.elapsed() * context.lane_count as u32);
+        value
     }
 
     fn estimate_partition_rows(&self, node: &Node) -> u64 {
@@ -183,10 +196,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::ReadSpool(stage) => {
                     let spool = self.execution.open_spool(*stage);
                     match (spool, &self.execution.spec.plan.stages[*stage].output) {
-                        (Some(spool), _) => {
-                            let output = self.drop_unconfirmed_keys(run, *stage, output).await?;
-                            self.create_lanes(context, &output).run_source(spool.create_reader()).await
-                        }
+(Some(spool), _) => self.read_spool(run, *stage, spool, output).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
                         (None, _) => Err(error!(Internal, "spool {stage} is missing")),
@@ -266,6 +276,7 @@ impl<'a> StageRunner<'a> {
                 }
             }
         };
+        let future = future.inspect(|_| run.context.counters.is_finished.store(true, Relaxed));
         run.context.owner.run_future(future.boxed()).boxed()
     }
 

@@ -8,6 +8,7 @@ use plimsoll_operators::pipeline::SOURCE_SCRATCH_BYTES;
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
+use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::plan::{Distribution, SortKey};
 use plimsoll_protocol::result::ResultPart;
@@ -20,7 +21,7 @@ use crate::execution::ExecutionState;
 use crate::execution::coalescer::BatchTarget;
 use crate::execution::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use crate::execution::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
-use crate::scheduler::{TaskKind, TaskSpec};
+use crate::scheduler::{Task, TaskKind, TaskSpec};
 
 /// The sort keys that all partitions together sample for each destination of a range exchange.
 const SAMPLES_PER_DESTINATION: usize = 128;
@@ -80,7 +81,7 @@ impl<'a> StageRunner<'a> {
         };
         ignore_closed_output(result)?;
         self.close_inputs(root);
-        let row_counts = state.closed.run_until_cancelled(outbox.finish()).await.transpose()?;
+        let row_counts = self.wait_unless_closed(context, WaitCause::Credit, outbox.finish()).await.transpose()?;
         *state.outbox.lock() = None;
         let mut sent_row_counts = vec![0; destination_count];
         for (route, row_count) in routes.iter().zip(row_counts.unwrap_or_default()) {
@@ -113,7 +114,7 @@ impl<'a> StageRunner<'a> {
         let (row_count, sampled_keys) = sampler.finish();
         (self.execution.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
         let state = self.execution.get_stage(self.id);
-        let Some(boundaries) = state.closed.run_until_cancelled(state.boundaries.wait()).await else {
+        let Some(boundaries) = self.wait_unless_closed(context, WaitCause::Input, state.boundaries.wait()).await else {
             return Ok(());
         };
         let pipeline = create_pipeline(Routing::Range(RangePartitioner::new(keys, boundaries.clone())));
@@ -149,6 +150,13 @@ impl<'a> StageRunner<'a> {
             scratch_bytes: SOURCE_SCRATCH_BYTES,
             has_condition_scratch: false,
         };
-        scheduler.run(task, move |_| sink.0.finish()).await
+        let context = context.clone();
+        let finish_parts = move |task: &Task| {
+            let parts = sink.0.finish();
+            context.counters.add_cpu_time(task.clock.measure_cpu_time());
+            context.counters.add_wait_time(WaitCause::Storage, task.measure_blocked_time());
+            parts
+        };
+        scheduler.run(task, finish_parts).await
     }
 }
