@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::bucket_sync::synchronize_bucket_map;
 use crate::execution::MergeablePlan;
 use crate::part_check::deliver_message;
 use crate::registry::Registry;
@@ -115,6 +116,7 @@ impl Cluster {
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
         });
         spawn_essential_task(serve_workers(Arc::downgrade(&shared), listener));
+        spawn_essential_task(synchronize_bucket_map(Arc::downgrade(&shared)));
         Ok(Self { shared })
     }
 

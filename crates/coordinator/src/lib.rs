@@ -1,5 +1,6 @@
 //! Membership, admission, stage scheduling, retry and publication.
 
+mod bucket_sync;
 mod cluster;
 mod essential_task;
 mod execution;

@@ -1,10 +1,10 @@
 //! The resources and statistics of one plan node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
@@ -131,7 +131,7 @@ impl Context {
             output_row_count: counters.output_row_count.load(Relaxed),
             cpu_microseconds: counters.cpu_nanoseconds.load(Relaxed) / 1000,
             wait_microseconds: counters.wait_nanoseconds.each_ref().map(|time| time.load(Relaxed) / 1000),
-completed_input_count: counters.completed_input_count.load(Relaxed),
+            completed_input_count: counters.completed_input_count.load(Relaxed),
             peak_memory_bytes: self.reservation.get_consumer_peak_bytes() as u64,
             spilled_bytes: self.spill_space.get_written_bytes(),
             recursion_depth: counters.recursion_depth.load(Relaxed),

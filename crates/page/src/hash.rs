@@ -2,7 +2,8 @@
 //!
 //! The hash of a single non-NULL key of at most 64 bits is `mix(key)`, a bijection, so equal hashes imply
 //! equal keys and [`unmix`] recovers the key. Partitioning and hash tables consume a hash from its top bit
-//! down. [`get_destination`] remixes it, so the choice of worker is independent of those bits.
+//! down. [`get_destination`] remixes it, so a key's bucket, and thus its worker, is independent of those bits.
+//! Buckets are persistent: see [`plimsoll_protocol::bucket_map::HASH_VERSION`].
 
 use arrow::array::ArrayRef;
 use plimsoll_protocol::partition_map::PartitionMap;
@@ -113,4 +114,45 @@ pub fn assign_partitions(hashes: &[u64], map: &PartitionMap) -> Vec<u32> {
     vectorize!(partitions.extend(hashes.iter().map(move |&hash| get_destination(hash, bucket_count))));
     map.map_buckets(&mut partitions);
     partitions
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Date32Array, Decimal128Array, Float64Array, Int32Array, Int64Array, StringViewArray};
+    use plimsoll_protocol::bucket_map::{BUCKET_COUNT, HASH_VERSION};
+
+    use super::*;
+
+    /// A change of these buckets needs a new [`HASH_VERSION`].
+    #[test]
+    fn the_buckets_of_keys_are_stable() {
+        let keys: [ArrayRef; _] = [
+            Arc::new(Int64Array::from(vec![-12345])),
+            Arc::new(Int32Array::from(vec![-12345])),
+            Arc::new(Int64Array::from(vec![None])),
+            Arc::new(Date32Array::from(vec![20_000])),
+            Arc::new(Float64Array::from(vec![1.5])),
+            Arc::new(Decimal128Array::from(vec![10i128.pow(30)])),
+            Arc::new(StringViewArray::from(vec!["Zürich"])),
+            Arc::new(StringViewArray::from(vec!["longer than an inline view"])),
+        ];
+        let hashes = keys.iter().map(|key| hash_rows([key], 1)[0]).chain(hash_rows(&keys, 1));
+        let buckets = Vec::from_iter(hashes.map(|hash| get_destination(hash, BUCKET_COUNT as u32)));
+        assert_eq!((HASH_VERSION, buckets), (1, vec![0]));
+    }
+
+    /// Recursion levels, table slots and Bloom filters take their bits from the hashes of one bucket.
+    #[test]
+    fn each_byte_of_the_hashes_in_one_bucket_is_uniform() {
+        let hashes = (0..).map(mix).filter(|&hash| get_destination(hash, BUCKET_COUNT as u32) == 777);
+        let hashes = Vec::from_iter(hashes.take(16 * 256));
+        for shift in 0..=56 {
+            let mut counts = [0.0f64; 256];
+            hashes.iter().for_each(|hash| counts[usize::from((hash >> shift) as u8)] += 1.0);
+            let chi_square: f64 = counts.iter().map(|count| (count - 16.0).powi(2) / 16.0).sum();
+            assert!(chi_square < 350.0, "chi-square {chi_square} at bit {shift}");
+        }
+    }
 }

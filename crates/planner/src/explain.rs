@@ -3,8 +3,8 @@
 use std::fmt::Write;
 
 use bytesize::ByteSize;
-use plimsoll_protocol::metrics::{NodeMetrics, WaitCause};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::metrics::{NodeMetrics, WaitCause};
 use plimsoll_protocol::plan::{
     AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, ScanId,
     SortKey,

@@ -28,7 +28,9 @@ use crate::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
 };
 use crate::failure::Resource;
-use crate::partition_map::Weight;
+use crate::bucket_map::{NodeClaim, NodeId};
+use crate::metrics::CpuTimes;
+use crate::partition_map::RoutingTable;
 use crate::result::ResultSpec;
 use crate::speed::Speeds;
 
@@ -85,7 +87,7 @@ pub struct ExecutionStart {
     /// The encoded [`crate::plan::QueryPlan`], which the worker decodes once it has reserved the memory.
     pub plan: Bytes,
     pub peers: Arc<[Peer]>,
-    pub weights: Vec<Weight>,
+    pub routing: RoutingTable,
     pub priority: Priority,
     pub user_id: UserId,
     pub user_priority: UserPriority,
@@ -120,6 +122,8 @@ pub struct Registration {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
+    pub node: NodeClaim,
+    pub cpu_times: CpuTimes,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
@@ -139,6 +143,8 @@ pub enum CoordinatorMessage {
         tick: u64,
         cluster_time: Duration,
     },
+    /// An earlier live worker has this node id too.
+    RenewNodeId(NodeId),
     Request(SlotRequest),
     Yield(ExecutionId),
     Start(ExecutionStart),

@@ -10,7 +10,7 @@ use crate::Error;
 use crate::expr::Expr;
 pub use crate::metrics::NodeMetrics;
 use crate::metrics::NodeProgress;
-use crate::partition_map::Weight;
+use crate::partition_map::RoutingTable;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
 use crate::runtime_filter::{FilterId, ValueSummary};
@@ -77,8 +77,7 @@ pub struct ExecutionSpec {
     pub plan: Arc<QueryPlan>,
     /// The query's workers, by partition.
     pub peers: Arc<[Peer]>,
-    /// The share of hashed rows, by partition.
-    pub weights: Vec<Weight>,
+    pub routing: RoutingTable,
     /// This worker's index in `peers`.
     pub partition: u32,
     pub priority: Priority,

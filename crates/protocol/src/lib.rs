@@ -2,6 +2,7 @@
 //!
 //! This crate does no I/O.
 
+pub mod bucket_map;
 pub mod clock;
 pub mod control;
 pub mod error;

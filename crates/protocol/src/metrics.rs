@@ -51,7 +51,12 @@ pub struct NodeMetrics {
 impl NodeMetrics {
     pub fn get_progress(&self, is_finished: bool) -> NodeProgress {
         let Self { output_row_count, cpu_microseconds, completed_input_count, .. } = *self;
-        NodeProgress { output_row_count, cpu_microseconds, completed_input_count, finished_count: is_finished.into() }
+        NodeProgress {
+            output_row_count,
+            cpu_microseconds,
+            completed_input_count,
+            finished_count: is_finished.into(),
+        }
     }
 
     /// Adds another partition's figures. The peak memory and the depth are those of the worst partition.
@@ -59,8 +64,10 @@ impl NodeMetrics {
         *self = Self {
             output_row_count: self.output_row_count + other.output_row_count,
             cpu_microseconds: self.cpu_microseconds + other.cpu_microseconds,
-            wait_microseconds: std::array::from_fn(|cause| self.wait_microseconds[cause] + other.wait_microseconds[cause]),
-completed_input_count: self.completed_input_count + other.completed_input_count,
+            wait_microseconds: std::array::from_fn(|cause| {
+                self.wait_microseconds[cause] + other.wait_microseconds[cause]
+            }),
+            completed_input_count: self.completed_input_count + other.completed_input_count,
             peak_memory_bytes: self.peak_memory_bytes.max(other.peak_memory_bytes),
             spilled_bytes: self.spilled_bytes + other.spilled_bytes,
             recursion_depth: self.recursion_depth.max(other.recursion_depth),

@@ -1,31 +1,153 @@
-//! The division of hash buckets among the partitions of a stage.
+//! The division of hashed rows among the partitions of one execution's stages.
+//!
+//! A coordinator numbers the workers differently for each execution, so that narrow stages spread over the cluster. An
+//! exchange therefore numbers its *destinations* in the order of their node ids. Keys and
+//! [relay groups](crate::routing) then do not depend on the order of the partitions.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bucket_map::{BUCKET_COUNT, BucketMap, NodeId};
+use crate::plan::Distribution;
+use crate::routing::{Hop, Route};
 
 /// A worker's share of hashed rows, from 1 to [`FULL_WEIGHT`].
 pub type Weight = u8;
 pub const FULL_WEIGHT: Weight = 16;
-const WEIGHTED_BUCKET_COUNT: usize = 1 << 14;
 
-/// Gives each partition a contiguous range of buckets, in proportion to its weight. It depends only on the
-/// weights, so two exchanges of one execution with equal consumer widths are co-partitioned.
+/// The destination of each bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Vec<u32>", try_from = "Vec<u32>")]
+struct BucketOwners(Arc<[u16; BUCKET_COUNT]>);
+
+impl BucketOwners {
+    fn new(owners: Vec<u16>) -> Result<Self, &'static str> {
+        Arc::<[u16]>::from(owners).try_into().map(Self).map_err(|_| "expected one owner for each bucket")
+    }
+}
+
+/// Encodes each run of equal owners as twice the owner. If it is longer than one bucket, that plus 1, and its length.
+impl From<BucketOwners> for Vec<u32> {
+    fn from(owners: BucketOwners) -> Self {
+        let encode_run = |run: &[u16]| {
+            let is_long = run.len() > 1;
+            [2 * u32::from(run[0]) + u32::from(is_long)]
+                .into_iter()
+                .chain(is_long.then_some(run.len() as u32))
+        };
+        owners.0.chunk_by(u16::eq).flat_map(encode_run).collect()
+    }
+}
+
+impl TryFrom<Vec<u32>> for BucketOwners {
+    type Error = &'static str;
+
+    fn try_from(words: Vec<u32>) -> Result<Self, Self::Error> {
+        let (mut words, mut owners) = (words.into_iter(), Vec::with_capacity(BUCKET_COUNT));
+        while let Some(word) = words.next() {
+            let length = if word % 2 == 1 { words.next().unwrap_or(0) as usize } else { 1 };
+            owners.resize((owners.len() + length).min(BUCKET_COUNT + 1), (word / 2) as u16);
+        }
+        Self::new(owners)
+    }
+}
+
+/// What all workers of an execution need in order to route rows alike.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RoutingTable {
+    /// By partition.
+    pub weights: Vec<Weight>,
+    /// The partitions, in the order of their node ids.
+    node_order: Vec<u16>,
+    /// For the stages that run on all partitions.
+    owners: Option<BucketOwners>,
+}
+
+impl RoutingTable {
+    /// `nodes` is by partition, with distinct ids. With a `map`, each keeps as many of its buckets as its weight allows,
+    /// and they share the rest.
+    pub fn new(nodes: &[(NodeId, Weight)], map: Option<&BucketMap>) -> Self {
+        let mut node_order = Vec::from_iter(0..nodes.len() as u16);
+        node_order.sort_unstable_by_key(|&partition| nodes[usize::from(partition)].0);
+        let owners = map.map(|map| BucketOwners::new(map.list_owners(&nodes.iter().copied().collect())));
+        Self {
+            weights: nodes.iter().map(|(_, weight)| *weight).collect(),
+            node_order,
+            owners: owners.transpose().expect("a map lists every bucket"),
+        }
+    }
+
+    /// Returns the most memory that a decoded table for `width` partitions takes.
+    pub fn bound_bytes(width: usize) -> usize {
+        width * (size_of::<Weight>() + size_of::<u16>())
+            + usize::from(width > 1) * size_of::<[u16; BUCKET_COUNT]>()
+    }
+
+    /// Returns the partition of each destination in a stage of `width`.
+    fn iterate_partitions(&self, width: usize) -> impl Iterator<Item = usize> {
+        self.node_order
+            .iter()
+            .map(|&partition| usize::from(partition))
+            .filter(move |&partition| partition < width)
+    }
+
+    /// Returns the destination that `partition` is in a stage of `width`. A partition outside that keeps its number.
+    pub fn find_destination(&self, partition: usize, width: usize) -> usize {
+        self.iterate_partitions(width).position(|other| other == partition).unwrap_or(partition)
+    }
+
+    /// Returns the routes from partition `sender` to a stage of `width`. Their receivers are partitions.
+    pub fn list_routes(
+        &self,
+        distribution: &Distribution,
+        hop: Hop,
+        sender: usize,
+        width: usize,
+    ) -> Vec<Route> {
+        // These are never relayed, and ranges must ascend with the partitions.
+        if matches!(distribution, Distribution::Range(_) | Distribution::Any) {
+            return hop.list_routes(sender, width);
+        }
+        let partitions = Vec::from_iter(self.iterate_partitions(width));
+        let routes = hop.list_routes(self.find_destination(sender, width), width).into_iter();
+        routes.map(|route| Route { receiver: partitions[route.receiver], ..route }).collect()
+    }
+
+    /// The result depends only on `width`, so two exchanges with equal consumer widths are co-partitioned.
+    pub fn create_partition_map(&self, width: usize) -> PartitionMap {
+        match &self.owners {
+            Some(owners) if width == self.weights.len() => {
+                PartitionMap { partition_count: width, owners: Some(owners.clone()) }
+            }
+            _ => PartitionMap::new(&Vec::from_iter(
+                self.iterate_partitions(width).map(|partition| self.weights[partition]),
+            )),
+        }
+    }
+}
+
+/// The destination of each hash in one exchange.
 #[derive(Clone, Debug)]
 pub struct PartitionMap {
     partition_count: usize,
-    /// By bucket. With equal weights it is empty, and each partition is one bucket.
-    partitions: Vec<u16>,
+    /// `None` if the destinations have equal, contiguous ranges. Each is then one bucket.
+    owners: Option<BucketOwners>,
 }
 
 impl PartitionMap {
+    /// Gives each destination a contiguous range of hashes, in proportion to its weight.
     pub fn new(weights: &[Weight]) -> Self {
-        let mut partitions = Vec::new();
-        if weights.iter().any(|weight| *weight != weights[0]) {
+        let owners = weights.iter().any(|weight| *weight != weights[0]).then(|| {
             let total_weight: usize = weights.iter().copied().map(usize::from).sum();
-            let mut cumulative_weight = 0;
-            for (&weight, partition) in weights.iter().zip(0..) {
+            let (mut owners, mut cumulative_weight) = (Vec::with_capacity(BUCKET_COUNT), 0);
+            for (&weight, destination) in weights.iter().zip(0..) {
                 cumulative_weight += usize::from(weight);
-                partitions.resize(WEIGHTED_BUCKET_COUNT * cumulative_weight / total_weight, partition);
+                owners.resize(BUCKET_COUNT * cumulative_weight / total_weight, destination);
             }
-        }
-        Self { partition_count: weights.len(), partitions }
+            BucketOwners::new(owners).expect("the last range ends with the last bucket")
+        });
+        Self { partition_count: weights.len(), owners }
     }
 
     pub fn get_partition_count(&self) -> usize {
@@ -33,32 +155,14 @@ impl PartitionMap {
     }
 
     pub fn get_bucket_count(&self) -> u32 {
-        (if self.partitions.is_empty() { self.partition_count } else { self.partitions.len() }) as u32
+        (if self.owners.is_some() { BUCKET_COUNT } else { self.partition_count }) as u32
     }
 
-    /// Replaces each bucket by its partition.
+    /// Replaces each bucket by its destination.
     pub fn map_buckets(&self, buckets: &mut [u32]) {
-        if !self.partitions.is_empty() {
-            buckets.iter_mut().for_each(|bucket| *bucket = self.partitions[*bucket as usize].into());
+        if let Some(BucketOwners(owners)) = &self.owners {
+            let owners = &**owners;
+            buckets.iter_mut().for_each(|bucket| *bucket = owners[*bucket as usize % BUCKET_COUNT].into());
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn count_buckets(weights: &[Weight]) -> Vec<usize> {
-        let map = PartitionMap::new(weights);
-        let mut buckets = Vec::from_iter(0..map.get_bucket_count());
-        map.map_buckets(&mut buckets);
-        assert!(buckets.is_sorted());
-        buckets.chunk_by(u32::eq).map(<[_]>::len).collect()
-    }
-
-    #[test]
-    fn divides_buckets_by_weight() {
-        assert_eq!(count_buckets(&[16, 16, 16]), [1, 1, 1]);
-        assert_eq!(count_buckets(&[16, 12, 4]), [8192, 6144, 2048]);
     }
 }

@@ -122,7 +122,7 @@ impl LocalExecutor {
         let stage_count = plan.stages.len() as u32;
         let spec = ExecutionSpec {
             execution_id: ExecutionId(0),
-            weights: Vec::new(),
+            routing: Default::default(),
             plan: Arc::new(plan),
             peers: Arc::new([]),
             partition: 0,

@@ -154,6 +154,12 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
         ("rss_bytes", build_integers(workers, |worker| worker.rss_bytes)),
         ("thread_count", build_integers(workers, |worker| worker.thread_count.into())),
         ("weight", Arc::new(Float64Array::from_iter_values(workers.iter().map(|worker| worker.weight)))),
+        ("node_id", build_text(workers, |worker| worker.node_id.to_string())),
+        ("bucket_count", build_integers(workers, |worker| worker.bucket_count)),
+        ("cpu_ms", build_integers(workers, |worker| worker.cpu_times.process_ms)),
+        ("query_cpu_ms", build_integers(workers, |worker| worker.cpu_times.query_ms)),
+        ("network_cpu_ms", build_integers(workers, |worker| worker.cpu_times.network_ms)),
+        ("io_cpu_ms", build_integers(workers, |worker| worker.cpu_times.get_io_ms())),
     ]
 }
 

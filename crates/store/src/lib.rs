@@ -2,6 +2,7 @@
 //!
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
+mod bucket_map;
 mod catalog;
 mod collection;
 mod exports;

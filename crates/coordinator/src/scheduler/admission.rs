@@ -9,6 +9,7 @@ use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, SlotRequest, TICK_INTERVAL,
 };
 use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, QueryId, UserId};
+use plimsoll_protocol::partition_map::RoutingTable;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
 
@@ -290,7 +291,8 @@ impl Scheduler {
         };
         let plan_bytes = plan.encoded.len()
             + plan.decoded.fixed_memory_bytes as usize
-            + connections.len() * size_of::<Peer>();
+            + connections.len() * size_of::<Peer>()
+            + RoutingTable::bound_bytes(connections.len());
         let minimum_bytes = plan.decoded.minimum_reservation_bytes + plan_bytes as u64;
         let limit_bytes = self.membership.find_minimum(&connections, |worker| worker.admission_bytes);
         if let Some(limit_bytes) = limit_bytes.filter(|limit_bytes| minimum_bytes > *limit_bytes) {

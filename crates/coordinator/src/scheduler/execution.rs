@@ -87,7 +87,9 @@ impl Scheduler {
                 .iter()
                 .map(|connection| self.membership.get_peer(*connection).clone())
                 .collect(),
-            weights: connections.iter().map(|connection| self.membership.get_weight(*connection)).collect(),
+            routing: self
+                .buckets
+                .build_routing_table(&plan.decoded, &self.membership.list_processes(connections)),
             priority,
             results,
         };
@@ -98,7 +100,7 @@ impl Scheduler {
         let execution = Execution {
             driver: StageDriver::start(
                 plan.decoded.clone(),
-                start.weights.clone(),
+                start.routing.weights.clone(),
                 &caching_workers,
                 &self.split_reassignments,
                 StageRecorder::new(&start.peers, now),

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use plimsoll_protocol::bucket_map::NodeId;
 use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_TICK_COUNT, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::metrics::CpuTimes;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
 use plimsoll_protocol::speed::Speeds;
 use serde::Serialize;
 
+use super::buckets::NodeProcess;
 use super::faults::{FaultKind, FaultLog};
 use super::speed::{Rates, SpeedMonitor, compute_median_rates};
 
@@ -57,6 +60,10 @@ pub struct WorkerInfo {
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
     pub spill_bytes: u64,
+    pub node_id: NodeId,
+    /// Those of its node in the bucket map, or 0 if the worker is lost.
+    pub bucket_count: u64,
+    pub cpu_times: CpuTimes,
 }
 
 /// What a worker can give one query. Its threads count because its static scratch grows with them.
@@ -159,6 +166,9 @@ impl Member {
             peak_rss_bytes: status.peak_rss_bytes,
             reserved_bytes: status.reserved_bytes,
             spill_bytes: status.spill_bytes,
+            node_id: status.node.node_id,
+            bucket_count: 0,
+            cpu_times: status.cpu_times,
         }
     }
 }
@@ -392,6 +402,19 @@ impl Membership {
 
     pub fn get_weight(&self, connection: ConnectionId) -> Weight {
         self.members[&connection].speed.weight
+    }
+
+    pub fn list_processes(&self, connections: &[ConnectionId]) -> Vec<NodeProcess> {
+        let build_process = |&connection: &ConnectionId| {
+            let Registration { peer, status, .. } = &self.members[&connection].registration;
+            NodeProcess {
+                claim: status.node,
+                worker_id: peer.worker_id,
+                connection,
+                weight: self.get_weight(connection),
+            }
+        };
+        connections.iter().map(build_process).collect()
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {

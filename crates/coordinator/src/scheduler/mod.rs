@@ -20,6 +20,7 @@
 
 mod admission;
 mod affinity;
+mod buckets;
 mod bursts;
 mod crashes;
 mod execution;
@@ -29,6 +30,7 @@ mod membership;
 mod merging;
 mod plan_reuse;
 mod priority;
+mod progress;
 mod query;
 mod queue;
 mod restart;
@@ -95,6 +97,7 @@ pub enum Directive {
 
 pub struct Scheduler {
     membership: Membership,
+    pub(crate) buckets: buckets::BucketTracker,
     queue: FairQueue,
     queries: BTreeMap<QueryId, Query>,
     /// How long no worker has been usable, counted in ticks.
@@ -123,6 +126,7 @@ impl Scheduler {
         let (membership, queue) = (Membership::default(), FairQueue::new(limits));
         Self {
             membership,
+            buckets: Default::default(),
             queue,
             queries: BTreeMap::new(),
             workerless_duration: Duration::ZERO,
@@ -146,7 +150,11 @@ impl Scheduler {
     }
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
-        self.membership.list_workers()
+        let (mut workers, bucket_counts) = (self.membership.list_workers(), self.buckets.map.count_buckets());
+        for worker in workers.iter_mut().filter(|worker| worker.state != WorkerState::Lost) {
+            worker.bucket_count = bucket_counts.get(&worker.node_id).map_or(0, |&count| count as u64);
+        }
+        workers
     }
 
     /// Returns the shape that a new query would be planned for, or `None` if no worker is usable.
@@ -286,6 +294,12 @@ impl Scheduler {
         }
         self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
         self.burst_limit.expire_exemptions(now);
+        for duplicate in
+            self.buckets.advance_tick(self.membership.list_processes(&self.membership.list_connections()))
+        {
+            let message = CoordinatorMessage::RenewNodeId(duplicate.claim.node_id);
+            self.effects.push(Effect::Send(vec![duplicate.connection], message));
+        }
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);

@@ -66,7 +66,8 @@ impl ProgressEstimator {
         for ((total, old), new) in totals.iter_mut().zip(&*previous).zip(&nodes) {
             total.output_row_count += new.output_row_count.saturating_sub(old.output_row_count);
             total.cpu_microseconds += new.cpu_microseconds.saturating_sub(old.cpu_microseconds);
-            total.completed_input_count += new.completed_input_count.saturating_sub(old.completed_input_count);
+            total.completed_input_count +=
+                new.completed_input_count.saturating_sub(old.completed_input_count);
             total.finished_count += new.finished_count.saturating_sub(old.finished_count);
         }
         *previous = nodes;
@@ -164,7 +165,8 @@ impl Forecast<'_> {
     fn add_node(&self, stage: StageId, node: &Node, work: &mut Vec<NodeWork>) -> RowCounts {
         let (index, totals) = (work.len(), self.get_totals(stage, work.len()));
         work.push(NodeWork::default());
-        let inputs = Vec::from_iter(node.get_inputs().into_iter().map(|input| self.add_node(stage, input, work)));
+        let inputs =
+            Vec::from_iter(node.get_inputs().into_iter().map(|input| self.add_node(stage, input, work)));
         let mut input = inputs.iter().fold(RowCounts::default(), |sum, input| sum + *input);
         let (current, estimate) = (totals.output_row_count as f64, node.estimated_row_count as f64);
         let completed_count = totals.completed_input_count as f64;
@@ -179,20 +181,24 @@ impl Forecast<'_> {
             NodeKind::ReadSpool(spool) if self.plan.stages[*spool].output == Output::Spool => {
                 self.outputs[*spool].total
             }
-            NodeKind::Subscribe(subscription) => extrapolate_rows(self.outputs[subscription.stage].get_fraction()),
+            NodeKind::Subscribe(subscription) => {
+                extrapolate_rows(self.outputs[subscription.stage].get_fraction())
+            }
             NodeKind::Join { .. } => {
                 let matched = RowCounts { current: completed_count, total: inputs[1].total };
                 input = input + matched;
                 extrapolate_rows(matched.get_fraction())
             }
             NodeKind::Aggregate { spec, .. } => {
-                let streamed_count = if spec.is_partial { extrapolate_rows(input.get_fraction()) } else { 0.0 };
+                let streamed_count =
+                    if spec.is_partial { extrapolate_rows(input.get_fraction()) } else { 0.0 };
                 estimate.max(streamed_count).min(input.total)
             }
             NodeKind::Sort { limit: Some(_), .. } | NodeKind::Limit { .. } => estimate.min(input.total),
-            NodeKind::Sort { .. } | NodeKind::Window { .. } | NodeKind::Project { .. } | NodeKind::Union(_) => {
-                input.total
-            }
+            NodeKind::Sort { .. }
+            | NodeKind::Window { .. }
+            | NodeKind::Project { .. }
+            | NodeKind::Union(_) => input.total,
             _ if inputs.is_empty() => estimate,
             _ => extrapolate_rows(input.get_fraction()),
         };

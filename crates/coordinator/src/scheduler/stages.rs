@@ -162,7 +162,8 @@ impl StageDriver {
     }
 
     pub fn handle_tick(&mut self) {
-        self.progress.update_fractions(&self.plan, &Vec::from_iter(self.scans.iter().map(SplitQueue::get_progress)));
+        self.progress
+            .update_fractions(&self.plan, &Vec::from_iter(self.scans.iter().map(SplitQueue::get_progress)));
         self.roots.advance_tick();
         self.start_roots();
     }

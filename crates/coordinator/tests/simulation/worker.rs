@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use plimsoll_protocol::bucket_map::{NodeClaim, NodeId};
 use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, Peer, StageEvent, WorkerId};
@@ -110,6 +111,7 @@ impl Worker {
 
     fn measure_status(&self, environment: &Environment) -> WorkerStatus {
         WorkerStatus {
+            node: NodeClaim { node_id: NodeId(self.index as u64), claimed_at: 0 },
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
             outages: Vec::from_iter(
                 environment
@@ -148,6 +150,7 @@ impl Worker {
         for effect in self.state.take_effects() {
             match effect {
                 Effect::Send(id, message) => environment.send_upstream(id, message),
+                Effect::RenewNodeId(node_id) => panic!("only one live worker has node id {node_id}"),
                 Effect::Close(id) => {
                     let connection = environment.get_connection(id);
                     connection.upstream.push_back(Upstream::Close);

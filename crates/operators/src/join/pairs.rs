@@ -89,7 +89,7 @@ impl PairJoiner {
     fn join_pair(&self, pair: &Pair, output: &mut dyn Output) -> Result<()> {
         let (plan, context) = (&self.join.plan, &self.join.context);
         if [PROBE, BUILD].iter().any(|&side| pair.get_size(side).0 == 0) {
-self.join.count_completed_rows(pair.get_size(PROBE).0 as usize);
+            self.join.count_completed_rows(pair.get_size(PROBE).0 as usize);
             for (side, pages) in pair.pages.iter().enumerate() {
                 if plan.sides[side].is_tracked() {
                     pages.drain_batches(pair.partition, &plan.sides[side].types, |batch| {
@@ -191,9 +191,13 @@ self.join.count_completed_rows(pair.get_size(PROBE).0 as usize);
         let side = &self.join.plan.sides[hashed_side];
         let (layout, _) = self.plan_stripes(pair, hashed_side, stripe_count);
         let stripe_row_count = (pair.get_size(hashed_side).0 as usize).div_ceil(stripe_count);
-        let row_weight = pair.get_size(PROBE).0 as f64 / (pair.get_size(1 - hashed_side).0 as f64 * stripe_count as f64);
-        let mut streamed =
-            StreamedRows { pages: pair.pages[1 - hashed_side].clone(), partition: pair.partition, row_weight };
+        let row_weight =
+            pair.get_size(PROBE).0 as f64 / (pair.get_size(1 - hashed_side).0 as f64 * stripe_count as f64);
+        let mut streamed = StreamedRows {
+            pages: pair.pages[1 - hashed_side].clone(),
+            partition: pair.partition,
+            row_weight,
+        };
         let mut builder = TableBuilder::with_capacity(&layout, stripe_row_count);
         let mut is_striped = false;
         pair.pages[hashed_side].drain_batches(pair.partition, &side.types, |mut batch| {
@@ -241,7 +245,7 @@ self.join.count_completed_rows(pair.get_size(PROBE).0 as usize);
         };
         let row_weight = streamed.row_weight;
         let match_batch = |batch: Batch, output: &mut dyn Output| {
-self.join.count_completed_rows((batch.row_count as f64 * row_weight) as usize);
+            self.join.count_completed_rows((batch.row_count as f64 * row_weight) as usize);
             let hashes = streamed_side.hash_keys(&batch);
             output.yield_cpu()?;
             matcher.match_batch(batch, &hashes, output)

@@ -355,7 +355,9 @@ impl Operator for ProbePhase {
             _ => matcher.match_batch(batch.clone(), &hashes, output)?,
         };
         drop(resident);
-        self.join.count_completed_rows(batch.row_count - cold_rows.as_ref().map_or(0, BooleanBuffer::count_set_bits));
+        self.join.count_completed_rows(
+            batch.row_count - cold_rows.as_ref().map_or(0, BooleanBuffer::count_set_bits),
+        );
         self.try_write_evicted_tables()?;
         if let Some(cold_rows) = cold_rows {
             let partitioning = self.join.radix.partition_rows(&select_values(&hashes, &cold_rows)?);

@@ -99,7 +99,7 @@ impl Source for Replay {
             let tables = [&resident.table];
             chunk.decode(&plan.sides[PROBE].types, |batch| {
                 let hashes = plan.sides[PROBE].hash_keys(&batch);
-join.count_completed_rows(batch.row_count);
+                join.count_completed_rows(batch.row_count);
                 plan.emit_rows(
                     PROBE,
                     &self.phase.create_matcher(&tables).match_batch(batch, &hashes, output)?,

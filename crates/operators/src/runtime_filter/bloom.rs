@@ -1,7 +1,7 @@
 //! A revocable Bloom filter in which a key sets four bits of one 64-bit word.
 //!
 //! A key's word is chosen as its worker is, by [`get_destination`], which has two consequences. The keys of one
-//! partition of a join fill one range of words, so a shard is small. And halving the word count merges adjacent
+//! partition of a join fill only its buckets' words, so a shard is sparse. And halving the word count merges adjacent
 //! words, so a filter starts at a generous size and is *folded* once its key count is known.
 
 use std::ops::Range;
@@ -66,10 +66,12 @@ impl Words {
         let mut values = self.values.iter().map(|word| word.load(Relaxed));
         let start = values.clone().position(|value| value != 0).unwrap_or(0);
         let end = values.rposition(|value| value != 0).map_or(0, |last| last + 1);
-        let count_bits = |word: &AtomicU64| u64::from(word.load(Relaxed).count_ones());
-        let set_count: u64 = vectorize!(self.values[start..end].iter().map(count_bits).sum());
-        let bit_count = 64.0 * (end - start) as f64 + 1.0;
-        (start..end, -bit_count / f64::from(BLOOM_BITS_PER_KEY) * (1.0 - set_count as f64 / bit_count).ln())
+        // Each word is estimated by itself, because the range may include other partitions' buckets.
+        let key_counts: [f64; 65] = std::array::from_fn(|set_count| {
+            (1.0 - (set_count as f64).min(63.5) / 64.0).log(63.0 / 64.0) / f64::from(BLOOM_BITS_PER_KEY)
+        });
+        let count_keys = |word: &AtomicU64| key_counts[word.load(Relaxed).count_ones() as usize];
+        (start..end, vectorize!(self.values[start..end].iter().map(count_keys).sum()))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Shards are combined by OR, which is correct however the keys were divided among them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -17,6 +18,22 @@ use crate::pipeline::{Operator, Output, Source, Step};
 
 const ROW_WORD_COUNT: usize = 512;
 const BATCH_WORD_COUNT: usize = 32 * ROW_WORD_COUNT;
+/// A longer gap of empty words, such as another partition's buckets, ends a row.
+const MAX_GAP_WORD_COUNT: usize = 4;
+
+/// Divides the `words` that are not 0 into rows.
+fn list_occupied_ranges(words: &[[u8; 8]]) -> Vec<Range<usize>> {
+    let mut ranges = Vec::<Range<usize>>::new();
+    for index in (0..words.len()).filter(|&index| words[index] != [0; 8]) {
+        match ranges.last_mut() {
+            Some(last) if index - last.end <= MAX_GAP_WORD_COUNT && index - last.start < ROW_WORD_COUNT => {
+                last.end = index + 1
+            }
+            _ => ranges.push(index..index + 1),
+        }
+    }
+    ranges
+}
 
 pub struct ShardReader {
     shard: Arc<BloomFilter>,
@@ -35,9 +52,10 @@ impl ShardReader {
         let values = words.values[offset..].iter().take(BATCH_WORD_COUNT);
         let values = Vec::from_iter(values.map(|word| word.load(Relaxed).to_le_bytes()));
         let is_last = values.len() < BATCH_WORD_COUNT;
-        let rows = values.chunks(ROW_WORD_COUNT).map(<[_]>::as_flattened).chain(is_last.then_some(&[][..]));
-        let row_count = rows.clone().count();
-        let starts = (0..row_count).map(|row| (words.start + offset + row * ROW_WORD_COUNT) as i32);
+        let ranges = list_occupied_ranges(&values).into_iter().chain(is_last.then_some(0..0));
+        let (rows, row_count) =
+            (ranges.clone().map(|range| values[range].as_flattened()), ranges.clone().count());
+        let starts = ranges.map(|range| (words.start + offset + range.start) as i32);
         let columns: Vec<ArrayRef> = vec![
             Arc::new(Int32Array::from_value(words.word_count as i32, row_count)),
             Arc::new(Int32Array::from_iter_values(starts)),

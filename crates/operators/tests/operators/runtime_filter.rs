@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::Int64Array;
+use arrow::array::{AsArray, Int64Array};
 use plimsoll_operators::runtime_filter::{BloomBuilder, BloomFilter, ShardMerger, ShardReader};
 use plimsoll_page::{Batch, get_destination, mix};
+use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -22,9 +23,10 @@ fn build_batch(keys: impl IntoIterator<Item = i64>) -> Batch {
 /// Returns the filter of the keys below `key_count`, after its shards have been sent in a random order.
 fn build_filter(harness: &Harness, key_count: i64, rng: &mut SmallRng) -> Option<Arc<BloomFilter>> {
     let (shard_count, is_partitioned) = (rng.random_range(1..5), rng.random());
+    let bucket_count = if rng.random() { shard_count } else { BUCKET_COUNT as u32 };
     // The second division is so uneven that shards are folded to different sizes.
     let get_shard = |key: i64| match is_partitioned {
-        true => get_destination(mix(key as u64), shard_count),
+        true => get_destination(mix(key as u64), bucket_count) % shard_count,
         false => (key.trailing_zeros() / 3).min(shard_count - 1),
     };
     let mut rows = Vec::new();
@@ -68,6 +70,18 @@ fn merged_filter_has_every_key_and_few_others() {
         }
         assert!(mode == Mode::SmallPool || (lost_count == 0) == (mode == Mode::LargePool), "{mode:?}");
     }
+}
+
+#[test]
+fn a_shard_of_scattered_buckets_sends_only_their_words() {
+    let harness = Harness::new(Mode::LargePool, 0, 0);
+    let is_owned = |key: &i64| get_destination(mix(*key as u64), BUCKET_COUNT as u32).is_multiple_of(64);
+    let builder = BloomBuilder::new(&harness.context, &[0], WORD_COUNT, 64);
+    harness.push_batches(&builder, &build_batch((0..500_000).filter(is_owned)).split_to_limits()).unwrap();
+    harness.drain_source(&builder).unwrap();
+    let batches = harness.drain_source(&ShardReader::new(builder.filter)).unwrap();
+    let byte_count: u32 = batches.iter().flat_map(|batch| batch.columns[2].as_binary_view().lengths()).sum();
+    assert!((7 * WORD_COUNT / 64..=8 * WORD_COUNT / 64).contains(&byte_count), "{byte_count} bytes");
 }
 
 #[test]

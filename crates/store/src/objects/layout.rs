@@ -4,6 +4,7 @@ pub(crate) const FORMAT_KEY: &str = "format";
 pub(crate) const PROBE_KEY: &str = "probe";
 pub(crate) const CHECKPOINT_KEY: &str = "checkpoint";
 pub(crate) const HEAD_KEY: &str = "catalog_head";
+pub(crate) const BUCKET_MAP_KEY: &str = "bucket_map";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
 pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 pub(crate) const CATALOG_PREFIX: &str = "catalog";
@@ -31,7 +32,7 @@ pub(crate) const DOCUMENT_PREFIXES: [&str; 8] = [
 
 /// Returns the names that only the store itself may read or write.
 pub(crate) fn list_reserved_names() -> impl Iterator<Item = &'static str> {
-    [FORMAT_KEY, PROBE_KEY, CHECKPOINT_KEY, HEAD_KEY, RESULT_PREFIX, TABLE_PREFIX]
+    [FORMAT_KEY, PROBE_KEY, CHECKPOINT_KEY, HEAD_KEY, BUCKET_MAP_KEY, RESULT_PREFIX, TABLE_PREFIX]
         .into_iter()
         .chain(DOCUMENT_PREFIXES)
 }

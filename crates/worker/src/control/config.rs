@@ -32,6 +32,10 @@ pub struct WorkerConfig {
     #[arg(long, value_name = "DIRECTORY")]
     pub spill_dir: PathBuf,
 
+    /// A directory on a local disk for the node id, which survives a restart [default: cache/ in --spill-dir]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub cache_dir: Option<PathBuf>,
+
     /// The limit on all spill files [default: 90% of the disk's free space]
     #[arg(long, value_name = "SIZE")]
     pub spill_quota: Option<ByteSize>,
@@ -94,6 +98,10 @@ fn parse_address(text: &str) -> Result<String, &'static str> {
 impl WorkerConfig {
     pub(super) fn get_thread_count(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+    }
+
+    pub(super) fn get_cache_directory(&self) -> PathBuf {
+        self.cache_dir.clone().unwrap_or_else(|| self.spill_dir.join("cache"))
     }
 
     pub(super) fn open_spill_directory(

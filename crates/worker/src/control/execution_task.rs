@@ -57,7 +57,7 @@ async fn run_execution(
     mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
     send_event: impl Fn(StageEvent),
 ) -> Result<()> {
-    let ExecutionStart { execution_id, plan, peers, weights, priority, user_id, user_priority, results } =
+    let ExecutionStart { execution_id, plan, peers, routing, priority, user_id, user_priority, results } =
         start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
         bail!(
@@ -86,7 +86,7 @@ async fn run_execution(
         execution_id,
         plan,
         peers,
-        weights,
+        routing,
         partition,
         priority,
         user_id,

@@ -2,7 +2,9 @@
 
 mod config;
 mod connection;
+mod cpu_times;
 mod execution_task;
+mod node;
 mod preemption;
 mod slots;
 mod speed_meter;
@@ -38,6 +40,8 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
         .thread_name("network")
         .worker_threads(plimsoll_exchange::get_network_thread_count(thread_count))
         .max_blocking_threads(2 * thread_count + 2)
+        // Unlike `on_thread_start`, this leaves out the blocking threads.
+        .on_thread_park(cpu_times::register_network_thread)
         .enable_all()
         .build()
         .map_err(convert_error)?;

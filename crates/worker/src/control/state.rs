@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use plimsoll_protocol::bucket_map::NodeId;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
     ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, Suspicion, WorkerMessage,
@@ -22,6 +23,7 @@ const SILENT_TICK_COUNT: u32 = 6;
 
 #[derive(Debug)]
 pub enum Effect {
+    RenewNodeId(NodeId),
     Send(ConnectionId, WorkerMessage),
     Close(ConnectionId),
     Start {
@@ -124,6 +126,7 @@ impl ControlState {
                 self.update_slots();
                 return self.report_broken_isolation(|_, other_id| other_id == id);
             }
+            CoordinatorMessage::RenewNodeId(node_id) => self.effects.push(Effect::RenewNodeId(node_id)),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),

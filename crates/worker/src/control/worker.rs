@@ -23,7 +23,9 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::WorkerConfig;
+use super::cpu_times::measure_cpu_times;
 use super::execution_task::ExecutionTask;
+use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
 use crate::execution::{Executor, ExecutorConfig};
@@ -50,6 +52,7 @@ pub struct Worker {
     /// Cancelled once a draining worker has no executions.
     pub drained: CancellationToken,
     budget: CapBudget,
+    node: NodeIdentity,
     spill_directory: Arc<SpillDirectory>,
     cache_directory: Arc<SpillDirectory>,
     transport: Arc<Transport>,
@@ -87,6 +90,7 @@ impl Worker {
             drained: CancellationToken::new(),
             spill_directory: config.open_spill_directory(&budget, buffers.clone())?,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
+            node: NodeIdentity::open(&config)?,
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -103,12 +107,12 @@ impl Worker {
                 .fit_to_scratch(self.budget.scratch_bytes)
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
-            let spill_directory = self.config.spill_dir.to_string_lossy();
-            store
-                .resolve_boundary()
-                .await?
-                .check_option("--spill-dir", &spill_directory, &[Overlap::Reserved])
-                .await?;
+            let boundary = store.resolve_boundary().await?;
+            for (option, directory) in
+                [("--spill-dir", &self.config.spill_dir), ("--cache-dir", &self.config.get_cache_directory())]
+            {
+                boundary.check_option(option, &directory.to_string_lossy(), &[Overlap::Reserved]).await?;
+            }
             let executor = Executor::new(ExecutorConfig {
                 thread_count: self.config.get_thread_count(),
                 scratch_bytes: self.budget.scratch_bytes,
@@ -171,7 +175,10 @@ impl Worker {
             let value = process_status.lines().find_map(|line| line.strip_prefix(name))?;
             Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
         };
+        let query_time = self.executor.get().map(|(_, executor)| executor.get_total_cpu_time());
         WorkerStatus {
+            node: self.node.get_claim(),
+            cpu_times: measure_cpu_times(query_time.unwrap_or_default()),
             rss_bytes: parse_bytes("VmRSS:").unwrap_or(0),
             peak_rss_bytes: parse_bytes("VmHWM:").unwrap_or(0),
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
@@ -231,6 +238,7 @@ impl Worker {
                 Effect::Send(connection, message) => {
                     _ = connections[&connection].0.send(encode_message(&message))
                 }
+                Effect::RenewNodeId(node_id) => self.node.renew_id(node_id),
                 Effect::Close(connection) => _ = connections.remove(&connection),
                 Effect::Start { connection, start, minimum_bytes } => {
                     let (execution_id, frames) = (start.execution_id, connections[&connection].0.clone());

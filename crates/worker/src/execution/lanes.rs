@@ -108,7 +108,9 @@ impl Lanes {
         inbox: &Arc<Inbox>,
         types: &Arc<[DataType]>,
     ) -> Result<()> {
-        while let Some(row_bytes) = self.wait_unless_stopped(WaitCause::Input, inbox.wait_for_frame()).await?? {
+        while let Some(row_bytes) =
+            self.wait_unless_stopped(WaitCause::Input, inbox.wait_for_frame()).await??
+        {
             let (lanes, inbox, types) = (self.clone(), inbox.clone(), types.clone());
             let produce = move |lane: &Lane, output: &mut dyn Output| {
                 while let Some(frame) = inbox.try_take(row_bytes)? {
@@ -280,7 +282,8 @@ impl Lanes {
         let (lanes, submitted_at) = (self.clone(), Instant::now());
         let outcome = self.execution.scheduler.run(spec, move |task| {
             let Self { stopped, runtime, pipeline, source_context, .. } = &*lanes;
-            let lane = Lane { task, index, condition_bytes, stopped, runtime, credit_wait_time: Default::default() };
+            let lane =
+                Lane { task, index, condition_bytes, stopped, runtime, credit_wait_time: Default::default() };
             let result = pipeline.execute(&lane, source_context, |output| produce(&lane, output));
             clear_pattern_cache();
             Ok((result, lanes.record_task_waits(&lane)))
@@ -301,7 +304,8 @@ impl Lanes {
     async fn run_remainder(&self, lane: usize, rows: &Arc<dyn Source>, remainder: &Pipeline) -> Result<()> {
         let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
         let context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
-        let result = Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await;
+        let result =
+            Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await;
         self.source_context.counters.add_times(&context.counters);
         result
     }

@@ -310,7 +310,7 @@ impl ExecutionState {
         for ((stage, state), producer) in
             spec.plan.stages.iter().zip(&self.stages).zip(StageId::iterate_ids())
         {
-            let Output::Exchange { consumer, hop, .. } = stage.output else { continue };
+            let Output::Exchange { consumer, hop, ref distribution } = stage.output else { continue };
             let id = ExchangeId { execution_id: spec.execution_id, producer };
             let spill_space = &self.get_resources(producer).spill_space;
             let consumer_width = spec.plan.stages[consumer].width;
@@ -321,7 +321,12 @@ impl ExecutionState {
                 *state.inbox.lock() = Some(Arc::new(inbox));
             }
             if spec.partition < stage.width {
-                let routes = hop.list_routes(spec.partition as usize, consumer_width as usize);
+                let routes = spec.routing.list_routes(
+                    distribution,
+                    hop,
+                    spec.partition as usize,
+                    consumer_width as usize,
+                );
                 let receivers = Vec::from_iter(routes.iter().map(|route| spec.peers[route.receiver].clone()));
                 let outbox = transport.open_outbox(id, &receivers, memory, spill_space)?;
                 if feeds_limit[producer] {

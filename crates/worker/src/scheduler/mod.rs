@@ -37,8 +37,8 @@ use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
-pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
 use self::cpu_time::TaskClock;
+pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
 use self::limits::{Scratch, StartRequest};
 use self::queue::{Queue, Waiter};
 
@@ -215,7 +215,7 @@ impl TaskScheduler {
                 queue: Queue::new(thread_count, scratch_bytes),
                 idle_threads: Vec::new(),
                 cpu_counters: CpuCounters::default(),
-total_cpu_time: Duration::ZERO,
+                total_cpu_time: Duration::ZERO,
             }),
             pool,
             next_sequence: 0.into(),
@@ -458,7 +458,13 @@ pub struct Task {
 }
 
 impl Task {
-    fn new(scheduler: &Arc<TaskScheduler>, spec: Arc<TaskSpec>, sequence: u64, request: Option<StartRequest>, is_nested: bool) -> Self {
+    fn new(
+        scheduler: &Arc<TaskScheduler>,
+        spec: Arc<TaskSpec>,
+        sequence: u64,
+        request: Option<StartRequest>,
+        is_nested: bool,
+    ) -> Self {
         let now = Instant::now();
         Self {
             scheduler: scheduler.clone(),
@@ -521,7 +527,7 @@ impl Task {
             let mut turn = self.requeue(self.end_slice(), may_nest);
             while let Turn::Nested(launch) = turn {
                 turn = run_task(*launch, |_, state| self.requeue(state, may_nest));
-self.clock.skip_cpu_time();
+                self.clock.skip_cpu_time();
             }
             if matches!(turn, Turn::Queued) {
                 self.resumption.wait_for_signal();
@@ -543,7 +549,12 @@ self.clock.skip_cpu_time();
                 if may_nest && self.can_nest(&spec) =>
             {
                 state.queue.remove(self.sequence);
-                (Turn::Nested((job, Task::new(&self.scheduler, spec, sequence, start, true), scratch).into()), None)
+                (
+                    Turn::Nested(
+                        (job, Task::new(&self.scheduler, spec, sequence, start, true), scratch).into(),
+                    ),
+                    None,
+                )
             }
             popped => (Turn::Queued, popped),
         };
@@ -562,7 +573,7 @@ self.clock.skip_cpu_time();
     pub fn release_cpu(&self) {
         if self.slice_start.get().is_some() {
             self.scheduler.dispatch_tasks(self.end_slice());
-self.released_at.set(Some(Instant::now()));
+            self.released_at.set(Some(Instant::now()));
         }
     }
 

@@ -137,7 +137,7 @@ impl<T> Queue<T> {
                 let scratch =
                     start.as_mut().and_then(|request| self.limits.try_start(spec, *sequence, request));
                 if let Some(request) = start {
- request.denied_at = request.denied_at.or(scratch.is_none().then_some(now));
+                    request.denied_at = request.denied_at.or(scratch.is_none().then_some(now));
                     let is_starved = scratch.is_none()
                         && !self.limits.is_oversize(spec)
                         && !self.limits.has_equivalent_task(spec);

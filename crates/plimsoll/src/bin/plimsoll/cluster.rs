@@ -25,7 +25,7 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Unlike `/tmp`, it survives a reboot, so it is on a disk.
 pub const DISK_TEMP_DIRECTORY: &str = "/var/tmp";
 /// The options that the cluster sets for each worker.
-const PER_WORKER_OPTIONS: [&str; 3] = ["coordinator", "spill-dir", "exchange-port"];
+const PER_WORKER_OPTIONS: [&str; 4] = ["coordinator", "spill-dir", "cache-dir", "exchange-port"];
 const LOCAL_DEFAULTS: [(&str, &str); 3] =
     [("shutdown-timeout", "1s"), ("memory-cap", "256MiB"), ("threads", "2")];
 
@@ -34,7 +34,7 @@ pub struct ClusterOptions {
     /// The number of worker processes
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
     workers: u16,
-    /// Holds `spill/`, with one subdirectory a worker, and the default `store/`
+    /// Holds `spill/` and `cache/`, with one subdirectory a worker in each, and the default `store/`
     #[arg(long, value_name = "DIRECTORY", default_value = "plimsoll-state")]
     state_dir: PathBuf,
     #[command(flatten)]
@@ -85,7 +85,13 @@ impl LocalCluster {
                 tracing::warn!("--state-dir is on {name}, so worker {index} spills to {DISK_TEMP_DIRECTORY}");
                 spill_directory = DISK_TEMP_DIRECTORY.into();
             }
-            create_worker_command(matches, coordinator.get_control_address(), spill_directory)
+            let cache_directory = state_dir.join(format!("cache/worker-{index}"));
+            create_worker_command(
+                matches,
+                coordinator.get_control_address(),
+                spill_directory,
+                cache_directory,
+            )
         });
         Ok(Self { workers: workers.collect::<Result<_>>()?, coordinator })
     }
@@ -122,9 +128,11 @@ fn create_worker_command(
     matches: &ArgMatches,
     control: SocketAddr,
     spill_directory: PathBuf,
+    cache_directory: PathBuf,
 ) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?.with_file_name("plimsoll-worker"));
     command.arg(format!("--coordinator={control}")).arg("--spill-dir").arg(spill_directory);
+    command.arg("--cache-dir").arg(cache_directory);
     command.arg("--exchange-port=0").env_remove(get_variable_name(CONFIG_OPTION));
     // Variables, unlike arguments, are not visible to other users.
     for arg in list_worker_options() {

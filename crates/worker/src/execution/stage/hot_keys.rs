@@ -14,6 +14,7 @@ use plimsoll_operators::join::{HotBuildRows, ProbePhase};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::assign_partitions;
 use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, StageId};
 use plimsoll_protocol::{Result, error};
@@ -66,11 +67,13 @@ impl<'a> StageRunner<'a> {
         sender: StageId,
     ) -> Result<()> {
         let (spec, hashes) = (&self.execution.spec, self.wait_for_hot_hashes(&join.context, sender).await?);
-        let owners = assign_partitions(hashes, &self.create_partition_map(self.stage.width as usize));
+        let width = self.stage.width as usize;
+        let owners = assign_partitions(hashes, &spec.routing.create_partition_map(width));
+        let destination = spec.routing.find_destination(spec.partition as usize, width);
         let hashes: Vec<_> = hashes
             .iter()
             .zip(owners)
-            .filter_map(|(&hash, owner)| (owner == spec.partition).then_some(hash))
+            .filter_map(|(&hash, owner)| (owner as usize == destination).then_some(hash))
             .collect();
         if hashes.is_empty() {
             return Ok(());
@@ -111,8 +114,11 @@ impl<'a> StageRunner<'a> {
         else {
             return self.create_lanes(&run.context, output).run_source(rows.create_reader()).await;
         };
-        let hashes =
-            if self.lacks_hot_keys(run.node) { &[] } else { self.wait_for_hot_hashes(&run.context, broadcaster).await? };
+        let hashes = if self.lacks_hot_keys(run.node) {
+            &[]
+        } else {
+            self.wait_for_hot_hashes(&run.context, broadcaster).await?
+        };
         let filter = HashFilter { keys: keys.clone(), hashes: hashes.to_vec() };
         let context = self.create_context("Filter", Usage::State);
         let output = output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types);

@@ -81,7 +81,9 @@ impl<'a> StageRunner<'a> {
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
                 let destination_count = self.execution.spec.plan.stages[*consumer].width as usize;
-                let routes = hop.list_routes(self.execution.spec.partition as usize, destination_count);
+                let spec = &self.execution.spec;
+                let routes =
+                    spec.routing.list_routes(distribution, *hop, spec.partition as usize, destination_count);
                 (sent_row_counts, traffic) =
                     self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
             }
@@ -139,7 +141,12 @@ impl<'a> StageRunner<'a> {
     }
 
     /// Waits for `future` while no lane runs. Returns `None` if the stage's output is closed first.
-    async fn wait_unless_closed<T>(&self, context: &Context, cause: WaitCause, future: impl Future<Output = T>) -> Option<T> {
+    async fn wait_unless_closed<T>(
+        &self,
+        context: &Context,
+        cause: WaitCause,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
         let start_time = Instant::now();
         let value = self.execution.get_stage(self.id).closed.run_until_cancelled(future).await;
         context.counters.add_wait_time(cause, start_time.elapsed() * context.lane_count as u32);
@@ -196,7 +203,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::ReadSpool(stage) => {
                     let spool = self.execution.open_spool(*stage);
                     match (spool, &self.execution.spec.plan.stages[*stage].output) {
-(Some(spool), _) => self.read_spool(run, *stage, spool, output).await,
+                        (Some(spool), _) => self.read_spool(run, *stage, spool, output).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
                         (None, _) => Err(error!(Internal, "spool {stage} is missing")),

@@ -9,7 +9,6 @@ use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
-use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::plan::{Distribution, SortKey};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::routing::Route;
@@ -54,7 +53,7 @@ impl<'a> StageRunner<'a> {
             sink.batch_target = BatchTarget::for_pages(routes.len(), pool_bytes);
             Pipeline::new(sink, Some(outbox.clone()))
         };
-        let map = self.create_partition_map(destination_count);
+        let map = self.execution.spec.routing.create_partition_map(destination_count);
         let result = match distribution {
             Distribution::Range(keys) => {
                 self.send_ranges(root, context, keys, destination_count, |routing| {
@@ -81,17 +80,14 @@ impl<'a> StageRunner<'a> {
         };
         ignore_closed_output(result)?;
         self.close_inputs(root);
-        let row_counts = self.wait_unless_closed(context, WaitCause::Credit, outbox.finish()).await.transpose()?;
+        let row_counts =
+            self.wait_unless_closed(context, WaitCause::Credit, outbox.finish()).await.transpose()?;
         *state.outbox.lock() = None;
         let mut sent_row_counts = vec![0; destination_count];
         for (route, row_count) in routes.iter().zip(row_counts.unwrap_or_default()) {
             sent_row_counts[route.receiver] = row_count;
         }
         Ok((sent_row_counts, outbox.get_traffic()))
-    }
-
-    pub(super) fn create_partition_map(&self, destination_count: usize) -> PartitionMap {
-        PartitionMap::new(&self.execution.spec.weights[..destination_count])
     }
 
     /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.
@@ -114,7 +110,9 @@ impl<'a> StageRunner<'a> {
         let (row_count, sampled_keys) = sampler.finish();
         (self.execution.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
         let state = self.execution.get_stage(self.id);
-        let Some(boundaries) = self.wait_unless_closed(context, WaitCause::Input, state.boundaries.wait()).await else {
+        let Some(boundaries) =
+            self.wait_unless_closed(context, WaitCause::Input, state.boundaries.wait()).await
+        else {
             return Ok(());
         };
         let pipeline = create_pipeline(Routing::Range(RangePartitioner::new(keys, boundaries.clone())));
