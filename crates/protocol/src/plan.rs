@@ -17,7 +17,7 @@ use crate::expr::{ColumnReference, Expr, Scalar};
 use crate::routing::Hop;
 use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
-use crate::sharing::Subscription;
+use crate::sharing::{JoinSharing, Subscription};
 use crate::window::{RankFilterSpec, WindowSpec};
 
 define_id! {
@@ -279,6 +279,7 @@ pub struct JoinSpec {
     /// The stage whose [`Distribution::HashExceptHotKeys`] keeps back some of the probe rows. The join saves the build
     /// rows of those keys for [`NodeKind::ReadHotBuildRows`].
     pub hot_key_stage: Option<StageId>,
+    pub sharing: Option<Box<JoinSharing>>,
 }
 
 /// An equality between two columns of the same type.

@@ -31,6 +31,18 @@ pub struct MaskTest<Column = usize> {
     pub bits: i64,
 }
 
+/// Describes a join whose rows go to several members. It may omit pairs that no member takes, and fails if it has far
+/// more pairs than input rows. Each array has the probe side first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinSharing {
+    /// `None` for an input whose rows all members accept. A mask in an input is never NULL.
+    pub mask_columns: [Option<usize>; 2],
+    /// For each member of the join, the bits that it requires in the two masks.
+    pub required_bits: Vec<[i64; 2]>,
+    /// The estimated pairs over the estimated rows of both inputs.
+    pub estimated_pairs_per_row: f64,
+}
+
 /// How the scheduler constrains the planner's choice of the queries that run together next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MergeOptions {

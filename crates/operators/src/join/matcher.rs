@@ -1,5 +1,6 @@
 //! Joins one batch with a set of tables: enumerates candidate pairs, tests them, emits them and tracks matches.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -291,18 +292,33 @@ impl<'a> Probe<'a, '_> {
                 if !plan.emits_pairs && self.is_settled(probe_row, first_row, run_lengths[index]) {
                     continue;
                 }
-                let mut offsets = start..end.min(run_lengths[index]);
-                while !offsets.is_empty() {
-                    let room = self.max_pair_count - rows.len();
-                    // SAFETY: `offsets` ends at or before the length of the run that starts at `first_row`.
-                    let get_row = |offset| unsafe { get_run_row(layout, first_row, offset) };
-                    rows.extend(offsets.by_ref().take(room).map(get_row));
-                    probe_rows.resize(rows.len(), probe_row);
-                    if rows.len() == self.max_pair_count {
-                        self.process_pairs(&probe_rows, &rows)?;
-                        probe_rows.clear();
-                        rows.clear();
+                let (matcher, batch, hash) = (self.matcher, self.batch, self.hashes[probe_row as usize]);
+                let mut add_pairs = |mut offsets: Range<u32>| {
+                    while !offsets.is_empty() {
+                        let room = self.max_pair_count - rows.len();
+                        // SAFETY: `offsets` ends at or before the length of the run that starts at `first_row`.
+                        let get_row = |offset| unsafe { get_run_row(layout, first_row, offset) };
+                        rows.extend(offsets.by_ref().take(room).map(get_row));
+                        probe_rows.resize(rows.len(), probe_row);
+                        if rows.len() == self.max_pair_count {
+                            self.process_pairs(&probe_rows, &rows)?;
+                            probe_rows.clear();
+                            rows.clear();
+                        }
                     }
+                    Ok(())
+                };
+                match plan.shared.as_ref().filter(|_| !stops_at_first_match) {
+                    Some(shared) => {
+                        let table = matcher.tables.get_table(hash);
+                        table.member_trees.visit_offsets(
+                            || table.get_position(layout, first_row),
+                            run_lengths[index],
+                            || shared.get_row_members(1 - matcher.hashed_side, batch, probe_row as usize),
+                            &mut add_pairs,
+                        )?
+                    }
+                    None => add_pairs(start..end.min(run_lengths[index]))?,
                 }
             }
             self.process_pairs(&std::mem::take(&mut probe_rows), &std::mem::take(&mut rows))?;
@@ -333,7 +349,12 @@ impl<'a> Probe<'a, '_> {
     }
 
     fn process_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {
-        self.matcher.context.counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
+        let counters = &self.matcher.context.counters;
+        let pair_count = counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
+        if let Some(shared) = &self.matcher.plan.shared {
+            // Rows that hit the cache have one pair each, and are not counted as input.
+            shared.check_pair_count(pair_count.saturating_sub(counters.cache_hit_count.load(Relaxed)))?;
+        }
         if self.matcher.plan.condition.as_ref().is_some_and(|condition| condition.reads_strings) {
             return self.split_pairs(probe_rows, rows, Self::test_pairs);
         }

@@ -28,6 +28,7 @@ mod resident;
 mod rounds;
 mod row;
 mod run_index;
+mod sharing;
 mod strings;
 mod table;
 mod table_builder;
@@ -142,6 +143,7 @@ impl Operator for HashJoin {
     fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
         let side = &self.plan.sides[BUILD];
         let batch = side.add_match_column(batch);
+        self.plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
         self.dictionaries.add_batch(&batch)?;
         self.divisors.add_batch(&batch);
         let null_partition = self.radix.get_partition_count();

@@ -235,7 +235,7 @@ impl PairJoiner {
     ) -> Result<()> {
         let (plan, context) = (&self.join.plan, &self.join.context);
         let (layout, streamed_side) = (builder.get_layout(), &plan.sides[1 - hashed_side]);
-        let table = builder.finish(plan.get_row_use(hashed_side));
+        let table = builder.finish(plan, hashed_side);
         let matcher = Matcher {
             plan,
             hashed_side,

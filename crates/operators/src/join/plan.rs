@@ -11,6 +11,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
 
+use super::sharing::SharedJoin;
 use crate::pipeline::Output;
 
 /// Indexes of [`JoinPlan::sides`], named after their roles in the query plan.
@@ -59,6 +60,7 @@ pub struct JoinPlan {
     pub emits_pairs: bool,
     /// `None` is the mark.
     pub output: Vec<Option<SideColumn>>,
+    pub shared: Option<SharedJoin>,
 }
 
 impl Side {
@@ -146,6 +148,7 @@ impl JoinPlan {
             is_last_key_in_hash,
             emits_pairs: spec.emits_pairs,
             output: output.collect(),
+            shared: spec.sharing.as_deref().cloned().map(SharedJoin::new),
         })
     }
 

@@ -218,7 +218,7 @@ impl ProbePhase {
             builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
             output.yield_cpu()
         })?;
-        let table = builder.finish(plan.get_row_use(BUILD));
+        let table = builder.finish(plan, BUILD);
         reservation.shrink_to(table.get_allocated_bytes() + eviction_bytes);
         let empty_table = self.get_or_create_empty_table(&mut temporary);
         Arc::make_mut(&mut self.tables.lock())[partition] =
@@ -333,6 +333,7 @@ impl Operator for ProbePhase {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
         let hashes = ScalarBuffer::from(side.hash_keys(&batch));
+        plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
         let resident = self.list_tables();
         let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
         let tables: Vec<_> = resident

@@ -19,6 +19,7 @@ use plimsoll_protocol::Result;
 use super::layout::RowLayout;
 use super::plan::{Side, get_match_flags};
 use super::row::{ROW_PADDING_BYTES, Row};
+use super::sharing::MemberTrees;
 
 pub struct Table {
     /// One word for each bucket, and a last one that holds the total run count.
@@ -30,6 +31,8 @@ pub struct Table {
     /// Two bits for each row of a tracked side: see [`Flag`].
     pub(super) flags: Vec<AtomicU8>,
     pub(super) partition_prefix: u64,
+    /// It is empty unless the join is shared.
+    pub(super) member_trees: MemberTrees,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +100,7 @@ impl Table {
             strings: Vec::new(),
             flags: Vec::new(),
             partition_prefix: 0,
+            member_trees: MemberTrees::default(),
         }
     }
 
@@ -108,7 +112,16 @@ impl Table {
             self.flags.capacity(),
             size_of::<Vec<u8>>() * self.strings.capacity(),
         ];
-        sizes.into_iter().chain(self.strings.iter().map(Vec::capacity)).map(get_allocation_bytes).sum()
+        sizes
+            .into_iter()
+            .chain(self.strings.iter().map(Vec::capacity))
+            .map(get_allocation_bytes)
+            .sum::<usize>()
+            + self.member_trees.get_allocated_bytes()
+    }
+
+    pub fn get_position(&self, layout: &RowLayout, row: Row) -> u32 {
+        ((row.get_address().addr() - self.rows.as_ptr().addr()) / layout.stride) as u32
     }
 
     #[inline]

@@ -6,9 +6,10 @@ use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, prefetch};
 
 use super::layout::RowLayout;
-use super::plan::RowUse;
+use super::plan::{JoinPlan, RowUse};
 use super::row::{ROW_PADDING_BYTES, Row};
 use super::run_index::RunIndex;
+use super::sharing::MemberTrees;
 use super::table::Table;
 
 /// The most rows in one table, whose directory holds 30-bit positions.
@@ -83,7 +84,8 @@ impl<'a> TableBuilder<'a> {
         (self.rows, self.hashes)
     }
 
-    pub fn finish(mut self, row_use: RowUse) -> Table {
+    pub fn finish(mut self, plan: &JoinPlan, side: usize) -> Table {
+        let row_use = plan.get_row_use(side);
         let (stride, split) = (self.layout.stride, self.layout.split);
         assert!(self.get_row_count() as u64 <= MAX_TABLE_ROWS, "the rows exceed one table");
         let first_hash = self.hashes.first().copied().unwrap_or(0);
@@ -109,13 +111,18 @@ impl<'a> TableBuilder<'a> {
 
         let flag_bytes =
             if row_use == RowUse::Tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
-        Table {
+        let mut table = Table {
             directory,
             run_starts,
             rows,
             strings: self.strings,
             flags: std::iter::repeat_with(AtomicU8::default).take(flag_bytes).collect(),
             partition_prefix: first_hash & !(u64::MAX >> split.partition_bits),
+            member_trees: MemberTrees::default(),
+        };
+        if let Some(shared) = &plan.shared {
+            table.member_trees = MemberTrees::build(&table, self.layout, shared, side);
         }
+        table
     }
 }

@@ -101,6 +101,7 @@ impl Case {
             output,
             build_position_column: None,
             hot_key_stage: None,
+            sharing: None,
         }
     }
 

@@ -21,6 +21,7 @@ pub fn distribute_pass(
 ) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
     let mut distributor = Distributor::new(pass.estimator, cost_model);
     (distributor.types, distributor.mask_keys) = (pass.types, pass.mask_keys);
+    distributor.join_tests = pass.join_tests;
     distributor.shared = pass.subscriptions.into_iter().map(Shared::Subscribed).collect();
     // Both sides get one width, so that they are co-partitioned.
     let widths = pass.sources.iter().map(|source| {
@@ -47,6 +48,7 @@ pub fn distribute_pass(
         distributor.sources.push(stage);
     }
     distributor.mask_keys.clear();
+    distributor.join_tests.clear();
     for Part { query, estimator, subscriptions } in parts {
         distributor.estimator = estimator;
         let unused = Shared::Pending(Default::default(), ColumnSet::new());

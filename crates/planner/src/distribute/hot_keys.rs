@@ -138,6 +138,7 @@ impl Distributor<'_> {
             probe: Side { fragment: hot_probe_rows, keys: join.probe.keys.clone(), rows: join.probe.rows },
             nulls_match: join.nulls_match.clone(),
             residual: join.residual.clone(),
+            member_tests: join.member_tests.clone(),
             estimates: vec![],
             build_position: None,
             ..join

@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::{Distribution, JoinColumn, JoinKey, JoinSpec, NodeKind, RowOutput};
 use plimsoll_protocol::runtime_filter::KeyEstimate;
+use plimsoll_protocol::sharing::{JoinSharing, MaskTest};
 
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
@@ -108,7 +109,17 @@ impl Distributor<'_> {
             && probe_size.row_count > build_size.row_count)
             .then(|| self.add_position_column(&mut build.fragment))
             .flatten();
-        let mut join = Join { build, probe, kind, nulls_match, residual, estimates, build_position };
+        let mut join = Join {
+            build,
+            probe,
+            kind,
+            nulls_match,
+            residual,
+            estimates,
+            build_position,
+            member_tests: self.join_tests.clone(),
+            pairs_per_row: row_count / (build_size.row_count + probe_size.row_count).max(1.0),
+        };
         [join.build, join.probe] = if is_broadcast {
             self.broadcast_build(join.build, join.probe, width)
         } else if self.needs_hot_key_join(&join, width, required) {
@@ -206,6 +217,10 @@ pub struct Join {
     pub estimates: Vec<KeyEstimate>,
     /// See [`JoinSpec::build_position_column`].
     pub build_position: Option<ColumnId>,
+    /// By member. It is empty unless the join is shared.
+    pub member_tests: Vec<Vec<MaskTest<ColumnId>>>,
+    /// See [`JoinSharing::estimated_pairs_per_row`].
+    pub pairs_per_row: f64,
 }
 
 impl Join {
@@ -232,6 +247,7 @@ impl Join {
             order: vec![],
         };
         let spec = JoinSpec {
+            sharing: (!self.member_tests.is_empty()).then(|| self.build_sharing().into()),
             keys,
             residual,
             emits_pairs: self.kind.emits_pairs(),
@@ -248,6 +264,20 @@ impl Join {
             producers: [build.producers, probe.producers].concat(),
             ..Fragment::new(kind, layout, row_count, types)
         }
+    }
+
+    fn build_sharing(&self) -> JoinSharing {
+        let (mut mask_columns, mut required_bits) = ([None; 2], vec![[0; 2]; self.member_tests.len()]);
+        for (tests, bits) in self.member_tests.iter().zip(&mut required_bits) {
+            for (index, side) in [&self.probe, &self.build].into_iter().enumerate() {
+                for test in tests {
+                    if let column @ Some(_) = side.fragment.layout.find_position(test.column) {
+                        (mask_columns[index], bits[index]) = (column, test.bits);
+                    }
+                }
+            }
+        }
+        JoinSharing { mask_columns, required_bits, estimated_pairs_per_row: self.pairs_per_row }
     }
 
     fn list_outputs(

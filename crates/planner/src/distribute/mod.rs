@@ -23,6 +23,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
+use plimsoll_protocol::sharing::MaskTest;
 use plimsoll_table::Table;
 
 pub use self::fan_out::distribute_pass;
@@ -69,6 +70,8 @@ struct Distributor<'a> {
     sources: Vec<Option<(StageId, Layout)>>,
     /// Grouping keys that rows are not partitioned by, so that each member can merge its groups in place.
     mask_keys: ColumnSet,
+    /// See [`crate::merge::Pass::join_tests`]. It is empty outside the pass.
+    join_tests: Vec<Vec<MaskTest<ColumnId>>>,
     total_cost: f64,
     /// The state of all operators on one worker.
     state_bytes: f64,
@@ -87,6 +90,7 @@ impl<'a> Distributor<'a> {
             shared: vec![],
             sources: vec![],
             mask_keys: ColumnSet::new(),
+            join_tests: Vec::new(),
             total_cost: 0.0,
             state_bytes: 0.0,
         }

@@ -52,6 +52,8 @@ pub struct Pass {
     pub masks: [Mask; 2],
     /// The grouping keys that hold mask bits.
     pub mask_keys: ColumnSet,
+    /// For each member that takes rows from the pass's join, the tests that they must pass.
+    pub join_tests: Vec<Vec<MaskTest<ColumnId>>>,
 }
 
 /// One member's part of a merged plan.
@@ -127,6 +129,7 @@ impl Pass {
             subscriptions: Vec::new(),
             masks,
             mask_keys: ColumnSet::new(),
+            join_tests: Vec::new(),
         }
     }
 
@@ -389,6 +392,8 @@ pub fn build_pass(
         pass.estimator.estimate_relation(&mut left, &pass.types)?;
         left.row_count = joins.map(|join| join.row_count).fold(left.row_count, f64::max);
         pass.add_source(left, Vec::new());
+        let indexes = (0..usages.len()).filter(|&index| usages[index].join.is_some());
+        pass.join_tests = indexes.map(|index| pass.list_tests(&[0, 1], 1 << index)).collect();
     }
 
     let mut readings = Vec::from_iter(usages.iter().zip(columns).map(|(usage, columns)| match usage.join {
