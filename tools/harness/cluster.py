@@ -197,7 +197,12 @@ class Cluster(Endpoint):
                 *arguments,
             ],
             self.state_directory / f"{name}.log",
-            environment={**config.environment, **(environment or {})},
+            environment={
+                # Tests take every file in a spill directory for a spill file. Old releases ignore a variable.
+                "PLIMSOLL_CACHE_DIR": str(self.state_directory / "cache" / name),
+                **config.environment,
+                **(environment or {}),
+            },
             cores=config.cores,
             cgroup=MemoryCgroup(config.memory_cap_bytes) if config.use_cgroups else None,
         )

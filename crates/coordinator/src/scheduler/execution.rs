@@ -181,16 +181,11 @@ impl Scheduler {
         metrics: ExecutionMetrics,
         now: Duration,
     ) {
-        let Some((query_id, query, partition)) = self.find_partition(execution_id, from) else { return };
+        let Some((_, query, partition)) = self.find_partition(execution_id, from) else { return };
         query.record_metrics(partition, metrics, now);
         if let (Some(state), Phase::Running(execution)) = (&mut query.priority_state, &query.phase)
             && state.demote_on_overrun(execution.cpu_time).is_some()
         {
-            if query.is_group() {
-                // The union of the members' inputs can have far more matches than any member has.
-                self.separate_members(self.list_members(query_id), now);
-                return self.dispatch_queued(now);
-            }
             let update = query.build_priority_update();
             self.effects.extend(update);
         }

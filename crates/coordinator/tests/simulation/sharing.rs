@@ -76,18 +76,6 @@ fn a_leader_yields_only_to_queries_from_before_its_deadline() {
 }
 
 #[test]
-fn the_members_of_a_group_that_overruns_run_alone() {
-    let mut world = start_world(1, 1);
-    let statement =
-        Statement { estimated_cpu_ms: 5000, straggling_duration: Duration::from_secs(65), ..SHARED };
-    submit_queries(&mut world, 6, "ann", statement);
-    world.run_for(Duration::from_secs(59));
-    assert!(find_largest_running_group(&world) > 2);
-    world.run_for(Duration::from_secs(4));
-    assert!(find_largest_running_group(&world) <= 2);
-}
-
-#[test]
 fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
     for cancelled_count in [1, 3] {
         let mut world = start_world(1, 2);

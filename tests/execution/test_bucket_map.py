@@ -1,0 +1,138 @@
+"""Node ids outlive processes, and a key returns to the same node in every wide query."""
+
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import fetch_with_id
+
+BUCKET_COUNT = 16_384
+# Nearly all of its CPU time is used on the worker that receives the key.
+ONE_KEY_SQL = """SELECT count(*) FROM (
+        SELECT row_number() OVER (PARTITION BY value / 1000000 + {key}) AS n FROM numbers WHERE value < 5000) t
+    WHERE md5(repeat(n::text, 2000)) <> ''"""
+
+
+@pytest.fixture
+def config(data):
+    return ClusterConfig(data, worker_count=4, thread_count=1, worker_arguments=["--reported-speed=1"])
+
+
+def fetch_by_node(endpoint, column):
+    return dict(endpoint.fetch_rows(f"SELECT node_id, {column} FROM system.workers WHERE state = 'active'"))
+
+
+def wait_for_balance(cluster, node_count):
+    def is_balanced(coordinator):
+        counts = list(fetch_by_node(coordinator, "bucket_count").values())
+        return len(counts) == node_count and sum(counts) == BUCKET_COUNT and max(counts) - min(counts) <= 1
+
+    wait_until(lambda: all(map(is_balanced, cluster.coordinators)), f"{node_count} nodes share all buckets")
+
+
+def find_owner(coordinator, key):
+    initial_times = fetch_by_node(coordinator, "query_cpu_ms")
+    with coordinator.connect(options="-cforce_distribution=hash") as connection:
+        query_id, rows = fetch_with_id(connection, ONE_KEY_SQL.format(key=key))
+    assert rows == [(5000,)]
+    cpu_ms = coordinator.fetch_value(f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'")
+
+    def find_busiest_node():
+        times = fetch_by_node(coordinator, "query_cpu_ms")
+        increases = {node_id: times[node_id] - initial_times[node_id] for node_id in times}
+        return sum(increases.values()) >= 0.9 * cpu_ms and max(increases, key=increases.get)
+
+    return wait_until(find_busiest_node, "the workers report the query's CPU time")
+
+
+def restart_worker(cluster, worker):
+    worker.kill()
+    worker.start()
+    cluster.wait_for_workers([worker])
+
+
+def test_a_key_keeps_its_node_across_queries_coordinators_and_restarts(config, tmp_path):
+    with Cluster(config, tmp_path, coordinator_count=2) as cluster:
+        first, second = cluster.coordinators
+
+        def list_owners(coordinator):
+            wait_until(
+                lambda: fetch_by_node(first, "query_cpu_ms") == fetch_by_node(second, "query_cpu_ms"),
+                "both coordinators have the workers' CPU times",
+            )
+            return [find_owner(coordinator, key) for key in (1, 2, 3)]
+
+        # Only the store can tell a new coordinator where this history has left the buckets.
+        wait_for_balance(cluster, 4)
+        second.kill()
+        cluster.wait_for_workers([cluster.add_worker() for _ in range(3)])
+        wait_until(lambda: all(fetch_by_node(first, "bucket_count").values()), "the new nodes have buckets")
+        second.start()
+        cluster.wait_until_whole()
+        wait_for_balance(cluster, 7)
+        owners = list_owners(first)
+        assert list_owners(second) == owners
+
+        for worker in cluster.workers:
+            restart_worker(cluster, worker)
+        wait_for_balance(cluster, 7)
+        pids = fetch_by_node(first, "pid")
+        owner = next(worker for worker in cluster.workers if worker.pid == pids[owners[0]])
+        owner.kill()
+        wait_for_balance(cluster, 6)
+        for previous_node, node in zip(owners, list_owners(second), strict=True):
+            assert (node != previous_node) == (previous_node == owners[0])
+        restart_worker(cluster, owner)
+        wait_for_balance(cluster, 7)
+        wait_until(lambda: all(fetch_by_node(first, "weight").values()), "no worker is left out")
+        assert list_owners(first) == owners
+
+
+def test_a_copied_disk_gets_a_new_node_id(config, tmp_path):
+    with Cluster(config, tmp_path, coordinator_count=2) as cluster:
+        original_pids = fetch_by_node(cluster, "pid")
+        shutil.copytree(tmp_path / "cache/worker-0", tmp_path / "cache/worker-4")
+        copy = cluster.add_worker()
+        cluster.wait_for_workers([copy])
+        with cluster.connect(options="-cforce_distribution=hash") as connection:
+            sql = "SELECT count(*) FROM numbers a JOIN numbers b USING (value)"
+            assert connection.execute(sql).fetchall() == [(300_000,)]
+        wait_for_balance(cluster, 5)
+        assert "another worker has this node id" in copy.read_log()
+        pids = fetch_by_node(cluster, "pid")
+        assert original_pids.items() < pids.items()
+        restart_worker(cluster, copy)
+        assert fetch_by_node(cluster, "pid").keys() == pids.keys()
+
+
+def test_workers_that_share_the_default_directory_have_distinct_persistent_ids(config, tmp_path):
+    with Cluster(config, tmp_path) as cluster:
+        for worker in cluster.workers:
+            del worker.environment["PLIMSOLL_CACHE_DIR"]
+            worker.command = cluster.workers[0].command
+            restart_worker(cluster, worker)
+        saved_ids = {path.read_text().strip() for path in tmp_path.glob("spill/worker-0/cache/*/node_id")}
+        restart_worker(cluster, cluster.workers[2])
+        assert len(saved_ids) == 4 and fetch_by_node(cluster, "pid").keys() == saved_ids
+
+
+def test_a_damaged_node_id_and_a_damaged_map_are_replaced(config, tmp_path):
+    with Cluster(config, tmp_path) as cluster:
+        map_path, node_ids = tmp_path / "store/bucket_map", fetch_by_node(cluster, "pid").keys()
+        wait_until(map_path.exists, "the map is saved")
+        for path in (map_path, tmp_path / "cache/worker-0/node-0/node_id"):
+            path.write_bytes(b"\xff" * 100)
+        restart_worker(cluster, cluster.workers[0])
+        wait_for_balance(cluster, 4)
+        assert len(fetch_by_node(cluster, "pid").keys() - node_ids) == 1
+        wait_until(lambda: map_path.read_bytes().startswith(b"plimsoll"), "the map is saved again")
+
+
+def test_an_unusable_cache_directory_is_refused(tmp_path):
+    with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
+        (tmp_path / "file").touch()
+        worker = cluster.add_worker(f"--cache-dir={tmp_path}/file")
+        wait_until(lambda: not worker.is_running(), "the worker exits")
+        assert "cannot use --cache-dir" in worker.read_log()

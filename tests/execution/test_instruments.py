@@ -1,0 +1,103 @@
+"""CPU times add up, waits name their cause, and progress is steady."""
+
+import os
+import random
+import re
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import fetch_with_id, run_in_background
+from harness.workload import draw_query
+
+ROUTE_DAY_SQL = draw_query("route_day", random.Random(0)).sql
+JOIN = "FROM scan_events e JOIN parcels p USING (parcel_id)"
+COSTLY_JOIN_SQL = f"SELECT max(md5(md5((e.dwell_seconds + p.route_id)::text))) {JOIN}"
+REFUSE_MEMORY = ["--refusal-probability=1"]
+
+
+def explain_analyze(cluster, sql):
+    """Return the plan's text and the query's `cpu_ms`."""
+    with cluster.connect(options="-cforce_distribution=hash") as connection:
+        query_id, rows = fetch_with_id(connection, f"EXPLAIN ANALYZE {sql}")
+    cpu_ms = cluster.fetch_value(f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'")
+    return "\n".join(line for (line,) in rows), cpu_ms
+
+
+def list_milliseconds(plan, label):
+    return [int(value) for value in re.findall(rf"{label}: (\d+) ms", plan)]
+
+
+def read_thread_cpu_ms(worker, name):
+    threads = Path(f"/proc/{worker.pid}/task").iterdir()
+    selected = [thread for thread in threads if (thread / "comm").read_text().strip() == name]
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in selected) / 1e6
+
+
+@pytest.mark.parametrize("worker_arguments", [[], REFUSE_MEMORY], ids=["resident", "spilling"])
+def test_cpu_times_add_up_on_an_oversubscribed_core(freight, tmp_path, worker_arguments):
+    cores = [max(os.sched_getaffinity(0))]
+    with Cluster(ClusterConfig(freight, cores=cores, worker_arguments=worker_arguments), tmp_path) as cluster:
+        total_ms = 0
+        for sql in (ROUTE_DAY_SQL, f"SELECT parcel_id, count(*) {JOIN} GROUP BY 1 ORDER BY 2"):
+            plan, cpu_ms = explain_analyze(cluster, sql)
+            operator_times = list_milliseconds(plan, "CPU")
+            # Each figure is rounded down.
+            assert sum(operator_times) == pytest.approx(cpu_ms, abs=0.03 * cpu_ms + len(operator_times))
+            assert sum(list_milliseconds(plan, "CPU wait")) > cpu_ms / 2
+            total_ms += cpu_ms
+
+        def fetch_worker_times():
+            [times] = cluster.fetch_rows(
+                "SELECT sum(query_cpu_ms)::int, sum(network_cpu_ms)::int, sum(cpu_ms)::int FROM system.workers"
+            )
+            return times[0] >= total_ms and times
+
+        query_ms, network_ms, process_ms = wait_until(fetch_worker_times, "the workers report their CPU times")
+        assert query_ms == pytest.approx(total_ms, rel=0.02)
+        assert query_ms == pytest.approx(sum(read_thread_cpu_ms(w, "compute") for w in cluster.workers), rel=0.1)
+        assert 0 < network_ms <= sum(read_thread_cpu_ms(worker, "network") for worker in cluster.workers)
+        assert 0.8 * process_ms < query_ms + network_ms <= process_ms
+
+
+def test_stages_show_what_they_waited_for(freight, tmp_path):
+    with Cluster(ClusterConfig(freight, worker_arguments=REFUSE_MEMORY), tmp_path) as cluster:
+        plan, _ = explain_analyze(cluster, ROUTE_DAY_SQL)
+    stages = re.split(r"\n(?=\S)", plan)
+    sender = next(stage for stage in stages if "Scan scan_events" in stage)
+    receiver = next(stage for stage in stages if re.search("Join on parcel_id.*spilled", stage))
+    assert list_milliseconds(sender, "credit wait")
+    assert list_milliseconds(receiver, "input wait") and list_milliseconds(receiver, "storage wait")
+
+
+PROGRESS_CASES = {
+    "join": ([COSTLY_JOIN_SQL], []),
+    "spilling join": ([COSTLY_JOIN_SQL], REFUSE_MEMORY),
+    "shared spilling join": ([COSTLY_JOIN_SQL, f"{COSTLY_JOIN_SQL} WHERE e.dwell_seconds > 600"], REFUSE_MEMORY),
+}
+
+
+@pytest.mark.parametrize("name", PROGRESS_CASES)
+def test_progress_follows_cpu_time(freight, tmp_path, name):
+    statements, worker_arguments = PROGRESS_CASES[name]
+    config = ClusterConfig(freight, worker_count=1, thread_count=1, worker_arguments=worker_arguments)
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        for sql in statements:
+            connection = stack.enter_context(cluster.connect(options=f"-cforce_group_size={len(statements)}"))
+            query_id, future = stack.enter_context(run_in_background(connection, sql))
+        sample_sql = f"SELECT cpu_ms, progress, shared_with_count FROM system.queries WHERE query_id = '{query_id}'"
+        samples = []
+        while not future.done():
+            samples += cluster.fetch_rows(sample_sql)
+            time.sleep(0.1)
+        [(total_ms, final_progress, shared_with_count)] = cluster.fetch_rows(sample_sql)
+    assert (final_progress, shared_with_count) == (1, len(statements) - 1)
+    fractions = [progress for _, progress, _ in samples]
+    assert fractions == sorted(fractions)
+    # Progress is computed on each tick of 500 ms, in which the members share one thread.
+    tolerance = 0.25 + 500 / len(statements) / total_ms
+    assert all(abs(progress - cpu_ms / total_ms) < tolerance for cpu_ms, progress, _ in samples), samples
