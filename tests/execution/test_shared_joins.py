@@ -14,7 +14,7 @@ SUMMARY = "SELECT count(*), sum(a.id), sum(b.id) FROM"
 GROUPS = {
     "opposite sides": [f"{SUMMARY} a JOIN b USING (key) WHERE {name}.flag = 1" for name in "ab"],
     "a few hot rows remain": [
-        f"{SUMMARY} a JOIN b USING (key) WHERE {name}.flag = 1 OR {name}.id IN (0, 34, 300002, 599998)"
+        f"{SUMMARY} a JOIN b USING (key) WHERE {name}.flag = 1 OR {name}.id IN (0, 85, 300005, 599995)"
         for name in "ab"
     ],
     "left join": [
@@ -31,12 +31,12 @@ GROUPS = {
 
 @pytest.fixture(scope="module")
 def data(tmp_path_factory):
-    """Key 0 has half of the rows of `a` and `b`, which are those with `flag` 0."""
+    """Key 0 has a fifth of the rows of `a` and `b`, which are those with `flag` 0."""
     directory = tmp_path_factory.mktemp("data")
     for name, row_count in [("a", 600_100), ("b", 600_000)]:
-        duckdb.execute(f"""COPY (SELECT id, id % 2 * id AS key, id % 2 AS flag FROM range({row_count}) t(id))
-            TO '{directory}/{name}.parquet'""")
-    duckdb.execute(f"COPY (SELECT 1::bigint AS flag) TO '{directory}/flags.parquet'")
+        duckdb.execute(f"""COPY (SELECT id, (id % 5 > 0)::int AS flag, flag * id AS key
+            FROM range({row_count}) t(id)) TO '{directory}/{name}.parquet'""")
+        duckdb.execute(f"COPY (SELECT 1 AS flag) TO '{directory}/{name}_flags.parquet'")
     return directory
 
 
@@ -74,7 +74,7 @@ def test_shared_join_skips_pairs_that_filters_exclude(data, tmp_path, name, refu
 
 def test_members_that_exclude_a_key_through_another_join_run_alone(data, tmp_path):
     statements = [
-        f"{SUMMARY} {first} JOIN flags USING (flag) JOIN {second} USING (key)" for first, second in ["ab", "ba"]
+        f"{SUMMARY} {first} JOIN {first}_flags USING (flag) JOIN {second} USING (key)" for first, second in ["ab", "ba"]
     ]
     with Cluster(ClusterConfig(data), tmp_path) as cluster:
         assert run_group(cluster, data, statements) == [(2, 0)] * 2

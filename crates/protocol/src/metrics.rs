@@ -86,7 +86,8 @@ impl NodeMetrics {
 pub struct NodeProgress {
     pub output_row_count: u64,
     pub cpu_microseconds: u64,
-    /// The splits that a scan has read, or the probe rows that a join has matched with all their candidates.
+    /// The splits that a scan has read, the probe rows that a join has matched with all their candidates, or the input
+    /// rows of the groups that an aggregation has emitted.
     pub completed_input_count: u64,
     /// The partitions in which the node has emitted its last row.
     pub finished_count: u64,

@@ -168,7 +168,9 @@ impl Forecast<'_> {
         let inputs =
             Vec::from_iter(node.get_inputs().into_iter().map(|input| self.add_node(stage, input, work)));
         let mut input = inputs.iter().fold(RowCounts::default(), |sum, input| sum + *input);
-        let (current, estimate) = (totals.output_row_count as f64, node.estimated_row_count as f64);
+        // The inputs of a union emit its rows, so it has their count only at its end.
+        let current = if let NodeKind::Union(_) = node.kind { input.current } else { totals.output_row_count as f64 };
+        let estimate = node.estimated_row_count as f64;
         let completed_count = totals.completed_input_count as f64;
         let extrapolate_rows = |fraction| extrapolate_total(current, fraction, estimate);
         let total = match &node.kind {
@@ -189,10 +191,11 @@ impl Forecast<'_> {
                 input = input + matched;
                 extrapolate_rows(matched.get_fraction())
             }
-            NodeKind::Aggregate { spec, .. } => {
-                let streamed_count =
-                    if spec.is_partial { extrapolate_rows(input.get_fraction()) } else { 0.0 };
-                estimate.max(streamed_count).min(input.total)
+            NodeKind::Aggregate { spec, .. } if spec.is_partial => {
+                extrapolate_rows(input.get_fraction()).max(estimate).min(input.total)
+            }
+            NodeKind::Aggregate { .. } => {
+                extrapolate_rows(RowCounts { current: completed_count, ..input }.get_fraction()).min(input.total)
             }
             NodeKind::Sort { limit: Some(_), .. } | NodeKind::Limit { .. } => estimate.min(input.total),
             NodeKind::Sort { .. }

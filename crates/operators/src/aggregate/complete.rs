@@ -256,11 +256,17 @@ impl CompleteAggregate {
         distinct_share
     }
 
+    fn count_completed_partition(&self) {
+        let row_count = self.input_row_count.load(Relaxed) / self.partitions.len();
+        self.context.counters.completed_input_count.fetch_add(row_count as u64, Relaxed);
+    }
+
     /// Emits a table that holds its whole partition, or else queues the partition's merge.
     fn finish_partition(&self, index: usize, output: &mut dyn Output) -> Result<()> {
         // Only revocation, which never blocks, contends for this lock now.
         let Partition { table, buffer } = &mut *self.partitions[index].lock();
         if self.pages.get_size(index).0 == 0 && buffer.get_row_count() == 0 {
+            self.count_completed_partition();
             return table.flush(|batch| self.emit_groups(batch, output));
         }
         table.flush(|batch| self.pages.append_batch(index, &batch))?;
@@ -330,6 +336,9 @@ impl CompleteAggregate {
         merge.pages.drain_batches(merge.partition, &self.merging.input_types, |batch| {
             merge_batch(&self.merging, batch)
         })?;
+        if merge.radix.depth == 0 {
+            self.count_completed_partition();
+        }
         let Some(children) = children else {
             self.record_distinct_share(table.get_group_count(), row_count);
             return table.flush(|batch| self.emit_groups(batch, output));

@@ -586,7 +586,7 @@ impl Task {
             self.blocked_time.update(|time| time + released_at.elapsed().saturating_sub(cpu_time));
         }
         task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
-        if let Some(branch_group) = &*self.branch_group.borrow() {
+        if let Some(branch_group) = self.branch_group.borrow().as_ref().filter(|_| held_time.is_some()) {
             branch_group.branch_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         }
         let (class, mut state) = (task_group.get_priority().class, self.scheduler.state.lock());

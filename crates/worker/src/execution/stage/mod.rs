@@ -245,7 +245,10 @@ impl<'a> StageRunner<'a> {
                 }
                 NodeKind::Union(_) => {
                     for input in &run.inputs {
-                        self.run_node(input, output).await?;
+                        let result = self.run_node(input, output).await;
+                        let row_count = input.context.counters.output_row_count.load(Relaxed);
+                        context.counters.output_row_count.fetch_add(row_count, Relaxed);
+                        result?;
                     }
                     Ok(())
                 }
