@@ -140,7 +140,10 @@ mod tests {
         ];
         let hashes = keys.iter().map(|key| hash_rows([key], 1)[0]).chain(hash_rows(&keys, 1));
         let buckets = Vec::from_iter(hashes.map(|hash| get_destination(hash, BUCKET_COUNT as u32)));
-        assert_eq!((HASH_VERSION, buckets), (1, vec![0]));
+        assert_eq!(
+            (HASH_VERSION, buckets),
+            (1, vec![6891, 6891, 9984, 15138, 10658, 6467, 13539, 11911, 12549])
+        );
     }
 
     /// Recursion levels, table slots and Bloom filters take their bits from the hashes of one bucket.

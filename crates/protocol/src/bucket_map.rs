@@ -89,8 +89,14 @@ impl BucketMap {
         }
         self.nodes.extend(self.list_new_nodes(weights));
         let Assignment { owners, acquired, .. } = Assignment::compute(&Vec::from_iter(&self.nodes), weights);
+        let absence_counts = Vec::from_iter(self.nodes.iter().map(|node| node.absence_count));
         for ((node, acquired), index) in self.nodes.iter_mut().zip(acquired).zip(0..) {
             let Some(&weight) = weights.get(&node.id) else {
+                // A bucket whose earlier owner has returned was only lent to this node.
+                node.buckets.retain(|&bucket| {
+                    owners[usize::from(bucket)]
+                        .is_some_and(|owner| absence_counts[owner as usize] <= node.absence_count)
+                });
                 (node.weight, node.absence_count, node.former_buckets) =
                     (0, node.absence_count + 1, Vec::new());
                 continue;
@@ -117,6 +123,7 @@ impl BucketMap {
     }
 
     fn forget_absent_nodes(&mut self) {
+        self.nodes.retain(|node| node.weight > 0 || !node.buckets.is_empty());
         let mut bucket_count: usize = self.nodes.iter().map(|node| node.buckets.len()).sum();
         while bucket_count > BUCKET_COUNT + MAX_ABSENT_BUCKET_COUNT
             && let Some(index) = (0..self.nodes.len()).max_by_key(|&index| self.nodes[index].absence_count)
@@ -169,17 +176,20 @@ impl Assignment {
                 .for_each(|&bucket| assignment.owners[usize::from(bucket)] = Some(index as u32));
             assignment.deficits[index] -= node.buckets.len() as isize;
         }
-        for (index, node) in present.clone().filter(|(_, node)| node.weight == 0) {
+        // Of two returning nodes that had one bucket, the one that left first was its owner.
+        let mut returning = Vec::from_iter(present.clone().filter(|(_, node)| node.weight == 0));
+        returning.sort_by_key(|(_, node)| node.absence_count);
+        for (index, node) in returning {
             node.buckets.iter().take(quotas[index]).for_each(|&bucket| assignment.take_bucket(bucket, index));
-        }
-        for (index, node) in present.clone() {
-            assignment.take_spare_buckets(node.buckets.iter().chain(&node.former_buckets).copied(), index);
         }
         for (index, node) in present.clone() {
             assignment.release_excess_buckets(&node.buckets, index);
         }
+        for (index, node) in present.clone() {
+            assignment.take_free_buckets(node.buckets.iter().chain(&node.former_buckets).copied(), index);
+        }
         let mut all_buckets = 0..BUCKET_COUNT as Bucket;
-        present.for_each(|(index, _)| assignment.take_spare_buckets(&mut all_buckets, index));
+        present.for_each(|(index, _)| assignment.take_free_buckets(&mut all_buckets, index));
         assignment
     }
 
@@ -191,12 +201,12 @@ impl Assignment {
         self.acquired[index].push(bucket);
     }
 
-    /// Fills the quota of node `index` with those `candidates` that have no owner, or one above its quota.
-    fn take_spare_buckets(&mut self, mut candidates: impl Iterator<Item = Bucket>, index: usize) {
+    /// Fills the quota of node `index` with those `candidates` that have no owner.
+    fn take_free_buckets(&mut self, mut candidates: impl Iterator<Item = Bucket>, index: usize) {
         while self.deficits[index] > 0
             && let Some(bucket) = candidates.next()
         {
-            if self.owners[usize::from(bucket)].is_none_or(|owner| self.deficits[owner as usize] < 0) {
+            if self.owners[usize::from(bucket)].is_none() {
                 self.take_bucket(bucket, index);
             }
         }

@@ -223,9 +223,7 @@ fn the_routing_table_is_compact() {
     {
         let mut cluster = Cluster::new(node_count, seed);
         let nodes = cluster.shuffle_nodes();
-        let start = std::time::Instant::now();
         let byte_count = postcard::to_stdvec(&RoutingTable::new(&nodes, Some(&cluster.map))).unwrap().len();
-        println!("MEASURE {node_count} {seed} {byte_count} {:?}", start.elapsed());
         assert!(byte_count <= max_bytes, "{byte_count} bytes for {node_count} nodes with seed {seed}");
     }
 }

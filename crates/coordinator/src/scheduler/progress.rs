@@ -169,7 +169,8 @@ impl Forecast<'_> {
             Vec::from_iter(node.get_inputs().into_iter().map(|input| self.add_node(stage, input, work)));
         let mut input = inputs.iter().fold(RowCounts::default(), |sum, input| sum + *input);
         // The inputs of a union emit its rows, so it has their count only at its end.
-        let current = if let NodeKind::Union(_) = node.kind { input.current } else { totals.output_row_count as f64 };
+        let current =
+            if let NodeKind::Union(_) = node.kind { input.current } else { totals.output_row_count as f64 };
         let estimate = node.estimated_row_count as f64;
         let completed_count = totals.completed_input_count as f64;
         let extrapolate_rows = |fraction| extrapolate_total(current, fraction, estimate);
@@ -195,7 +196,8 @@ impl Forecast<'_> {
                 extrapolate_rows(input.get_fraction()).max(estimate).min(input.total)
             }
             NodeKind::Aggregate { .. } => {
-                extrapolate_rows(RowCounts { current: completed_count, ..input }.get_fraction()).min(input.total)
+                extrapolate_rows(RowCounts { current: completed_count, ..input }.get_fraction())
+                    .min(input.total)
             }
             NodeKind::Sort { limit: Some(_), .. } | NodeKind::Limit { .. } => estimate.min(input.total),
             NodeKind::Sort { .. }
