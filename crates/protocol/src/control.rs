@@ -24,11 +24,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bucket_map::{NodeClaim, NodeId};
 use crate::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
 };
 use crate::failure::Resource;
-use crate::bucket_map::{NodeClaim, NodeId};
 use crate::metrics::CpuTimes;
 use crate::partition_map::RoutingTable;
 use crate::result::ResultSpec;

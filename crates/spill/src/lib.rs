@@ -21,3 +21,4 @@ pub use extent_queue::ExtentQueue;
 pub use file_system::find_memory_file_system;
 pub use page_store::{CHUNK_BYTES, Chunk, PageStore};
 pub use read_ahead::{ChunkRead, read_ahead};
+pub use run_queue::read_run_queue_delay;

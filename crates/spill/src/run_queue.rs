@@ -4,15 +4,20 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-/// Runs `work`, and returns the calling thread's wait for a CPU during it, if the kernel reports that.
+thread_local! {
+    static STATISTICS_FILE: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+}
+
+/// Returns the calling thread's wait for a CPU so far, if the kernel reports that.
+pub fn read_run_queue_delay() -> Option<Duration> {
+    let mut bytes = [0; 64];
+    let length = STATISTICS_FILE.with(|file| file.as_ref()?.read_at(&mut bytes, 0).ok())?;
+    Some(Duration::from_nanos(str::from_utf8(&bytes[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
+}
+
+/// Runs `work`, and returns the calling thread's wait for a CPU during it.
 pub(crate) fn measure_run_queue_delay<T>(work: impl FnOnce() -> T) -> (T, Option<Duration>) {
-    let file = File::open("/proc/thread-self/schedstat").ok();
-    let read_delay = || {
-        let mut bytes = [0; 64];
-        let length = file.as_ref()?.read_at(&mut bytes, 0).ok()?;
-        Some(Duration::from_nanos(str::from_utf8(&bytes[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
-    };
-    let start_delay = read_delay();
+    let start_delay = read_run_queue_delay();
     let result = work();
-    (result, read_delay().zip(start_delay).map(|(end, start)| end.saturating_sub(start)))
+    (result, read_run_queue_delay().zip(start_delay).map(|(end, start)| end.saturating_sub(start)))
 }

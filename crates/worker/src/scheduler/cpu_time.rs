@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use plimsoll_spill::read_run_queue_delay;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Reading a CPU clock is a system call. For this long after one, [`TaskClock::estimate_cpu_time`] adds elapsed time.
@@ -49,6 +50,25 @@ impl TaskClock {
     pub fn estimate_cpu_time(&self) -> Duration {
         let elapsed = self.reading.get().1.elapsed();
         if elapsed < MAX_EXTRAPOLATION { self.cpu_time.get() + elapsed } else { self.measure_cpu_time() }
+    }
+}
+
+/// Measures elapsed time on one thread, less the thread's waits for a core.
+#[derive(Clone, Copy)]
+pub struct BlockingTimer {
+    start_time: Instant,
+    start_delay: Duration,
+}
+
+impl BlockingTimer {
+    pub fn start() -> Self {
+        Self { start_time: Instant::now(), start_delay: read_run_queue_delay().unwrap_or_default() }
+    }
+
+    /// Returns how long the thread has slept, given the `cpu_time` that it has used since the start.
+    pub fn measure_blocked_time(self, cpu_time: Duration) -> Duration {
+        let delay = read_run_queue_delay().unwrap_or_default().saturating_sub(self.start_delay);
+        self.start_time.elapsed().saturating_sub(cpu_time + delay)
     }
 }
 

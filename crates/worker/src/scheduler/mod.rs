@@ -37,7 +37,7 @@ use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
-use self::cpu_time::TaskClock;
+use self::cpu_time::{BlockingTimer, TaskClock};
 pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
 use self::limits::{Scratch, StartRequest};
 use self::queue::{Queue, Waiter};
@@ -449,8 +449,8 @@ pub struct Task {
     charged_cpu_time: Cell<Duration>,
     /// The length of the slices that have ended.
     completed_time: Cell<Duration>,
-    /// When the task called [`Self::release_cpu`], unless it has asked for a CPU since.
-    released_at: Cell<Option<Instant>>,
+    /// Runs from [`Self::release_cpu`] until the task asks for a CPU again.
+    blocking_timer: Cell<Option<BlockingTimer>>,
     blocked_time: Cell<Duration>,
     resumption: Arc<Resumption>,
     /// The group whose operators the task is running, if that is not its own.
@@ -475,7 +475,7 @@ impl Task {
             slice_start: Cell::new(Some(now)),
             clock: TaskClock::new(now),
             charged_cpu_time: Cell::default(),
-            released_at: Cell::default(),
+            blocking_timer: Cell::default(),
             blocked_time: Cell::default(),
             completed_time: Cell::default(),
             resumption: Arc::default(),
@@ -483,10 +483,10 @@ impl Task {
         }
     }
 
-    /// Returns how long the task has not computed after its calls of [`Self::release_cpu`].
+    /// Returns how long the task has slept after its calls of [`Self::release_cpu`].
     pub fn measure_blocked_time(&self) -> Duration {
-        let current = self.released_at.get().map_or(Duration::ZERO, |released_at| {
-            released_at.elapsed().saturating_sub(self.clock.measure_cpu_time() - self.charged_cpu_time.get())
+        let current = self.blocking_timer.get().map_or(Duration::ZERO, |timer| {
+            timer.measure_blocked_time(self.clock.measure_cpu_time() - self.charged_cpu_time.get())
         });
         self.blocked_time.get() + current
     }
@@ -573,7 +573,7 @@ impl Task {
     pub fn release_cpu(&self) {
         if self.slice_start.get().is_some() {
             self.scheduler.dispatch_tasks(self.end_slice());
-            self.released_at.set(Some(Instant::now()));
+            self.blocking_timer.set(Some(BlockingTimer::start()));
         }
     }
 
@@ -582,8 +582,8 @@ impl Task {
         let held_time = self.slice_start.take().map(|start| start.elapsed());
         let (task_group, end_cpu_time) = (&self.spec.task_group, self.clock.measure_cpu_time());
         let cpu_time = end_cpu_time - self.charged_cpu_time.replace(end_cpu_time);
-        if let Some(released_at) = self.released_at.take() {
-            self.blocked_time.update(|time| time + released_at.elapsed().saturating_sub(cpu_time));
+        if let Some(timer) = self.blocking_timer.take() {
+            self.blocked_time.update(|time| time + timer.measure_blocked_time(cpu_time));
         }
         task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         if let Some(branch_group) = self.branch_group.borrow().as_ref().filter(|_| held_time.is_some()) {
