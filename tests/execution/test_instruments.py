@@ -17,7 +17,7 @@ from harness.workload import draw_query
 ROUTE_DAY_SQL = draw_query("route_day", random.Random(0)).sql
 JOIN = "FROM scan_events e JOIN parcels p USING (parcel_id)"
 COSTLY_JOIN_SQL = f"SELECT max(md5(md5((e.dwell_seconds + p.route_id)::text))) {JOIN}"
-REFUSE_MEMORY = ["--refusal-probability=1"]
+REFUSE_MEMORY = ["--refusal-probability=0.5"]
 
 
 def explain_analyze(cluster, sql):
@@ -57,9 +57,13 @@ def test_cpu_times_add_up_on_an_oversubscribed_core(freight, tmp_path, worker_ar
             )
             return times[0] >= total_ms and times
 
-        query_ms, network_ms, process_ms = wait_until(fetch_worker_times, "the workers report their CPU times")
+        query_ms, network_ms, process_ms = wait_until(
+            fetch_worker_times, "the workers report their CPU times"
+        )
         assert query_ms == pytest.approx(total_ms, rel=0.02)
-        assert query_ms == pytest.approx(sum(read_thread_cpu_ms(w, "compute") for w in cluster.workers), rel=0.1)
+        assert query_ms == pytest.approx(
+            sum(read_thread_cpu_ms(w, "compute") for w in cluster.workers), rel=0.1
+        )
         assert 0 < network_ms <= sum(read_thread_cpu_ms(worker, "network") for worker in cluster.workers)
         assert 0.8 * process_ms < query_ms + network_ms <= process_ms
 
@@ -77,7 +81,7 @@ def test_stages_show_what_they_waited_for(freight, tmp_path):
 PROGRESS_CASES = {
     "join": ([COSTLY_JOIN_SQL], []),
     "spilling join": ([COSTLY_JOIN_SQL], REFUSE_MEMORY),
-    "shared spilling join": ([COSTLY_JOIN_SQL, f"{COSTLY_JOIN_SQL} WHERE e.dwell_seconds > 600"], REFUSE_MEMORY),
+    "shared spilling join": ([COSTLY_JOIN_SQL, COSTLY_JOIN_SQL.replace("max", "min")], REFUSE_MEMORY),
 }
 
 
@@ -89,7 +93,9 @@ def test_progress_follows_cpu_time(freight, tmp_path, name):
         for sql in statements:
             connection = stack.enter_context(cluster.connect(options=f"-cforce_group_size={len(statements)}"))
             query_id, future = stack.enter_context(run_in_background(connection, sql))
-        sample_sql = f"SELECT cpu_ms, progress, shared_with_count FROM system.queries WHERE query_id = '{query_id}'"
+        sample_sql = (
+            f"SELECT cpu_ms, progress, shared_with_count FROM system.queries WHERE query_id = '{query_id}'"
+        )
         samples = []
         while not future.done():
             samples += cluster.fetch_rows(sample_sql)

@@ -34,8 +34,9 @@ def data(tmp_path_factory):
     """Key 0 has a fifth of the rows of `a` and `b`, which are those with `flag` 0."""
     directory = tmp_path_factory.mktemp("data")
     for name, row_count in [("a", 600_100), ("b", 600_000)]:
+        (directory / name).mkdir()
         duckdb.execute(f"""COPY (SELECT id, (id % 5 > 0)::int AS flag, flag * id AS key
-            FROM range({row_count}) t(id)) TO '{directory}/{name}.parquet'""")
+            FROM range({row_count}) t(id)) TO '{directory}/{name}/0.parquet'""")
         duckdb.execute(f"COPY (SELECT 1 AS flag) TO '{directory}/{name}_flags.parquet'")
     return directory
 
@@ -74,7 +75,8 @@ def test_shared_join_skips_pairs_that_filters_exclude(data, tmp_path, name, refu
 
 def test_members_that_exclude_a_key_through_another_join_run_alone(data, tmp_path):
     statements = [
-        f"{SUMMARY} {first} JOIN {first}_flags USING (flag) JOIN {second} USING (key)" for first, second in ["ab", "ba"]
+        f"{SUMMARY} {first} JOIN {first}_flags USING (flag) JOIN {second} USING (key)"
+        for first, second in ["ab", "ba"]
     ]
     with Cluster(ClusterConfig(data), tmp_path) as cluster:
         assert run_group(cluster, data, statements) == [(2, 0)] * 2

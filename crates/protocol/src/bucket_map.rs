@@ -89,14 +89,9 @@ impl BucketMap {
         }
         self.nodes.extend(self.list_new_nodes(weights));
         let Assignment { owners, acquired, .. } = Assignment::compute(&Vec::from_iter(&self.nodes), weights);
-        let absence_counts = Vec::from_iter(self.nodes.iter().map(|node| node.absence_count));
+        self.forget_returned_buckets(weights);
         for ((node, acquired), index) in self.nodes.iter_mut().zip(acquired).zip(0..) {
             let Some(&weight) = weights.get(&node.id) else {
-                // A bucket whose earlier owner has returned was only lent to this node.
-                node.buckets.retain(|&bucket| {
-                    owners[usize::from(bucket)]
-                        .is_some_and(|owner| absence_counts[owner as usize] <= node.absence_count)
-                });
                 (node.weight, node.absence_count, node.former_buckets) =
                     (0, node.absence_count + 1, Vec::new());
                 continue;
@@ -120,6 +115,20 @@ impl BucketMap {
             .filter(|id| !known_ids.contains(id))
             .map(|&id| Node { id, ..Node::default() })
             .collect()
+    }
+
+    /// A node that left later than a returning one has only borrowed that one's buckets, and must not take them back.
+    fn forget_returned_buckets(&mut self, weights: &NodeWeights) {
+        let mut absence_counts = vec![0; BUCKET_COUNT];
+        for node in self.nodes.iter().filter(|node| weights.contains_key(&node.id)) {
+            for &bucket in &node.buckets {
+                absence_counts[usize::from(bucket)] =
+                    node.absence_count.max(absence_counts[usize::from(bucket)]);
+            }
+        }
+        for node in self.nodes.iter_mut().filter(|node| !weights.contains_key(&node.id)) {
+            node.buckets.retain(|&bucket| absence_counts[usize::from(bucket)] <= node.absence_count);
+        }
     }
 
     fn forget_absent_nodes(&mut self) {
