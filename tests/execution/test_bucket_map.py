@@ -11,7 +11,8 @@ from harness.session import fetch_with_id
 BUCKET_COUNT = 16_384
 # Nearly all of its CPU time is used on the worker that receives the key.
 ONE_KEY_SQL = """SELECT count(*) FROM (
-        SELECT row_number() OVER (PARTITION BY value / 1000000 + {key}) AS n FROM numbers WHERE value < 5000) t
+        SELECT row_number() OVER (PARTITION BY value / 1000000 + {key}) AS n
+        FROM numbers WHERE value < 5000) t
     WHERE md5(repeat(n::text, 2000)) <> ''"""
 
 

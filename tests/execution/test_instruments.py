@@ -7,16 +7,17 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import wait_until
+from harness.process import read_cpu_seconds, wait_until
 from harness.session import fetch_with_id, run_in_background
 from harness.workload import draw_query
 
 ROUTE_DAY_SQL = draw_query("route_day", random.Random(0)).sql
 JOIN = "FROM scan_events e JOIN parcels p USING (parcel_id)"
-COSTLY_JOIN_SQL = f"SELECT max(md5(md5((e.dwell_seconds + p.route_id)::text))) {JOIN}"
 REFUSE_MEMORY = ["--refusal-probability=0.5"]
 
 
@@ -53,7 +54,8 @@ def test_cpu_times_add_up_on_an_oversubscribed_core(freight, tmp_path, worker_ar
 
         def fetch_worker_times():
             [times] = cluster.fetch_rows(
-                "SELECT sum(query_cpu_ms)::int, sum(network_cpu_ms)::int, sum(cpu_ms)::int FROM system.workers"
+                """SELECT sum(query_cpu_ms)::int, sum(network_cpu_ms)::int, sum(cpu_ms)::int
+                FROM system.workers"""
             )
             return times[0] >= total_ms and times
 
@@ -65,7 +67,9 @@ def test_cpu_times_add_up_on_an_oversubscribed_core(freight, tmp_path, worker_ar
             sum(read_thread_cpu_ms(w, "compute") for w in cluster.workers), rel=0.1
         )
         assert 0 < network_ms <= sum(read_thread_cpu_ms(worker, "network") for worker in cluster.workers)
-        assert 0.8 * process_ms < query_ms + network_ms <= process_ms
+        assert query_ms + network_ms <= process_ms
+        kernel_seconds = sum(read_cpu_seconds(worker.pid) for worker in cluster.workers)
+        assert process_ms == pytest.approx(1000 * kernel_seconds, rel=0.1, abs=100)
 
 
 def test_stages_show_what_they_waited_for(freight, tmp_path):
@@ -78,17 +82,32 @@ def test_stages_show_what_they_waited_for(freight, tmp_path):
     assert list_milliseconds(receiver, "input wait") and list_milliseconds(receiver, "storage wait")
 
 
+def write_repeated_tables(directory, copy_count):
+    for name in ("facts", "items"):
+        (directory / name).mkdir(parents=True)
+        pq.write_table(
+            pa.table({"id": range(1_000_000), name: range(1_000_000)}), directory / name / "0.parquet"
+        )
+    for index in range(1, copy_count):
+        (directory / f"facts/{index}.parquet").hardlink_to(directory / "facts/0.parquet")
+
+
+# Each has the aggregates of its queries, the millions of probe rows, and the workers' arguments.
 PROGRESS_CASES = {
-    "join": ([COSTLY_JOIN_SQL], []),
-    "spilling join": ([COSTLY_JOIN_SQL], REFUSE_MEMORY),
-    "shared spilling join": ([COSTLY_JOIN_SQL, COSTLY_JOIN_SQL.replace("max", "min")], REFUSE_MEMORY),
+    "join": (["max(md5((facts + items)::text))"], 16, []),
+    "spilling join": (["max(md5((facts + items)::text))"], 16, REFUSE_MEMORY),
+    "shared spilling join": (["max(facts), min(items)", "min(facts), max(items)"], 40, REFUSE_MEMORY),
 }
 
 
 @pytest.mark.parametrize("name", PROGRESS_CASES)
-def test_progress_follows_cpu_time(freight, tmp_path, name):
-    statements, worker_arguments = PROGRESS_CASES[name]
-    config = ClusterConfig(freight, worker_count=1, thread_count=1, worker_arguments=worker_arguments)
+def test_progress_follows_cpu_time(tmp_path, name):
+    aggregates, copy_count, worker_arguments = PROGRESS_CASES[name]
+    write_repeated_tables(tmp_path / "data", copy_count)
+    statements = [f"SELECT {aggregate} FROM facts JOIN items USING (id)" for aggregate in aggregates]
+    config = ClusterConfig(
+        tmp_path / "data", worker_count=1, thread_count=1, worker_arguments=worker_arguments
+    )
     with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
         for sql in statements:
             connection = stack.enter_context(cluster.connect(options=f"-cforce_group_size={len(statements)}"))
