@@ -2,7 +2,7 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
@@ -11,6 +11,7 @@ from playwright.sync_api import expect, sync_playwright
 from harness.cluster import Cluster, ClusterConfig
 from harness.programs import require_program
 from harness.session import fetch_with_id, raises_sqlstate, run_in_background
+from harness.wire import RawSession, build_message
 from harness.workload import ENDLESS_SQL
 
 MARKUP = "<img/src=x/onerror=alert(1)>"
@@ -202,3 +203,52 @@ def test_workers_fit_the_window_and_the_median_line_has_gaps(page, freight_clust
     assert page.locator("#range-chart").evaluate(count_line_pixels, 58) > 0
     assert page.locator("#range-chart").evaluate(count_line_pixels, 300) == 0
     page.unroute_all(behavior="wait")
+
+
+def run_failing_queries(cluster, count, user=None):
+    with cluster.connect(user) as connection:
+        for index in range(count):
+            with raises_sqlstate("42P01"):
+                connection.execute(f"TABLE missing_{index}")
+
+
+def test_slow_delivery_is_shown_and_ends_last(page, freight_cluster):
+    with closing(RawSession(freight_cluster.port)) as session:
+        session.socket.sendall(build_message(b"Q", b"COPY parcels TO STDOUT\0"))
+        page.goto(get_url(freight_cluster))
+        elapsed_cell = page.locator("#live-queries tr", has_text="sending rows").locator("td").nth(5)
+        expect(elapsed_cell).not_to_have_text(elapsed_cell.inner_text())
+        run_failing_queries(freight_cluster, 101)
+        assert session.exchange_messages(b"") == []
+    expect(page.locator("#ended-queries td.sql").first).to_have_text("COPY parcels TO STDOUT")
+
+
+def test_history_has_pages_and_a_search_and_short_ids_open(page, tmp_path):
+    with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
+        run_failing_queries(cluster, 1, "u" * 60)
+        run_failing_queries(cluster, 104)
+        page.set_viewport_size({"width": 1280, "height": 720})
+        page.goto(get_url(cluster))
+        expect(page.locator("#history-caption")).to_have_text("1 to 100 of 105")
+        page.get_by_role("button", name="Older").click()
+        expect(page.locator("#history-caption")).to_have_text("101 to 105 of 105")
+        page.get_by_label("Search the history").fill("UUU failed")
+        expect(page.locator("#history-caption")).to_have_text("1 to 1 of 1")
+        assert page.locator("#ended-queries td.sql").bounding_box()["width"] > 300
+        page.goto(f"{get_url(cluster)}#{page.locator('#ended-queries a').inner_text()}")
+        expect(page.locator("#details-sql")).to_have_text("TABLE missing_0")
+
+
+def test_history_row_stays_under_the_pointer(page, tmp_path):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        run_failing_queries(cluster, 1)
+        page.set_viewport_size({"width": 1280, "height": 1200})
+        page.goto(get_url(cluster))
+        page.locator("#ended-queries a").hover()
+        short_id = page.locator("#ended-queries a").inner_text()
+        run_failing_queries(cluster, 3)
+        cluster.add_worker()
+        expect(page.locator("#summary")).to_contain_text("2 active workers")
+        page.mouse.down()
+        page.mouse.up()
+        expect(page.locator("#details-title")).to_contain_text(short_id)

@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use plimsoll_coordinator::{QueryInfo, QueryState, QueryStatistics};
 use plimsoll_protocol::Error;
 use plimsoll_session::Identity;
-use plimsoll_store::Timeline;
-use serde::Serialize;
+use plimsoll_store::{SpanKind, Timeline};
+use serde::{Deserialize, Serialize};
 
 use super::HttpServer;
 
 const LISTED_ENDED_COUNT: usize = 100;
+const QUERY_ID_LENGTH: usize = 32;
 const LISTED_SQL_BYTES: usize = 300;
 
 type ApiResult<T> = Result<Json<T>, (StatusCode, String)>;
@@ -26,6 +27,9 @@ pub struct QueryEntry {
     state: QueryState,
     submitted_at_ms: u64,
     elapsed_ms: u64,
+    /// Unlike `elapsed_ms`, it includes the delivery.
+    total_ms: u64,
+    is_delivering: bool,
     #[serde(flatten)]
     statistics: QueryStatistics,
     error: Option<String>,
@@ -35,7 +39,11 @@ pub struct QueryEntry {
 
 impl From<QueryInfo> for QueryEntry {
     fn from(QueryInfo { state, record, .. }: QueryInfo) -> Self {
+        let last_span = record.timeline.spans.last();
         Self {
+            total_ms: last_span.map_or(0, |span| span.end_us / 1000).max(record.elapsed_ms),
+            is_delivering: !state.has_ended()
+                && last_span.is_some_and(|span| span.kind == SpanKind::Delivery),
             query_id: record.query_id,
             user_name: record.user_name,
             sql: record.sql,
@@ -57,31 +65,67 @@ pub struct QueryList {
     live: Vec<QueryEntry>,
     /// The last to end is first.
     ended: Vec<QueryEntry>,
+    /// The ended queries that match the search, on all pages.
+    ended_count: usize,
+}
+
+/// Selects among the ended queries.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct HistorySelection {
+    /// Words that must each occur in the id, user, state, SQL or error, in any letter case.
+    search: String,
+    offset: usize,
+}
+
+impl HistorySelection {
+    fn matches_query(&self, query: &QueryEntry) -> bool {
+        let error = query.error.as_deref().unwrap_or_default();
+        let texts = [&*query.query_id, &query.user_name, query.state.get_name(), error, &query.sql];
+        let mut words = self.search.split_whitespace().map(str::to_lowercase);
+        words.all(|word| texts.iter().any(|text| text.to_lowercase().contains(&word)))
+    }
 }
 
 pub async fn list_queries(
     State(server): State<Arc<HttpServer>>,
     Extension(identity): Extension<Identity>,
+    Query(selection): Query<HistorySelection>,
 ) -> Json<QueryList> {
-    let summarize = |query: QueryInfo| {
-        let entry = QueryEntry::from(query);
+    let summarize = |entry: QueryEntry| {
         let sql = entry.sql[..entry.sql.floor_char_boundary(LISTED_SQL_BYTES)].into();
         QueryEntry { sql, plan: None, timeline: None, ..entry }
     };
-    let queries = server.service.list_queries(&identity).into_iter();
+    let queries = server.service.list_queries(&identity).into_iter().map(QueryEntry::from);
     let (mut ended, live): (Vec<_>, Vec<_>) = queries.partition(|query| query.state.has_ended());
-    ended.sort_by_key(|query| query.record.submitted_at + query.record.elapsed_ms * 1000);
+    ended.retain(|query| selection.matches_query(query));
+    ended.sort_by_key(|query| query.submitted_at_ms + query.total_ms);
     Json(QueryList {
         live: live.into_iter().map(summarize).collect(),
-        ended: ended.into_iter().rev().take(LISTED_ENDED_COUNT).map(summarize).collect(),
+        ended_count: ended.len(),
+        ended: ended
+            .into_iter()
+            .rev()
+            .skip(selection.offset)
+            .take(LISTED_ENDED_COUNT)
+            .map(summarize)
+            .collect(),
     })
 }
 
+/// Also accepts the start of a recent query's id, if no other has it.
 pub async fn describe_query(
     State(server): State<Arc<HttpServer>>,
     Extension(identity): Extension<Identity>,
-    Path(query_id): Path<String>,
+    Path(mut query_id): Path<String>,
 ) -> ApiResult<QueryEntry> {
+    if query_id.len() < QUERY_ID_LENGTH {
+        let mut queries = server.service.list_queries(&identity);
+        queries.retain(|query| query.record.query_id.starts_with(&query_id));
+        if let [query] = &queries[..] {
+            query_id.clone_from(&query.record.query_id);
+        }
+    }
     convert_result(
         query_id.parse().and_then(|id| server.service.find_query(&identity, id)).map(QueryEntry::from),
     )

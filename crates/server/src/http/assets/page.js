@@ -7,10 +7,13 @@ import { renderTimeline } from "./timeline.js";
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const SHOWN_WORKER_COUNT = 10;
+const HISTORY_PAGE_SIZE = 100;
 const MIN_SHOWN_SAMPLE_COUNT = 15;
 
 const formatState = ({ state }) => createElement("span", { className: `state-${state}` }, state);
 const formatWeight = ({ weight }) => createElement("span", { className: weight < 1 ? "reduced" : "" }, weight.toFixed(2));
+
+const listMarks = (query) => [query.retry_reason ? ", retried" : "", query.shared_with_count ? ", shared" : ""];
 
 async function request(path, options) {
   // Credentials in the page's URL would make a relative URL invalid for fetch.
@@ -34,23 +37,40 @@ const WORKER_COLUMNS = [
 ];
 const QUERY_COLUMNS = [
   ["Query", ({ query_id }) => createElement("a", { href: `#${query_id}` }, query_id.slice(0, 8))],
-  ["User", (query) => query.user_name],
-  ["State", formatState],
+  ["User", (query) => createElement("span", { title: query.user_name }, query.user_name), "user"],
+  ["State", (query) => createElement("span", { title: query.retry_reason ?? "" }, formatState(query), ...listMarks(query))],
   ["SQL", (query) => query.sql, "sql"],
   ["Queued", (query) => formatDuration(query.queued_ms), "number"],
-  ["Elapsed", (query) => formatDuration(query.elapsed_ms), "number"],
+  ["Elapsed", (query) => formatDuration(query.total_ms), "number"],
   createSizeColumn("Peak memory", "peak_memory_bytes"),
   createSizeColumn("Spilled", "spilled_bytes"),
 ];
 const LIVE_COLUMNS = [
   ...QUERY_COLUMNS,
-  ["Progress", (query) => query.wait_reason ?? createElement("progress", { value: query.progress })],
+  ["Progress", (query) => (query.is_delivering ? "sending rows" : (query.wait_reason ?? createElement("progress", { value: query.progress })))],
   ["", (query) => (query.has_ended ? "" : createElement("button", { value: query.query_id, onclick: () => cancelQuery(query) }, "Cancel"))],
 ];
 const ENDED_COLUMNS = [...QUERY_COLUMNS, ["Submitted", (query) => new Date(query.submitted_at_ms).toLocaleString()]];
 
 /** The rows of the table of live queries. */
 let shownLiveQueries = [];
+let historyOffset = 0;
+
+const isInUse = (id) => getElement(id).matches(":hover, :focus-within");
+const formatHistorySelection = () => `${new URLSearchParams({ search: getElement("history-search").value, offset: historyOffset })}`;
+
+function showHistoryPage(offset) {
+  historyOffset = Math.max(0, offset);
+  refreshPage();
+}
+
+/** While a table of queries is in use, the sections above it keep their heights, so that its rows do not move. */
+function fixSectionHeights() {
+  const usedId = ["ended-queries", "live-queries"].find(isInUse);
+  const sections = [...document.querySelectorAll("main section")];
+  const usedIndex = sections.indexOf(usedId && getElement(usedId).closest("section"));
+  sections.forEach((section, index) => (section.style.height = index < usedIndex ? getComputedStyle(section).height : ""));
+}
 
 async function cancelQuery({ query_id, user_name, sql }) {
   if (!confirm(`Cancel this query of ${user_name}?\n\n${sql}`)) return;
@@ -79,14 +99,22 @@ function renderWorkers({ workers, sample_count, period_seconds }) {
     matches.length > SHOWN_WORKER_COUNT ? `The ${SHOWN_WORKER_COUNT} of ${matches.length} workers that are nearest their cap.` : "";
 }
 
-function renderQueries({ live, ended }) {
+function renderQueries({ live, ended, ended_count }) {
   // While the table has the pointer or the focus, a query that ends keeps its row, so that no button moves.
-  const pinned = getElement("live-queries").matches(":hover, :focus-within") ? shownLiveQueries : [];
+  const pinned = isInUse("live-queries") ? shownLiveQueries : [];
   const findQuery = (queries, { query_id }) => queries.find((query) => query.query_id === query_id);
   const refreshQuery = (query) => findQuery(live, query) ?? { ...query, state: "ended", ...findQuery(ended, query), has_ended: true };
   shownLiveQueries = [...pinned.map(refreshQuery), ...live.filter((query) => !findQuery(pinned, query))];
   renderTable("live-queries", LIVE_COLUMNS, shownLiveQueries, "No queries");
+  // While the history has the pointer, only another search or page changes it.
+  const { dataset } = getElement("ended-queries");
+  if (getElement("ended-queries").matches(":hover:has(a)") && dataset.selection === formatHistorySelection()) return;
+  dataset.selection = formatHistorySelection();
   renderTable("ended-queries", ENDED_COLUMNS, ended, "No queries");
+  const endOffset = historyOffset + ended.length;
+  getElement("newer-queries").disabled = historyOffset === 0;
+  getElement("older-queries").disabled = endOffset >= ended_count;
+  getElement("history-caption").textContent = ended.length ? `${historyOffset + 1} to ${endOffset} of ${ended_count}` : "";
 }
 
 function describeMissingPlan({ state }) {
@@ -98,7 +126,7 @@ function formatDetails(query) {
   const state = query.wait_reason ? `${query.state} (${query.wait_reason})` : query.state;
   return {
     summary:
-      `${query.user_name}, ${state}, ${formatDuration(query.elapsed_ms)} (${formatDuration(query.queued_ms)} queued), ` +
+      `${query.user_name}, ${state}, ${formatDuration(query.total_ms)} (${formatDuration(query.queued_ms)} queued), ` +
       `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}`,
     error: query.error ?? "",
     sql: query.sql,
@@ -131,7 +159,10 @@ function showRefreshError(text) {
 
 async function refreshPage() {
   try {
-    const [memory, queries] = await Promise.all([request("api/workers"), request("api/queries")]);
+    const selection = formatHistorySelection();
+    const [memory, queries] = await Promise.all([request("api/workers"), request(`api/queries?${selection}`)]);
+    if (selection !== formatHistorySelection()) return;
+    fixSectionHeights();
     renderWorkers(memory);
     renderQueries(queries);
     const countInState = (items, state) => items.filter((item) => item.state === state).length;
@@ -148,6 +179,9 @@ async function refreshPage() {
 
 addEventListener("hashchange", refreshPage);
 getElement("worker-filter").addEventListener("input", refreshPage);
+getElement("history-search").addEventListener("input", () => showHistoryPage(0));
+getElement("newer-queries").addEventListener("click", () => showHistoryPage(historyOffset - HISTORY_PAGE_SIZE));
+getElement("older-queries").addEventListener("click", () => showHistoryPage(historyOffset + HISTORY_PAGE_SIZE));
 getElement("details").addEventListener("close", () => history.replaceState(null, "", location.href.split("#")[0]));
 for (;;) {
   if (!document.hidden) await refreshPage();
