@@ -41,6 +41,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 pub struct Coordinator {
     config: CoordinatorConfig,
     limits: ConnectionLimits,
+    certificates: Option<tls::CertificateSource>,
     service: Arc<Service>,
     postgres: Arc<PostgresServer>,
     sql_listener: TcpListener,
@@ -55,7 +56,7 @@ impl Coordinator {
     pub async fn bind(config: CoordinatorConfig) -> Result<Self> {
         config.check_security()?;
         let limits = ConnectionLimits::raise_and_divide(config.max_connections.into())?;
-        let tls_config = tls::load_config(&config)?;
+        let certificates = tls::watch_certificate(&config).await?;
         let (sql_listener, sql_address) = bind_listener(config.get_address(Endpoint::Sql), "--port")?;
         let (http_listener, http_address) = bind_listener(config.get_address(Endpoint::Http), "--http-port")?;
         let (flight_listener, flight_address) =
@@ -68,18 +69,18 @@ impl Coordinator {
         let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;
         let http = HttpServer::new(service.clone());
-        let http_tls = tls_config.clone().map(|config| tls::build_acceptor(config, "http/1.1"));
-        let scheme = if http_tls.is_some() { "https" } else { "http" };
+        let scheme = if certificates.is_some() { "https" } else { "http" };
         tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
         let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(
             http_listener,
-            http_tls,
+            certificates.clone(),
             limits.http_connection_count,
         )));
-        let postgres = Arc::new(PostgresServer::new(service.clone(), &config, limits, tls_config));
+        let postgres = Arc::new(PostgresServer::new(service.clone(), &config, limits, certificates.clone()));
         Ok(Self {
             config,
             limits,
+            certificates,
             service,
             postgres,
             sql_listener,
@@ -107,6 +108,7 @@ impl Coordinator {
             &self.config,
             self.limits,
             self.flight_listener,
+            self.certificates,
             draining.clone(),
         )?;
         let mut flight = std::pin::pin!(flight);

@@ -12,10 +12,12 @@ mod statements;
 mod transport;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use aws_lc_rs::hmac;
 use axum::middleware;
+use futures::StreamExt;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_session::Service;
 use tokio::net::TcpListener;
@@ -23,14 +25,16 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::service::Routes;
-use tonic::transport::{Identity, Server, ServerTlsConfig};
+use tonic::transport::Server;
 use tonic::{Code, Status};
 
 use crate::CoordinatorConfig;
 use crate::connection_limits::ConnectionLimits;
+use crate::tls::CertificateSource;
 
 /// gRPC clients refuse headers of more than 8 KiB, and percent-encoding can triple a message.
 const MAX_ERROR_BYTES: usize = 2 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct FlightServer {
     service: Arc<Service>,
@@ -46,16 +50,11 @@ pub fn build_server(
     config: &CoordinatorConfig,
     limits: ConnectionLimits,
     listener: TcpListener,
+    certificates: Option<CertificateSource>,
     draining: CancellationToken,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     // An HTTP/2 keepalive would time out behind the rows that a slow client has yet to read.
     let mut builder = Server::builder();
-    if let Some((certificate, key)) = config.tls_certificate.as_ref().zip(config.tls_key.as_ref()) {
-        let read_file = |path| std::fs::read(path).map_err(build_server_error);
-        let identity = Identity::from_pem(read_file(certificate)?, read_file(key)?);
-        builder =
-            builder.tls_config(ServerTlsConfig::new().identity(identity)).map_err(build_server_error)?;
-    }
     let request_permits = Arc::new(Semaphore::new(config.max_connections.into()));
     let (token_key, requests) = (config.link.derive_token_key()?, TaskTracker::new());
     let server = Arc::new(FlightServer { service, token_key, request_permits, requests: requests.clone() });
@@ -68,7 +67,19 @@ pub fn build_server(
         requests.close();
         requests.wait().await;
     };
-    Ok(async { router.serve_with_incoming_shutdown(incoming, drain).await.map_err(build_server_error) })
+    Ok(async {
+        let Some(certificates) = certificates else {
+            return router.serve_with_incoming_shutdown(incoming, drain).await.map_err(build_server_error);
+        };
+        let handshakes = incoming.map(move |connection| {
+            let acceptor = certificates.borrow().build_acceptor("h2");
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, async move { acceptor.accept(connection?).await })
+        });
+        // `incoming` limits the number of connections, and so of handshakes.
+        let outcomes = handshakes.buffer_unordered(usize::MAX);
+        let streams = outcomes.filter_map(|outcome| std::future::ready(outcome.ok().filter(Result::is_ok)));
+        router.serve_with_incoming_shutdown(streams, drain).await.map_err(build_server_error)
+    })
 }
 
 fn build_server_error(cause: impl std::fmt::Display) -> Error {

@@ -26,12 +26,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use self::memory_history::{MemoryHistory, SAMPLE_INTERVAL};
 use self::metrics::QueryMetrics;
 use crate::count_active_workers;
 use crate::response_memory::charge_response;
+use crate::tls::CertificateSource;
 
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Limits the TLS handshake, and the wait for each request's headers.
@@ -75,7 +75,7 @@ impl HttpServer {
     pub async fn serve(
         self: Arc<Self>,
         mut listener: TcpListener,
-        tls: Option<TlsAcceptor>,
+        tls: Option<CertificateSource>,
         max_connection_count: usize,
     ) {
         let router = self.build_router();
@@ -89,7 +89,8 @@ impl HttpServer {
                 }
                 Some(_) = connections.join_next() => {}
                 (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
-                    let (router, tls) = (router.clone(), tls.clone());
+                    let router = router.clone();
+                    let tls = tls.as_ref().map(|source| source.borrow().build_acceptor("http/1.1"));
                     connections.spawn(async move {
                         let Some(tls) = tls else { return serve_connection(stream, router).await };
                         if let Ok(Ok(stream)) = timeout(READ_TIMEOUT, tls.accept(stream)).await {

@@ -21,13 +21,12 @@ use plimsoll_protocol::{Error, Result, error};
 use plimsoll_session::{Identity, Interrupt, Service};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::CoordinatorConfig;
 use crate::connection_limits::ConnectionLimits;
+use crate::tls::CertificateSource;
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a shutdown waits to tell a client that its statement or its login has failed.
@@ -43,7 +42,7 @@ struct Backend {
 
 pub struct PostgresServer {
     service: Arc<Service>,
-    tls_acceptor: Option<TlsAcceptor>,
+    certificates: Option<CertificateSource>,
     is_tls_required: bool,
     limits: ConnectionLimits,
     /// By the process id that the client was told, which is random.
@@ -88,11 +87,11 @@ impl PostgresServer {
         service: Arc<Service>,
         config: &CoordinatorConfig,
         limits: ConnectionLimits,
-        tls_config: Option<ServerConfig>,
+        certificates: Option<CertificateSource>,
     ) -> Self {
         Self {
             service,
-            tls_acceptor: tls_config.map(|tls_config| crate::tls::build_acceptor(tls_config, "postgresql")),
+            certificates,
             is_tls_required: config.is_tls_required(),
             limits,
             backends: Mutex::default(),

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pgwire::api::ClientInfo;
 use pgwire::api::auth::Password;
-use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::startup::{
@@ -28,6 +28,7 @@ use super::connection::Connection;
 use super::wire::{Reader, Writer, split_socket};
 use super::{FINAL_MESSAGE_TIMEOUT, PostgresServer, Registration};
 use crate::peer_monitor::KEEPALIVE;
+use crate::tls::Certificate;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_USER_NAME_BYTES: usize = 256;
@@ -37,7 +38,9 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
     let descriptor = socket.as_raw_fd();
-    let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, server.tls_acceptor.clone()));
+    let certificate = server.certificates.as_ref().map(|source| source.borrow().clone());
+    let acceptor = certificate.as_ref().map(|certificate| certificate.build_acceptor("postgresql"));
+    let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, acceptor));
     let drain_deadline = async {
         server.draining.cancelled().await;
         tokio::time::sleep(FINAL_MESSAGE_TIMEOUT).await;
@@ -50,7 +53,7 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let (mut reader, mut writer) =
         split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
     let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
-    match timeout_at(deadline, handshake.log_in(is_secure)).await.ok()? {
+    match timeout_at(deadline, handshake.log_in(certificate.as_deref().filter(|_| is_secure))).await.ok()? {
         Ok(Some((registration, identity, settings))) => {
             reader.set_authenticated();
             Connection::new(registration, identity, settings, reader, writer).run().await;
@@ -67,8 +70,11 @@ struct Handshake<'a> {
 }
 
 impl Handshake<'_> {
-    /// Returns `None` if the connection only carried a cancellation.
-    async fn log_in(&mut self, is_secure: bool) -> Result<Option<(Registration, Identity, Settings)>> {
+    /// Returns `None` if the connection only carried a cancellation. It has a `certificate` if it uses TLS.
+    async fn log_in(
+        &mut self,
+        certificate: Option<&Certificate>,
+    ) -> Result<Option<(Registration, Identity, Settings)>> {
         let startup = match self.reader.read_message().await? {
             PgWireFrontendMessage::Startup(startup) => startup,
             PgWireFrontendMessage::CancelRequest(request) => {
@@ -78,7 +84,7 @@ impl Handshake<'_> {
             }
             _ => bail!(ProtocolViolation, "expected a start-up message"),
         };
-        if self.server.is_tls_required && !is_secure {
+        if self.server.is_tls_required && certificate.is_none() {
             bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
         }
         self.negotiate_version(&startup)?;
@@ -89,7 +95,7 @@ impl Handshake<'_> {
         })?;
         let identity = match self.server.service.find_trusted_identity(user_name) {
             Some(identity) => identity,
-            None => self.authenticate(user_name).await?,
+            None => self.authenticate(user_name, certificate).await?,
         };
         // This SQLSTATE, unlike a closed connection, makes libpq try its next host.
         if self.server.draining.is_cancelled() {
@@ -122,7 +128,7 @@ impl Handshake<'_> {
         Ok(())
     }
 
-    async fn authenticate(&mut self, user_name: &str) -> Result<Identity> {
+    async fn authenticate(&mut self, user_name: &str, certificate: Option<&Certificate>) -> Result<Identity> {
         let convert_error = |source| match source {
             PgWireError::InvalidPassword(_) => Service::build_login_error(user_name),
             other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
@@ -130,8 +136,14 @@ impl Handshake<'_> {
         let user = self.server.service.get_login_entry(user_name).await;
         let mut scram = ScramServerAuth::new();
         scram.set_iterations(SCRAM_ITERATION_COUNT);
+        let mut mechanisms = vec![SCRAM_SHA_256_METHOD.into()];
+        // Channel binding is undefined for some signature algorithms, such as Ed25519.
+        if certificate.is_some_and(|certificate| scram.configure_certificate(&certificate.chain_pem).is_ok())
+        {
+            mechanisms.insert(0, SCRAM_SHA_256_PLUS_METHOD.into());
+        }
 
-        let reply = self.exchange(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.into()])).await?;
+        let reply = self.exchange(Authentication::SASL(mechanisms)).await?;
         let client_first =
             reply.into_sasl_initial_response().map_err(convert_error)?.data.unwrap_or_default();
         let password = Password::new(Some(user.salt.clone()), user.salted_password.clone());
