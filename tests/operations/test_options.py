@@ -3,6 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.process import run_plimsoll
 
 
@@ -39,3 +40,9 @@ def test_bad_file_is_refused(tmp_path, content, fragment):
     result = run_plimsoll("generate", tmp_path, "--config", config, check=False)
     assert result.returncode != 0
     assert fragment in result.stderr
+
+
+def test_variables_of_kubernetes_services_are_ignored(tmp_path):
+    config = ClusterConfig(worker_count=1, environment={"PLIMSOLL_EXCHANGE_PORT": "tcp://127.0.0.1:7434"})
+    with Cluster(config, tmp_path) as cluster:
+        assert cluster.fetch_value("SELECT count(*) FROM system.workers") == 1

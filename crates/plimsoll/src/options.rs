@@ -40,10 +40,16 @@ fn add_option_sources(command: Command) -> Command {
     command
         .arg(config)
         .mut_args(|arg| match arg.get_long().map(get_variable_name) {
-            Some(variable_name) => arg.env(variable_name).hide_env(true),
-            None => arg,
+            Some(variable_name) if !is_service_link(&variable_name) => arg.env(variable_name).hide_env(true),
+            _ => arg,
         })
         .after_help("Each option can also be set by a variable: --memory-cap is PLIMSOLL_MEMORY_CAP.")
+}
+
+/// For a Service named `plimsoll`, Kubernetes sets `PLIMSOLL_PORT=tcp://IP:PORT` in every pod of the namespace.
+fn is_service_link(variable_name: &str) -> bool {
+    variable_name.ends_with("_PORT")
+        && std::env::var(variable_name).is_ok_and(|value| value.starts_with("tcp://"))
 }
 
 /// Makes each value in the file the default of its option.
