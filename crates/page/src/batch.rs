@@ -22,10 +22,7 @@ pub const ARRAY_OVERHEAD_BYTES: usize = 256;
 
 /// Returns the decoded bytes of one value, not counting the content of a string.
 pub fn get_decoded_width(data_type: &DataType) -> usize {
-    match data_type {
-        DataType::Utf8View | DataType::BinaryView => 16,
-        other => other.primitive_width().unwrap_or(1),
-    }
+    if Strings::is_string_type(data_type) { 16 } else { data_type.primitive_width().unwrap_or(1) }
 }
 
 #[derive(Clone, Debug)]
@@ -101,8 +98,8 @@ impl Batch {
     pub fn measure_heap_bytes(&self, get_allocation_bytes: impl Fn(usize) -> usize) -> usize {
         let buffer_bytes = self.columns.iter().map(|array| {
             let data = array.to_data();
-            let buffers = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
-            buffers
+            (data.child_data().iter().chain([&data]))
+                .flat_map(|data| data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer())))
                 .map(|buffer| get_allocation_bytes(buffer.capacity()) + BUFFER_OVERHEAD_BYTES)
                 .sum::<usize>()
         });

@@ -10,9 +10,10 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
+use plimsoll_protocol::expr::is_numeric_type;
 
 use crate::simd::SINGLE_BITS;
-use crate::vectorize;
+use crate::{NUMERIC_SCALE_BYTES, unwrap_numeric_array, vectorize, wrap_numeric_array};
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
@@ -210,9 +211,14 @@ impl Column {
         }
     }
 
-    /// Returns the nanoseconds by which intervals compare, a month being 30 days, or `None` for other types.
-    pub fn from_interval_lengths(array: &dyn Array) -> Option<Self> {
+    /// Returns what equal values of different representations share, and are ordered by: the key of a per-value `numeric`,
+    /// or the nanoseconds of an interval, a month being 30 days. Returns `None` for other types.
+    pub fn from_comparison_keys(array: &dyn Array) -> Option<Self> {
         const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
+        if is_numeric_type(array.data_type()) {
+            let keys = Strings::try_from_array(array)?.remove_suffixes(NUMERIC_SCALE_BYTES);
+            return Some(Self { values: Values::Strings(keys), ..Self::from_array(array) });
+        }
         let lengths = array.as_primitive_opt::<IntervalMonthDayNanoType>()?.values().iter().map(|interval| {
             (i128::from(interval.months) * 30 + i128::from(interval.days)) * NANOSECONDS_PER_DAY
                 + i128::from(interval.nanoseconds)
@@ -324,21 +330,34 @@ impl ValueRange {
     }
 }
 
-/// Text or binary values as Arrow views.
+/// Text, binary or per-value `numeric` values as Arrow views.
 #[derive(Clone)]
 pub struct Strings(BinaryViewArray);
 
 impl Strings {
     pub fn is_string_type(data_type: &DataType) -> bool {
-        matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+        matches!(data_type, DataType::Utf8View | DataType::BinaryView) || is_numeric_type(data_type)
     }
 
     pub fn try_from_array(array: &dyn Array) -> Option<Self> {
         match array.data_type() {
             DataType::Utf8View => Some(Self(array.as_string_view().clone().to_binary_view())),
             DataType::BinaryView => Some(Self(array.as_binary_view().clone())),
-            _ => None,
+            other => is_numeric_type(other).then(|| Self(unwrap_numeric_array(array))),
         }
+    }
+
+    /// Removes the last `byte_count` bytes of each string. The result shares the data buffers.
+    fn remove_suffixes(&self, byte_count: usize) -> Self {
+        let views = self.get_views().iter().enumerate().map(|(row, &view)| {
+            let length = (view as u32 as usize).saturating_sub(byte_count);
+            match view as u32 as usize <= MAX_INLINE_LENGTH {
+                true => length as u128 | view & INLINE_MASKS[length] << 32,
+                false => make_view(&self.get_bytes(row)[..length], (view >> 64) as u32, (view >> 96) as u32),
+            }
+        });
+        // SAFETY: each view holds a prefix of a valid view's string, inline with zero padding or at that string's offset.
+        Self(unsafe { BinaryViewArray::new_unchecked(views.collect(), self.get_data_buffers().to_vec(), None) })
     }
 
     /// Returns a copy of a string array if its buffers are much larger than its content.
@@ -431,6 +450,9 @@ impl Strings {
         let array = self.attach_nulls(nulls);
         if data_type == &DataType::BinaryView {
             return Arc::new(array);
+        }
+        if is_numeric_type(data_type) {
+            return wrap_numeric_array(array, data_type);
         }
         let get_inline_bits = |&view: &u128| {
             let bits = (view >> 64) as u64 | view as u64 >> 32;

@@ -39,6 +39,7 @@ impl RowFilter {
         #[cfg(target_arch = "x86_64")]
         if let (Some(words), width @ (4 | 8 | 16)) =
             (&self.words, crate::get_decoded_width(array.data_type()))
+            && !array.data_type().is_nested()
         {
             // SAFETY: `words` is set only if the CPU has the required features.
             return Ok(unsafe { avx512::filter_array(array, width, words) });

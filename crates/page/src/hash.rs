@@ -54,7 +54,7 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
     // It stays empty until the first key, which stands for hashes of 0.
     let mut hashes = Vec::with_capacity(row_count);
     for key in keys {
-        let column = Column::from_interval_lengths(key).unwrap_or_else(|| Column::from_key_array(key));
+        let column = Column::from_comparison_keys(key).unwrap_or_else(|| Column::from_key_array(key));
         let null_hashes: Vec<_> = column
             .nulls
             .iter()

@@ -5,12 +5,14 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
-use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
+use plimsoll_expr::{MICROSECONDS_PER_DAY, Numeric, Zone, format};
+use plimsoll_page::unwrap_numeric_array;
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
 use crate::cells::{Cells, format_dates, format_numbers};
-use crate::numeric::write_binary_decimal;
+use crate::numeric::{write_binary_decimal, write_binary_numeric, write_numeric_text};
 use crate::{POSTGRES_EPOCH_DAYS, get_postgres_type};
 
 pub(crate) struct Column {
@@ -25,6 +27,7 @@ enum Values {
     Int32(ScalarBuffer<i32>),
     Int64(ScalarBuffer<i64>),
     Decimal(ScalarBuffer<i128>, u32),
+    Numeric(BinaryViewArray),
     Float32(ScalarBuffer<f32>),
     Float64(ScalarBuffer<f64>),
     Date(ScalarBuffer<i32>),
@@ -94,6 +97,7 @@ impl Column {
             (_, &DataType::Decimal32(_, scale @ 0..) | &DataType::Decimal64(_, scale @ 0..)) => {
                 return Self::new(&cast_array(array, &DataType::Decimal128(38, scale))?, time_zone);
             }
+            (_, data_type) if is_numeric_type(data_type) => Values::Numeric(unwrap_numeric_array(array)),
             (&Type::NUMERIC, _) => {
                 return Self::new(&cast_array(array, &DataType::Decimal128(38, 0))?, time_zone);
             }
@@ -172,6 +176,7 @@ impl Column {
             Values::Int32(values) => format::write_integer(output, values[row].into()),
             Values::Int64(values) => format::write_integer(output, values[row]),
             Values::Decimal(values, scale) => format::write_decimal(output, values[row], *scale),
+            Values::Numeric(values) => write_numeric_text(output, &Numeric::decode(values.value(row))),
             Values::Float32(values) => format::write_real(output, values[row]),
             Values::Float64(values) => format::write_double(output, values[row]),
             Values::Date(values) => format::write_date(output, values[row].into()),
@@ -199,6 +204,7 @@ impl Column {
                 output.extend_from_slice(&values[row].to_be_bytes())
             }
             Values::Decimal(values, scale) => write_binary_decimal(output, values[row], *scale),
+            Values::Numeric(values) => write_binary_numeric(output, &Numeric::decode(values.value(row))),
             Values::Float32(values) => output.extend_from_slice(&values[row].to_be_bytes()),
             Values::Float64(values) => output.extend_from_slice(&values[row].to_be_bytes()),
             Values::Date(values) => output

@@ -8,11 +8,11 @@ use plimsoll_protocol::{Result, bail, error};
 use postgres_types::{Kind, Type};
 
 use crate::column::{Column, cast_values, quote_tail};
-use crate::numeric::NUMERIC_NEGATIVE;
+use crate::numeric::{NON_FINITE_SIGNS, NUMERIC_NEGATIVE, write_numeric_text};
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 /// Bounds the text that a binary `numeric` of a few bytes may expand to.
-const MAX_NUMERIC_DIGITS: i32 = 100;
+const MAX_IMPLIED_ZEROS: i32 = 100;
 
 /// Bounds the text of an Arrow list, whose NULL elements take no bytes in a request.
 const MAX_LIST_LENGTH: usize = 1 << 17;
@@ -177,9 +177,14 @@ fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {
     let (sign, scale) = (take_i16(content)? as u16, i32::from(take_i16(content)?));
     let digits = (0..digit_count).map(|_| take_i16(content).filter(|digit| (0..10_000).contains(digit)));
     let digits = digits.collect::<Option<Vec<_>>>()?;
+    if let Some((_, value)) = NON_FINITE_SIGNS.iter().find(|(other, _)| *other == sign) {
+        write_numeric_text(output, value);
+        return Some(());
+    }
+    let max_length = MAX_IMPLIED_ZEROS + 4 * digits.len() as i32;
     if sign & !NUMERIC_NEGATIVE != 0
-        || weight * 4 > MAX_NUMERIC_DIGITS
-        || !(0..=MAX_NUMERIC_DIGITS).contains(&scale)
+        || weight * 4 > max_length
+        || !(0..=max_length).contains(&scale)
     {
         return None;
     }

@@ -1,6 +1,7 @@
 //! The PostgreSQL type that stands for each Arrow type.
 
 use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::is_numeric_type;
 use postgres_types::Type;
 
 /// The size of the length header that PostgreSQL includes in a type modifier.
@@ -15,6 +16,7 @@ pub fn get_postgres_type(data_type: &DataType) -> Type {
         UInt16 | Int32 => Type::INT4,
         UInt32 | Int64 => Type::INT8,
         UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) => Type::NUMERIC,
+        _ if is_numeric_type(data_type) => Type::NUMERIC,
         Float16 | Float32 => Type::FLOAT4,
         Float64 => Type::FLOAT8,
         Date32 | Date64 => Type::DATE,

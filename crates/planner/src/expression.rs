@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar};
+use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar, get_static_scale, is_numeric_type};
 
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, PositionalExpr};
 
@@ -105,9 +105,20 @@ pub fn get_equivalent_columns(expr: &Expr, types: &[DataType]) -> Option<(Column
     }
 }
 
-/// Whether equal values of `data_type` are indistinguishable, unlike `0.0` and `-0.0`, or 1 day and 24 hours.
+/// Whether equal values of `data_type` are indistinguishable, unlike the floats 0 and -0, or those that need an equality key.
 pub fn has_identical_equals(data_type: &DataType) -> bool {
-    !data_type.is_floating() && !matches!(data_type, DataType::Interval(_))
+    !data_type.is_floating() && !needs_equality_key(data_type)
+}
+
+/// Whether joins and groupings, which compare bits, would tell equal values apart, such as 1.0 and 1.00, or 1 day and 24 hours.
+pub fn needs_equality_key(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_)) || is_numeric_type(data_type) && get_static_scale(data_type).is_none()
+}
+
+/// Returns the operands of an equality as the keys of a hash join, if they have a common type.
+pub fn build_join_keys(operands: [&Expr; 2], types: &[DataType]) -> Option<[Expr; 2]> {
+    let data_type = plimsoll_expr::get_common_type(&operands[0].get_type(types), &operands[1].get_type(types))?;
+    Some(operands.map(|operand| plimsoll_expr::build_equality_key(build_cast(operand.clone(), &data_type, types), types)))
 }
 
 /// Returns a value that is equal only for identical values of `expr`, and that grouping and `min` do not normalize.
@@ -115,7 +126,8 @@ pub fn encode_identity(expr: Expr, types: &[DataType]) -> Expr {
     match expr.get_type(types) {
         DataType::Interval(_) => build_named_call("encode_identity", [expr], DataType::Decimal128(38, 0)),
         data_type if data_type.is_floating() => build_named_call("encode_identity", [expr], DataType::Int64),
-        _ => expr,
+        data_type if has_identical_equals(&data_type) => expr,
+        _ => build_named_call("encode_identity", [expr], DataType::BinaryView),
     }
 }
 

@@ -16,7 +16,7 @@ use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_table::Table;
 
-use crate::expression::{build_conjunction, collect_columns, resolve_columns};
+use crate::expression::{build_conjunction, collect_columns, encode_identity, needs_equality_key, resolve_columns};
 
 define_id! {
     /// An index into [`Query::types`].
@@ -105,17 +105,15 @@ impl ColumnTypes {
         self.compute_columns(relation, vec![expr])[0]
     }
 
-    /// Groups `relation` by SQL's equality. An interval key is grouped by its length, and its value in the
-    /// output is one of the group's.
+    /// Groups `relation` by SQL's equality. Of a group's equal values of a key, the output has the one that `min` gives.
     pub fn add_grouping(
         &mut self,
         relation: &mut Relation,
         keys: ColumnSet,
         mut aggregates: Vec<(ColumnId, Aggregate)>,
     ) {
-        let is_interval = |key: &ColumnId| matches!(self[*key], DataType::Interval(_));
-        let (intervals, mut keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_interval);
-        for output in intervals {
+        let (representatives, mut keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(|&key| needs_equality_key(&self[key]));
+        for output in representatives {
             let input = self.copy_column(output);
             relation.visit_mut(&mut |relation| relation.operator.rename_columns(&[(output, input)].into()));
             let arguments = aggregates.iter_mut().filter_map(|(_, aggregate)| aggregate.column.as_mut());
@@ -124,6 +122,14 @@ impl ColumnTypes {
             aggregates.push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
         }
         relation.add_operator(Operator::Aggregate { keys, aggregates });
+    }
+
+    /// Extends `relation` with sort keys that order the equal but distinguishable values of `columns`.
+    pub fn compute_tie_breakers(&mut self, relation: &mut Relation, columns: &[ColumnId]) -> Vec<SortKey> {
+        let columns = columns.iter().filter(|&&column| needs_equality_key(&self[column]));
+        let identities = columns.map(|&column| encode_identity(Expr::Column(column), self)).collect();
+        let identities = self.compute_columns(relation, identities).into_iter();
+        identities.map(|column| SortKey { column, is_descending: false, nulls_first: false }).collect()
     }
 
     /// Returns a copy of `relation` that defines new columns, and the new column for each old one.

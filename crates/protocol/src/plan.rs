@@ -333,6 +333,8 @@ pub enum AggregateFunction {
     SumCounts,
     /// Adds integers or decimals as a `Decimal128(38, scale)`.
     Sum,
+    /// Adds per-value `numeric`s. The sum has their type, and the largest of their scales.
+    NumericSum,
     /// Adds floats, or its own output, without rounding. The output is a serialized exact sum.
     ExactFloatSum,
     Min,
@@ -360,7 +362,7 @@ impl<Column: ColumnReference> Aggregate<Column> {
             (AggregateFunction::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (AggregateFunction::Sum, _) => DataType::Decimal128(38, 0),
             (AggregateFunction::ExactFloatSum, _) => DataType::BinaryView,
-            (AggregateFunction::Min | AggregateFunction::Max, _) => input_type.clone(),
+            (AggregateFunction::NumericSum | AggregateFunction::Min | AggregateFunction::Max, _) => input_type.clone(),
         }
     }
 }

@@ -63,7 +63,7 @@ pub enum WindowFunction<Column = usize> {
     Ordered(OrderedAggregate<Column>),
 }
 
-/// All ignore NULL values. Except for `StringAgg`, the value is the only order key, which puts NULLs last.
+/// All ignore NULL values. Except for `StringAgg`, the value is the first order key, which puts NULLs last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OrderedAggregate<Column = usize> {
     /// Interpolates `Float64` values or intervals. `fraction` is from 0 to 1.

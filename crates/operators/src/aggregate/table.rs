@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::CompactSum;
 use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
 use plimsoll_protocol::Result;
 
-use super::accumulator::{Accumulator, WordUpdates};
+use super::accumulator::{Accumulator, MAX_SMALL_SUM_BYTES, WordUpdates};
 use super::keys::KeyCodec;
 use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, get_group_bytes, measure_slots};
 use super::{Grouping, Input};
@@ -174,7 +173,7 @@ impl GroupTable {
         let key_bytes = self.codec.bound_string_bytes();
         let row_bytes = fixed_bytes
             + key_bytes.min(MAX_UNMEASURED_KEY_BYTES)
-            + state_string_count * CompactSum::MAX_SERIALIZED_BYTES;
+            + state_string_count * MAX_SMALL_SUM_BYTES;
         let may_exceed_batch = key_bytes > MAX_UNMEASURED_KEY_BYTES
             || self.accumulators.iter().any(|accumulator| accumulator.get_heap_bytes() > 0);
         let max_count = (MAX_BATCH_BYTES / row_bytes.max(1))
@@ -193,10 +192,9 @@ impl GroupTable {
                     false => groups.len(),
                 };
                 let mut columns = self.codec.decode(words, &groups[..count]);
-                let states = self.accumulators.iter().zip(&types[columns.len()..]);
-                columns.extend(states.map(|(accumulator, data_type)| {
-                    accumulator.emit(words, &groups[..count]).into_array(data_type)
-                }));
+                for (accumulator, data_type) in self.accumulators.iter().zip(&types[columns.len()..]) {
+                    columns.push(accumulator.emit(words, &groups[..count])?.into_array(data_type));
+                }
                 emit(Batch::new(columns, count))?;
                 groups = &groups[count..];
             }

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use arrow::array::Array;
 use arrow::datatypes::{DataType, IntervalUnit};
 use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, match_values, vectorize};
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::plan::SortKey;
 
 use super::load_word;
@@ -90,9 +91,9 @@ pub(crate) fn normalize_keys(batch: &Batch, keys: &[SortKey]) -> Vec<KeyColumn> 
     keys.iter().map(|key| KeyColumn::new(&batch.columns[key.column], key)).collect()
 }
 
-/// Both zeros are equal, all NaNs are equal and above infinity, and a month is 30 days.
+/// Both zeros are equal, all NaNs are equal and above infinity, a month is 30 days, and a scale does not count.
 pub(crate) fn normalize_array(array: &dyn Array) -> Column {
-    let mut column = Column::from_interval_lengths(array).unwrap_or_else(|| Column::from_array(array));
+    let mut column = Column::from_comparison_keys(array).unwrap_or_else(|| Column::from_array(array));
     column.values = match (array.data_type(), column.values) {
         (DataType::Float32, Values::I32(bits)) => order_floats(&bits, f32::INFINITY.to_bits().into()),
         (DataType::Float64, Values::I64(bits)) => order_floats(&bits, f64::INFINITY.to_bits() as i64),
@@ -118,6 +119,7 @@ fn order_floats<T: Integer>(bits: &[T], infinity_bits: i64) -> Values {
 pub(crate) fn get_normalized_row_bytes(types: &[DataType], keys: &[SortKey]) -> usize {
     let is_copied = |data_type: &&DataType| {
         data_type.is_floating()
+            || is_numeric_type(data_type)
             || matches!(
                 data_type,
                 DataType::Null | DataType::Boolean | DataType::Interval(IntervalUnit::MonthDayNano)

@@ -29,37 +29,51 @@ pub(super) struct SlidingExtreme {
     checkpoints: Vec<(usize, Option<usize>)>,
 }
 
+/// A block's sort keys and then its values. Their bits decide between equal values, as they do in a grouping.
+type Ranks = Rc<[Column; 2]>;
+
 #[derive(Clone)]
 struct Candidate {
     position: usize,
-    values: Rc<Column>,
+    ranks: Ranks,
     row: usize,
 }
 
+#[inline]
+fn compare_with_candidate(ranks: &Ranks, row: usize, other: &Candidate) -> Ordering {
+    let compare = |index: usize| compare_values(&ranks[index].values, row, &other.ranks[index].values, other.row);
+    compare(0).then_with(|| compare(1))
+}
+
 /// Keeps the best row among those that it is shown.
-struct Scanner {
-    reader: ColumnReader<Rc<Column>>,
+pub(super) struct Scanner {
+    reader: ColumnReader<Ranks>,
     /// How a better value compares with a worse.
     preferred: Ordering,
     best: Option<Candidate>,
 }
 
 impl Scanner {
-    fn new(column: usize, preferred: Ordering) -> Self {
-        let convert: fn(&dyn Array) -> _ = |array| Rc::new(normalize_array(array));
+    pub fn new(column: usize, preferred: Ordering) -> Self {
+        let convert: fn(&dyn Array) -> _ = |array| Rc::new([normalize_array(array), Column::from_array(array)]);
         Self { reader: ColumnReader::new(column, convert), preferred, best: None }
     }
 
     #[inline]
     fn include(&mut self, position: usize, loader: &mut Loader) -> Result<()> {
-        let (values, row) = self.reader.read(loader, position)?;
-        let is_better = |best: &Candidate| {
-            compare_values(&values.values, row, &best.values.values, best.row) == self.preferred
-        };
-        if values.is_valid(row) && self.best.as_ref().is_none_or(is_better) {
-            self.best = Some(Candidate { position, values: values.clone(), row });
+        let (ranks, row) = self.reader.read(loader, position)?;
+        let is_better = |best: &Candidate| compare_with_candidate(ranks, row, best) == self.preferred;
+        if ranks[0].is_valid(row) && self.best.as_ref().is_none_or(is_better) {
+            self.best = Some(Candidate { position, ranks: ranks.clone(), row });
         }
         Ok(())
+    }
+
+    /// Returns the position of the best row among `positions`, or [`NO_POSITION`].
+    pub fn find_best(&mut self, mut positions: Range<usize>, loader: &mut Loader) -> Result<usize> {
+        self.best = None;
+        positions.try_for_each(|position| self.include(position, loader))?;
+        Ok(self.get_position().unwrap_or(NO_POSITION))
     }
 
     fn restart(&mut self, position: Option<usize>, loader: &mut Loader) -> Result<()> {
@@ -167,7 +181,7 @@ fn choose_better<'a>(
     match (left, right) {
         (Some(left), Some(right)) => {
             let is_left =
-                compare_values(&left.values.values, left.row, &right.values.values, right.row) == preferred;
+                compare_with_candidate(&left.ranks, left.row, right) == preferred;
             Some(if is_left { left } else { right })
         }
         _ => left.or(right),

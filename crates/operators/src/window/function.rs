@@ -168,6 +168,9 @@ impl Evaluator {
             AggregateFunction::Sum => {
                 Results::Computed(self.total.sum_integers(column, &self.output_type, frames, loader)?)
             }
+            AggregateFunction::NumericSum => {
+                Results::Computed(self.total.sum_numerics(column, &self.output_type, frames, loader)?)
+            }
             AggregateFunction::ExactFloatSum => {
                 Results::Computed(self.total.sum_floats(column, frames, loader)?)
             }

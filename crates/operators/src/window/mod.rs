@@ -29,7 +29,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
-use plimsoll_expr::ExactSum;
+use plimsoll_expr::{ExactSum, Numeric};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
@@ -304,6 +304,9 @@ fn get_result_bytes(function: &WindowFunction) -> usize {
             aggregate: Aggregate { function: AggregateFunction::ExactFloatSum, .. },
             ..
         } => ExactSum::MAX_HEAP_BYTES + size_of::<u128>(),
+        WindowFunction::Aggregate { aggregate: Aggregate { function: AggregateFunction::NumericSum, .. }, .. } => {
+            Numeric::MAX_ENCODED_BYTES + size_of::<u128>()
+        }
         _ => size_of::<usize>() + size_of::<u128>(),
     }
 }

@@ -1,5 +1,6 @@
 //! Aggregates that need their group in order. Each reads a partition of any size, for its first row.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use plimsoll_expr::{MAX_ROW_BYTES, interpolate_interval, interpolate_percentile}
 use plimsoll_page::Strings;
 use plimsoll_protocol::{Result, bail};
 
+use super::extremes::Scanner;
 use super::frames::Rows;
 use super::gather::NO_POSITION;
 use super::spool::{ColumnReader, Index, Loader};
@@ -105,6 +107,7 @@ pub(super) fn find_percentiles(
 pub(super) fn find_modes(column: usize, rows: &Rows, loader: &mut Loader) -> Result<Vec<usize>> {
     let get_starts = |array: &dyn Array| array.as_primitive::<Int64Type>().values().clone();
     let mut reader = ColumnReader::new(rows.block.get_index_column(Index::PeerStart), get_starts);
+    let mut scanner = Scanner::new(column, Ordering::Less);
     let find = |values: Range<usize>, loader: &mut Loader| {
         let mut longest = values.start..values.start;
         for position in values {
@@ -114,7 +117,8 @@ pub(super) fn find_modes(column: usize, rows: &Rows, loader: &mut Loader) -> Res
                 longest = peers;
             }
         }
-        Ok(longest.start)
+        // Equal values can differ, as 1.0 and 1.00 do, and arrive in any order.
+        scanner.find_best(longest, loader)
     };
     map_partitions(column, rows, loader, find).map(fill_positions)
 }

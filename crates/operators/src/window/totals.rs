@@ -1,13 +1,14 @@
 //! Counts and sums over sliding frames. All are exact, so a row that leaves the frame is subtracted.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Decimal128Builder, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Decimal128Builder, Int64Array, NullBufferBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type, i256};
-use plimsoll_expr::ExactSum;
-use plimsoll_page::{Column, Values, match_values};
+use plimsoll_expr::{ExactSum, Numeric};
+use plimsoll_page::{Column, StringsBuilder, Values, match_values};
 use plimsoll_protocol::{Result, error};
 
 use super::spool::{ColumnReader, Loader};
@@ -19,9 +20,40 @@ struct Total {
     valid_count: i64,
     /// Wider than the result, because only the final sum may overflow.
     integer_sum: i256,
-    finite_sum: ExactSum,
+    float_sum: ExactSum,
+    numeric_sum: Numeric,
+    /// How many terms of `numeric_sum` have its scale.
+    max_scale_count: i64,
     /// How often each of [`NON_FINITE_VALUES`] is in the frame.
     non_finite_counts: [i64; 3],
+}
+
+impl Total {
+    fn add_non_finite(&mut self, value: f64, sign: i64) {
+        self.non_finite_counts[if value.is_nan() { 2 } else { usize::from(value < 0.0) }] += sign;
+    }
+
+    fn list_non_finite_values(&self) -> impl Iterator<Item = f64> {
+        let counts = NON_FINITE_VALUES.into_iter().zip(self.non_finite_counts);
+        counts.filter_map(|(value, count)| (count > 0).then_some(value))
+    }
+
+    fn add_numeric(&mut self, value: &Numeric, sign: i64) {
+        if !value.is_finite() {
+            return self.add_non_finite(value.to_float(), sign);
+        }
+        match value.get_scale().cmp(&self.numeric_sum.get_scale()) {
+            Ordering::Greater => self.max_scale_count = 1,
+            Ordering::Equal => self.max_scale_count += sign,
+            Ordering::Less => {}
+        }
+        self.numeric_sum = if sign > 0 { self.numeric_sum.add(value) } else { self.numeric_sum.subtract(value) };
+    }
+
+    /// Whether `numeric_sum` has the scale of terms that have all left the frame.
+    fn has_stale_scale(&self) -> bool {
+        self.max_scale_count == 0 && self.numeric_sum.get_scale() > Some(0)
+    }
 }
 
 /// The total of the most recent frame that was not empty.
@@ -78,6 +110,35 @@ impl SlidingTotal {
         Ok(Arc::new(sums.finish()))
     }
 
+    pub fn sum_numerics(
+        &mut self,
+        column: usize,
+        output_type: &DataType,
+        frames: &[Range<usize>],
+        loader: &mut Loader,
+    ) -> Result<ArrayRef> {
+        let add = |total: &mut Total, column: &Column, row: usize, sign: i64| {
+            let Values::Strings(terms) = &column.values else { panic!("NumericSum needs a per-value numeric") };
+            total.add_numeric(&Numeric::decode(terms.get_bytes(row)), sign);
+        };
+        let (mut sums, mut bytes) = (StringsBuilder::with_capacity(frames.len()), Vec::new());
+        let mut nulls = NullBufferBuilder::new(frames.len());
+        let push_sum = |total: Option<&Total>| {
+            bytes.clear();
+            if let Some(total) = total {
+                match total.list_non_finite_values().reduce(|sum, value| sum + value) {
+                    Some(sum) => Numeric::from_float(sum).encode(&mut bytes)?,
+                    None => total.numeric_sum.encode(&mut bytes)?,
+                }
+            }
+            sums.push(&bytes);
+            nulls.append(total.is_some());
+            Ok(())
+        };
+        self.slide(column, |array| Column::from_array(array), frames, loader, add, push_sum)?;
+        Ok(Column { values: sums.finish(), nulls: nulls.finish() }.into_array(output_type))
+    }
+
     /// Adds floats or serialized [`ExactSum`]s, and returns the latter.
     pub fn sum_floats(
         &mut self,
@@ -95,25 +156,21 @@ impl SlidingTotal {
         let add = |total: &mut Total, column: &Column, row: usize, sign: i64| {
             if let Values::Strings(sums) = &column.values {
                 assert!(sign > 0, "a frame of serialized sums starts with its partition");
-                return total.finite_sum.merge_serialized(sums.get_bytes(row));
+                return total.float_sum.merge_serialized(sums.get_bytes(row));
             }
             let value =
                 f64::from_bits(match_values!(&column.values, bits => widen(bits[row]) as u64, _ => 0));
             match value.is_finite() {
-                true => total.finite_sum.add(value * sign as f64),
-                false => {
-                    total.non_finite_counts[if value.is_nan() { 2 } else { usize::from(value < 0.0) }] += sign
-                }
+                true => total.float_sum.add(value * sign as f64),
+                false => total.add_non_finite(value, sign),
             }
         };
         let (mut sums, mut bytes) = (BinaryViewBuilder::with_capacity(frames.len()), Vec::new());
         let push_sum = |total: Option<&Total>| {
             bytes.clear();
             sums.append_option(total.map(|total| {
-                let mut sum = total.finite_sum.clone();
-                let present =
-                    NON_FINITE_VALUES.iter().zip(total.non_finite_counts).filter(|(_, count)| *count > 0);
-                present.for_each(|(&value, _)| sum.add(value));
+                let mut sum = total.float_sum.clone();
+                total.list_non_finite_values().for_each(|value| sum.add(value));
                 sum.serialize(&mut bytes);
                 &bytes
             }));
@@ -158,6 +215,10 @@ impl SlidingTotal {
             }
             update(&mut self.total, &mut entering, self.frame.end..frame.end, 1)?;
             update(&mut self.total, &mut leaving, self.frame.start..frame.start, -1)?;
+            if self.total.has_stale_scale() {
+                self.total = Total::default();
+                update(&mut self.total, &mut entering, frame.clone(), 1)?;
+            }
             self.frame = frame.clone();
             push_result(Some(&self.total).filter(|total| total.valid_count > 0))?;
         }

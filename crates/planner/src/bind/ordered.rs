@@ -50,6 +50,7 @@ impl Binder<'_> {
         let mut order =
             [input_order, &self.bind_filtered_order(call, filter.as_ref(), scope, input)?].concat();
         order.push(SortKey { column, is_descending: false, nulls_first: false });
+        order.extend(self.types.compute_tie_breakers(input, &[column]));
         if let Some(filter) = filter {
             let is_accepted = build_conditional(filter, build_boolean(true), &self.types);
             let column = self.types.compute_column(input, is_accepted);
@@ -108,6 +109,7 @@ impl Binder<'_> {
             _ if call.distinct => bail!(Unsupported, "DISTINCT is not supported in {name}"),
             ("mode", _) => OrderedAggregate::Mode,
             ("percentile_disc", Some(fraction)) => {
+                order.extend(self.types.compute_tie_breakers(input, &[column]));
                 OrderedAggregate::PercentileDiscrete { fraction: self.get_fraction(name, fraction)? }
             }
             (_, Some(fraction)) => {

@@ -36,7 +36,7 @@ pub fn compose_pair_aggregate(
     if [y, x]
         .iter()
         .map(|value| value.get_type(types))
-        .any(|data_type| !data_type.is_numeric() && !data_type.is_null())
+        .any(|data_type| !plimsoll_expr::is_number(&data_type) && !data_type.is_null())
     {
         bail!(UndefinedFunction, "both arguments of {name} must be numbers");
     }

@@ -66,7 +66,7 @@ pub fn add_row_number(
     order: Vec<SortKey>,
     types: &mut ColumnTypes,
 ) -> Expr {
-    let mut window = Window::new(keys.to_vec(), order);
+    let mut window = Window::new(keys.to_vec(), [order, types.compute_tie_breakers(relation, keys)].concat());
     let column = window.add_function(WindowFunction::RowNumber, types);
     window.apply(relation, &[]);
     Expr::Column(column)

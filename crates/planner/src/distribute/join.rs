@@ -9,7 +9,7 @@ use plimsoll_protocol::sharing::{JoinSharing, MaskTest};
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
 use crate::cost::{JoinDistribution, Size};
-use crate::expression::{build_cast, build_predicate, collect_columns, has_identical_equals, split_key};
+use crate::expression::{build_join_keys, build_predicate, collect_columns, has_identical_equals, split_key};
 use crate::guard::build_filter_predicate;
 use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind};
 
@@ -63,7 +63,7 @@ impl Distributor<'_> {
         let (mut operands, mut nulls_match, mut residual) = ([vec![], vec![]], vec![], vec![]);
         for condition in conditions {
             match split_key(condition, &|column| inputs[0].layout.find_position(column).is_some())
-                .and_then(|(left, right, nulls_match)| Some((self.unify_types(left, right)?, nulls_match)))
+                .and_then(|(left, right, nulls_match)| Some((build_join_keys([left, right], &self.types)?, nulls_match)))
             {
                 Some((pair, is_null_matched)) => {
                     operands.iter_mut().zip(pair).for_each(|(operands, operand)| operands.push(operand));
@@ -128,13 +128,6 @@ impl Distributor<'_> {
             self.partition_sides([join.build, join.probe], &join.nulls_match, width)
         };
         self.finish_join(join, required, row_count)
-    }
-
-    /// Returns the operands of an equality in one type, which hashing needs.
-    fn unify_types(&self, left: &Expr, right: &Expr) -> Option<[Expr; 2]> {
-        let data_type =
-            plimsoll_expr::get_common_type(&left.get_type(&self.types), &right.get_type(&self.types))?;
-        Some([left, right].map(|operand| build_cast(operand.clone(), &data_type, &self.types)))
     }
 
     fn compute_keys(

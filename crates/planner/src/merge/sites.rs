@@ -9,7 +9,7 @@ use plimsoll_table::ScanFiles;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
-use crate::expression::{build_cast, collect_columns, is_speculatable, split_conjuncts, split_key};
+use crate::expression::{build_join_keys, collect_columns, is_speculatable, split_conjuncts, split_key};
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, PositionalExpr, Query, Relation, Scan,
 };
@@ -237,8 +237,7 @@ impl Sites {
         let left_columns = join.inputs[0].collect_columns();
         let split_condition = |condition| {
             let (left, right, nulls_match) = split_key(condition, &|column| left_columns.contains(&column))?;
-            let data_type = plimsoll_expr::get_common_type(&left.get_type(types), &right.get_type(types))?;
-            Some(([left, right].map(|operand| build_cast(operand.clone(), &data_type, types)), nulls_match))
+            Some((build_join_keys([left, right], types)?, nulls_match))
         };
         let keys = Vec::from_iter(conditions.iter().map(split_condition));
         for (side, streams) in inputs.iter().enumerate() {

@@ -29,9 +29,9 @@ impl<T: Integer> States for WordExtremes<T> {
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
         let states = list_states(words, groups, position);
-        T::wrap_values(states.map(|state| T::from_word(state[0] as i64) ^ self.identity).collect())
+        Ok(T::wrap_values(states.map(|state| T::from_word(state[0] as i64) ^ self.identity).collect()))
     }
 }
 
@@ -102,10 +102,10 @@ impl<T: Integer, R: Ord, F: Fn(T) -> R + Send, const IS_MAX: bool> States for Ex
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
-        T::wrap_values(
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
+        Ok(T::wrap_values(
             list_states(words, groups, position).map(|state| Self::read(self.identity, state)).collect(),
-        )
+        ))
     }
 }
 
@@ -158,11 +158,11 @@ impl States for StringExtremes {
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
         let mut builder = StringsBuilder::with_capacity(groups.len());
         list_states(words, groups, position)
             .for_each(|state| builder.push_prefix(&self.data[state[0] as usize..], state[1] as u32 as usize));
-        builder.finish()
+        Ok(builder.finish())
     }
 
     fn get_heap_bytes(&self) -> usize {

@@ -107,9 +107,9 @@ impl States for FloatSums {
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
         let get_sum = |state| self.get_wide_sum(state).map_or(Ok(read_compact_sum(state)), Err);
-        serialize_sums(list_states(words, groups, position).map(get_sum))
+        Ok(serialize_sums(list_states(words, groups, position).map(get_sum)))
     }
 
     fn get_heap_bytes(&self) -> usize {

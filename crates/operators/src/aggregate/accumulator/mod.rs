@@ -5,6 +5,7 @@
 
 mod extremes;
 mod float_sums;
+mod numeric_sums;
 mod sums;
 mod words;
 
@@ -19,9 +20,14 @@ use plimsoll_protocol::plan::AggregateFunction;
 use self::extremes::create_extremes;
 use self::float_sums::FloatSums;
 pub use self::float_sums::serialize_sums;
+use self::numeric_sums::NumericSums;
 use self::sums::{Counts, Sums};
 use self::words::WordOperation;
 pub use self::words::WordUpdates;
+
+/// Bounds the length of a sum that is emitted as a string, while its accumulator has nothing on the heap.
+pub const MAX_SMALL_SUM_BYTES: usize = 20;
+const _: () = assert!(plimsoll_expr::CompactSum::MAX_SERIALIZED_BYTES <= MAX_SMALL_SUM_BYTES);
 
 /// One aggregate's input column.
 pub struct Argument {
@@ -94,7 +100,7 @@ trait States: Send {
 
     fn update(&mut self, update: Update, position: Position, argument: Option<&Values>) -> Result<()>;
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values;
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values>;
 
     /// Returns the bytes allocated outside the slots.
     fn get_heap_bytes(&self) -> usize {
@@ -127,6 +133,7 @@ impl Accumulator {
         let states: Box<dyn States> = match function {
             AggregateFunction::Count | AggregateFunction::SumCounts => Box::new(Counts),
             AggregateFunction::Sum => Box::new(Sums),
+            AggregateFunction::NumericSum => Box::new(NumericSums::default()),
             AggregateFunction::ExactFloatSum => Box::new(FloatSums::default()),
             AggregateFunction::Min => create_extremes::<false>(input_type),
             AggregateFunction::Max => create_extremes::<true>(input_type),
@@ -199,13 +206,13 @@ impl Accumulator {
         self.states.update(update, self.position, column.map(|column| &column.values))
     }
 
-    pub fn emit(&self, words: &[u64], groups: &[u32]) -> Column {
+    pub fn emit(&self, words: &[u64], groups: &[u32]) -> Result<Column> {
         let nulls = self.has_value.map(|offset| {
             NullBuffer::new(BooleanBuffer::collect_bool(groups.len(), |index| {
                 words[groups[index] as usize + offset] != 0
             }))
         });
-        Column { values: self.states.emit(words, groups, self.position), nulls }
+        Ok(Column { values: self.states.emit(words, groups, self.position)?, nulls })
     }
 
     fn bound_magnitude(&self, argument: &Argument, row_count: usize) -> u128 {

@@ -18,8 +18,8 @@ impl States for Counts {
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
-        i64::wrap_values(list_states(words, groups, position).map(|count| count[0] as i64).collect())
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
+        Ok(i64::wrap_values(list_states(words, groups, position).map(|count| count[0] as i64).collect()))
     }
 }
 
@@ -57,9 +57,9 @@ impl States for Sums {
         Ok(())
     }
 
-    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Result<Values> {
         let sums = list_states(words, groups, position)
             .map(|sum| position.high.map_or((sum[0] as i64).into(), |high| join_words(sum[0], sum[high])));
-        i128::wrap_values(sums.collect())
+        Ok(i128::wrap_values(sums.collect()))
     }
 }

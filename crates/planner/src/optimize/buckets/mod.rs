@@ -24,7 +24,7 @@ use super::rewriter::Rewriter;
 use crate::bind::Window;
 use crate::cost::JoinDistribution;
 use crate::expression::{
-    build_bigint, build_cast, build_comparison, build_float, build_named_call, rename_columns,
+    build_bigint, build_cast, build_comparison, build_float, build_named_call, needs_equality_key, rename_columns,
 };
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, Expr, Frame, FrameBound, JoinKind, Operator, Relation,
@@ -156,16 +156,17 @@ impl Rewriter<'_> {
 
     fn has_buckets(&self, column: ColumnId) -> bool {
         let data_type = &self.types[column];
-        (data_type.is_numeric()
+        (plimsoll_expr::is_number(data_type)
             || matches!(data_type, DataType::Date32 | DataType::Timestamp(..) | DataType::Utf8View))
             && (self.is_forced() || self.estimator.get_distinct_count(column) >= MIN_DISTINCT_COUNT)
     }
 
-    /// Whether the keys of `spec` can be grouped and joined as they are, and its partitions are large.
+    /// Whether the partition keys of `spec` can be grouped as they are, and its partitions are large.
     fn has_large_partitions(&self, spec: &WindowSpec, row_count: f64) -> bool {
         let mut keys = spec.partition_keys.iter().chain(spec.order_keys.iter().map(|key| &key.column));
         let partition_count = self.estimator.estimate_group_count(&spec.partition_keys, row_count);
-        keys.all(|&key| !matches!(self.types[key], DataType::Interval(_) | DataType::Null))
+        keys.all(|&key| self.types[key] != DataType::Null)
+            && !spec.partition_keys.iter().any(|&key| needs_equality_key(&self.types[key]))
             && (self.is_forced() || row_count >= MIN_ROW_COUNT.max(partition_count * MIN_PARTITION_ROW_COUNT))
     }
 
@@ -370,8 +371,14 @@ impl Rewriter<'_> {
                 *aggregate = Aggregate { function: aggregate.function.get_merge_function(), column };
             }
             aggregates.push((peer_count, ROW_COUNT));
-            let keys = Vec::from_iter(&keys | &ColumnSet::from_iter(sort_keys));
-            self.add_operator(relation, Operator::Aggregate { keys, aggregates: partials })?;
+            let mut peer_keys = keys.clone();
+            for key in sort_keys {
+                peer_keys.insert(match plimsoll_expr::build_equality_key(Expr::Column(key), self.types) {
+                    Expr::Column(key) => key,
+                    equality_key => self.compute_column(relation, equality_key)?,
+                });
+            }
+            self.add_operator(relation, Operator::Aggregate { keys: Vec::from_iter(peer_keys), aggregates: partials })?;
         }
         let aggregates = std::mem::take(aggregates);
         self.add_operator(relation, Operator::Aggregate { keys: keys.into_iter().collect(), aggregates })?;

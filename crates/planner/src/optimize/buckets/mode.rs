@@ -4,6 +4,7 @@ use plimsoll_protocol::Result;
 
 use super::{ROW_COUNT, Rewriter, join_on_keys};
 use crate::bind::limit_groups;
+use crate::expression::needs_equality_key;
 use crate::relation::{
     Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, OrderedAggregate, Relation, SortKey,
     WindowFunction, WindowSpec,
@@ -15,6 +16,7 @@ const MAX_DISTINCT_FRACTION: f64 = 0.25;
 impl Rewriter<'_> {
     pub(super) fn can_count_mode(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions == [WindowFunction::Ordered(OrderedAggregate::Mode)]
+            && !needs_equality_key(&self.types[spec.order_keys[0].column])
             && self.has_large_partitions(spec, row_count)
             && (self.is_forced() || self.estimate_distinct_fraction(spec, row_count) <= MAX_DISTINCT_FRACTION)
     }

@@ -7,7 +7,7 @@ use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
-use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call};
+use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call, needs_equality_key};
 use crate::relation::{
     Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, OrderedAggregate, Relation, SortKey,
     WindowFunction, WindowSpec,
@@ -33,6 +33,7 @@ impl Rewriter<'_> {
     pub(super) fn can_select_percentiles(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(|function| get_percentile(function).is_some())
             && self.types[spec.order_keys[0].column] != DataType::Utf8View
+            && !needs_equality_key(&self.types[spec.order_keys[0].column])
             && self.has_buckets(spec.order_keys[0].column)
             && self.has_large_partitions(spec, row_count)
     }

@@ -9,7 +9,7 @@ use super::{Histogram, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_P
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_cast, build_named_call};
 use crate::relation::{
-    Aggregate, ColumnId, ColumnSet, Expr, Frame, JoinKind, Operator, Relation, WindowFunction, WindowSpec,
+    Aggregate, ColumnId, ColumnSet, ColumnTypes, Expr, Frame, JoinKind, Operator, Relation, WindowFunction, WindowSpec,
 };
 
 fn is_unordered(function: &WindowFunction) -> bool {
@@ -17,11 +17,18 @@ fn is_unordered(function: &WindowFunction) -> bool {
 }
 
 /// Whether the function reads only the row's own bucket, and aggregates of other buckets.
-pub(super) fn is_decomposable(function: &WindowFunction) -> bool {
+pub(super) fn is_decomposable(function: &WindowFunction, types: &ColumnTypes) -> bool {
     use plimsoll_protocol::window::FrameBound::{Groups, Rows, Unbounded};
     use plimsoll_protocol::window::WindowFunction::{
         CumulativeDistribution, DenseRank, Ntile, PercentRank, Rank, RowNumber,
     };
+    // Of equal values, `least` and `greatest` do not choose the one that `min` and `max` do.
+    if let WindowFunction::Aggregate { aggregate: Aggregate { function, column: Some(column) }, .. } = *function
+        && matches!(function, AggregateFunction::Min | AggregateFunction::Max)
+        && needs_equality_key(&types[column])
+    {
+        return false;
+    }
     matches!(
         function,
         RowNumber
@@ -49,7 +56,7 @@ struct Parts {
 impl Rewriter<'_> {
     pub(super) fn can_split_window(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(is_unordered) && self.has_large_partitions(spec, row_count)
-            || spec.functions.iter().all(is_decomposable) && self.needs_parallel_sort(spec, row_count)
+            || spec.functions.iter().all(|function| is_decomposable(function, self.types)) && self.needs_parallel_sort(spec, row_count)
     }
 
     pub(super) fn split_window(
