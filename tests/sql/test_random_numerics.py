@@ -21,7 +21,10 @@ SOURCE = "SELECT id, category, {values} FROM operands"
 # results are compared without trailing zeros.
 SCALARS = ["{x}", "{x}", "{x} / 7", "{x} * 1.25", "round({x} / 3 * 15 / 100, 2)", "'EUR ' || {x}"]
 TOTALS = [
-    *(f"{name}({{x}})" for name in ["sum", "sum", "avg", "avg", "variance", "var_pop", "stddev", "stddev_pop"]),
+    *(
+        f"{name}({{x}})"
+        for name in ["sum", "sum", "avg", "avg", "variance", "var_pop", "stddev", "stddev_pop"]
+    ),
     "sum({x}) FILTER (WHERE id > 20)",
 ]
 AGGREGATES = [*TOTALS, "trim_scale(min({x}))", "trim_scale(max({x}))", "sum({x}) / 3", "round(avg({x}), 2)"]
@@ -109,7 +112,10 @@ def reference(postgres):
 
 @pytest.fixture(scope="module")
 def connection(tmp_path_factory):
-    with Cluster(ClusterConfig(), tmp_path_factory.mktemp("state")) as cluster, cluster.connect() as connection:
+    with (
+        Cluster(ClusterConfig(), tmp_path_factory.mktemp("state")) as cluster,
+        cluster.connect() as connection,
+    ):
         yield create_operands(connection)
 
 
@@ -143,7 +149,9 @@ def list_differences(connection, reference, statements, cases):
     if actual == expected:
         return []
     halves = [cases[: len(cases) // 2], cases[len(cases) // 2 :]] if len(cases) > 1 else []
-    differences = [text for half in halves for text in list_differences(connection, reference, statements, half)]
+    differences = [
+        text for half in halves for text in list_differences(connection, reference, statements, half)
+    ]
     pairs = zip([*actual, "no row"], [*expected, "no row"], strict=False)
     actual_row, expected_row = next(pair for pair in pairs if pair[0] != pair[1])
     return differences or [f"{cases}: got {actual_row}, expected {expected_row}"]
@@ -152,14 +160,19 @@ def list_differences(connection, reference, statements, cases):
 def check_shape(connection, reference, shape, expression_count):
     rng, differences = random.Random(f"{SEED} {shape} {expression_count}"), []
     _, readers, statements = SHAPES[shape]
-    cases = [(draw_expression(rng, rng.randint(0, 3) + (shape == "direct")), rng.choice(readers)) for _ in range(expression_count)]
+    cases = [
+        (draw_expression(rng, rng.randint(0, 3) + (shape == "direct")), rng.choice(readers))
+        for _ in range(expression_count)
+    ]
     step = 4 if shape in SMALL_QUERY_SHAPES else EXPRESSIONS_PER_QUERY
     for start in range(0, expression_count, step):
         differences += list_differences(connection, reference, statements, cases[start : start + step])
         if len(differences) >= 40:
             break
     shortest = "\n".join(sorted(differences, key=len)[:8])
-    assert len(differences) == 0, f"{len(differences)} of the first {start + step} differ, such as\n{shortest}"
+    assert len(differences) == 0, (
+        f"{len(differences)} of the first {start + step} differ, such as\n{shortest}"
+    )
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -8,11 +8,11 @@ use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, i256,
 };
 use num_bigint::BigInt;
-use plimsoll_page::{Column, StringsBuilder, unwrap_numeric_array};
+use plimsoll_page::unwrap_numeric_array;
 use plimsoll_protocol::expr::get_static_scale;
 use plimsoll_protocol::{Result, error};
 
-use crate::Numeric;
+use crate::{Numeric, build_numeric_array};
 
 /// The scale of a quotient from 1 to 9,999.
 const USUAL_SCALE: i32 = 16;
@@ -69,14 +69,17 @@ pub fn convert_from_numerics(numerics: &dyn Array, plain_type: &DataType) -> Res
     let values = encoded.iter().map(|bytes| bytes.map(Numeric::decode));
     Ok(match *plain_type {
         DataType::Decimal128(precision, scale) => {
-            let decimals = values.map(|value| value.map(|value| value.to_decimal(precision, scale)).transpose());
+            let decimals =
+                values.map(|value| value.map(|value| value.to_decimal(precision, scale)).transpose());
             Arc::new(decimals.collect::<Result<Decimal128Array>>()?.with_data_type(plain_type.clone()))
         }
         DataType::Decimal256(_, scale) => {
             let decimals = values.map(|value| value.map(|value| convert_to_i256(&value, scale)).transpose());
             Arc::new(decimals.collect::<Result<Decimal256Array>>()?.with_data_type(plain_type.clone()))
         }
-        _ => Arc::new(StringViewArray::from_iter(values.map(|value| value.map(|value| value.to_string()))).gc()),
+        _ => Arc::new(
+            StringViewArray::from_iter(values.map(|value| value.map(|value| value.to_string()))).gc(),
+        ),
     })
 }
 
@@ -101,18 +104,16 @@ pub fn convert_to_numerics(array: &dyn Array, numeric_type: &DataType) -> Result
             let bytes = array.as_primitive::<Decimal256Type>().value(row).to_le_bytes();
             Ok(Numeric::from_big(BigInt::from_signed_bytes_le(&bytes), scale.into()))
         },
-        _ => return convert_to_numerics(&cast(array, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))?, numeric_type),
+        _ => {
+            return convert_to_numerics(
+                &cast(array, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))?,
+                numeric_type,
+            );
+        }
     };
     let static_scale = get_static_scale(numeric_type);
-    let (mut builder, mut bytes) = (StringsBuilder::with_capacity(array.len()), Vec::new());
-    for row in 0..array.len() {
-        bytes.clear();
-        match static_scale {
-            _ if array.is_null(row) => {}
-            Some(scale) => read_value(row)?.round(scale).encode(&mut bytes)?,
-            None => read_value(row)?.encode(&mut bytes)?,
-        }
-        builder.push(&bytes);
-    }
-    Ok(Column { values: builder.finish(), nulls: array.nulls().cloned() }.into_array(numeric_type))
+    let pad_value = |value: Numeric| static_scale.map(|scale| value.round(scale)).unwrap_or(value);
+    let values =
+        (0..array.len()).map(|row| array.is_valid(row).then(|| read_value(row).map(pad_value)).transpose());
+    build_numeric_array(values, numeric_type)
 }

@@ -13,7 +13,7 @@ use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, Inte
 use plimsoll_protocol::expr::is_numeric_type;
 
 use crate::simd::SINGLE_BITS;
-use crate::{NUMERIC_SCALE_BYTES, unwrap_numeric_array, vectorize, wrap_numeric_array};
+use crate::{build_numeric_keys, unwrap_numeric_array, vectorize, wrap_numeric_array};
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
@@ -216,8 +216,7 @@ impl Column {
     pub fn from_comparison_keys(array: &dyn Array) -> Option<Self> {
         const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
         if is_numeric_type(array.data_type()) {
-            let keys = Strings::try_from_array(array)?.remove_suffixes(NUMERIC_SCALE_BYTES);
-            return Some(Self { values: Values::Strings(keys), ..Self::from_array(array) });
+            return Some(Self::from_array(&build_numeric_keys(array)));
         }
         let lengths = array.as_primitive_opt::<IntervalMonthDayNanoType>()?.values().iter().map(|interval| {
             (i128::from(interval.months) * 30 + i128::from(interval.days)) * NANOSECONDS_PER_DAY
@@ -345,19 +344,6 @@ impl Strings {
             DataType::BinaryView => Some(Self(array.as_binary_view().clone())),
             other => is_numeric_type(other).then(|| Self(unwrap_numeric_array(array))),
         }
-    }
-
-    /// Removes the last `byte_count` bytes of each string. The result shares the data buffers.
-    fn remove_suffixes(&self, byte_count: usize) -> Self {
-        let views = self.get_views().iter().enumerate().map(|(row, &view)| {
-            let length = (view as u32 as usize).saturating_sub(byte_count);
-            match view as u32 as usize <= MAX_INLINE_LENGTH {
-                true => length as u128 | view & INLINE_MASKS[length] << 32,
-                false => make_view(&self.get_bytes(row)[..length], (view >> 64) as u32, (view >> 96) as u32),
-            }
-        });
-        // SAFETY: each view holds a prefix of a valid view's string, inline with zero padding or at that string's offset.
-        Self(unsafe { BinaryViewArray::new_unchecked(views.collect(), self.get_data_buffers().to_vec(), None) })
     }
 
     /// Returns a copy of a string array if its buffers are much larger than its content.

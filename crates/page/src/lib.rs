@@ -36,7 +36,7 @@ pub use filter::RowFilter;
 pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
-pub use numeric::{NUMERIC_SCALE_BYTES, unwrap_numeric_array, wrap_numeric_array};
+pub use numeric::{NUMERIC_SCALE_BYTES, build_numeric_keys, unwrap_numeric_array, wrap_numeric_array};
 pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};
 pub use simd::prefetch;
 pub use simd::prefetch_for_write;

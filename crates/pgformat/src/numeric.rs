@@ -27,8 +27,10 @@ pub(crate) fn write_binary_numeric(output: &mut Vec<u8>, value: &Numeric) {
     };
     // Least significant first, and padded on the right to align the decimal point.
     let fraction_digit_count = (scale as usize).div_ceil(4);
-    let decimals = [vec![0; 4 * fraction_digit_count - scale as usize], unscaled.magnitude().to_radix_le(10)].concat();
-    let join_decimals = |chunk: &[u8]| chunk.iter().rfold(0, |digit, &decimal| 10 * digit + u16::from(decimal));
+    let decimals =
+        [vec![0; 4 * fraction_digit_count - scale as usize], unscaled.magnitude().to_radix_le(10)].concat();
+    let join_decimals =
+        |chunk: &[u8]| chunk.iter().rfold(0, |digit, &decimal| 10 * digit + u16::from(decimal));
     let digits = Vec::from_iter(decimals.chunks(4).map(join_decimals));
     write_digits(output, &digits, fraction_digit_count, value.is_negative(), scale as u32);
 }
@@ -50,9 +52,16 @@ pub(crate) fn write_binary_decimal(output: &mut Vec<u8>, value: i128, scale: u32
 
 /// `digits` start with the least significant, and the first `fraction_digit_count` of them follow the point.
 #[inline]
-fn write_digits(output: &mut Vec<u8>, digits: &[u16], fraction_digit_count: usize, is_negative: bool, scale: u32) {
+fn write_digits(
+    output: &mut Vec<u8>,
+    digits: &[u16],
+    fraction_digit_count: usize,
+    is_negative: bool,
+    scale: u32,
+) {
     let significant = &digits[digits.iter().take_while(|&&digit| digit == 0).count()..];
-    let weight = if significant.is_empty() { 0 } else { digits.len() as i16 - 1 - fraction_digit_count as i16 };
+    let weight =
+        if significant.is_empty() { 0 } else { digits.len() as i16 - 1 - fraction_digit_count as i16 };
     let sign = if is_negative { NUMERIC_NEGATIVE } else { 0 };
     let header = [significant.len() as u16, weight as u16, sign, scale as u16];
     for word in header.iter().chain(significant.iter().rev()) {

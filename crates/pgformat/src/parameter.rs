@@ -182,10 +182,7 @@ fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {
         return Some(());
     }
     let max_length = MAX_IMPLIED_ZEROS + 4 * digits.len() as i32;
-    if sign & !NUMERIC_NEGATIVE != 0
-        || weight * 4 > max_length
-        || !(0..=max_length).contains(&scale)
-    {
+    if sign & !NUMERIC_NEGATIVE != 0 || weight * 4 > max_length || !(0..=max_length).contains(&scale) {
         return None;
     }
     let get_digit = |exponent: i32| {

@@ -335,6 +335,11 @@ fn format_expr(expr: &Expr, names: &[String]) -> String {
         Expr::Column(position) => return names[*position].clone(),
         Expr::Literal(Scalar::Null, _) => return "NULL".into(),
         Expr::Literal(Scalar::Text(text), _) => return format!("'{}'", text.escape_debug()),
+        Expr::Literal(Scalar::Binary(bytes), data_type)
+            if plimsoll_protocol::expr::is_numeric_type(data_type) =>
+        {
+            return plimsoll_expr::Numeric::decode(bytes).to_string();
+        }
         Expr::Literal(value, data_type) => {
             let array = plimsoll_expr::build_array(std::slice::from_ref(value), data_type).ok();
             let text = array.and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());

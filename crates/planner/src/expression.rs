@@ -112,13 +112,17 @@ pub fn has_identical_equals(data_type: &DataType) -> bool {
 
 /// Whether joins and groupings, which compare bits, would tell equal values apart, such as 1.0 and 1.00, or 1 day and 24 hours.
 pub fn needs_equality_key(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Interval(_)) || is_numeric_type(data_type) && get_static_scale(data_type).is_none()
+    matches!(data_type, DataType::Interval(_))
+        || is_numeric_type(data_type) && get_static_scale(data_type).is_none()
 }
 
 /// Returns the operands of an equality as the keys of a hash join, if they have a common type.
 pub fn build_join_keys(operands: [&Expr; 2], types: &[DataType]) -> Option<[Expr; 2]> {
-    let data_type = plimsoll_expr::get_common_type(&operands[0].get_type(types), &operands[1].get_type(types))?;
-    Some(operands.map(|operand| plimsoll_expr::build_equality_key(build_cast(operand.clone(), &data_type, types), types)))
+    let data_type =
+        plimsoll_expr::get_common_type(&operands[0].get_type(types), &operands[1].get_type(types))?;
+    Some(operands.map(|operand| {
+        plimsoll_expr::build_equality_key(build_cast(operand.clone(), &data_type, types), types)
+    }))
 }
 
 /// Returns a value that is equal only for identical values of `expr`, and that grouping and `min` do not normalize.

@@ -16,7 +16,9 @@ use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_table::Table;
 
-use crate::expression::{build_conjunction, collect_columns, encode_identity, needs_equality_key, resolve_columns};
+use crate::expression::{
+    build_conjunction, collect_columns, encode_identity, needs_equality_key, resolve_columns,
+};
 
 define_id! {
     /// An index into [`Query::types`].
@@ -112,7 +114,8 @@ impl ColumnTypes {
         keys: ColumnSet,
         mut aggregates: Vec<(ColumnId, Aggregate)>,
     ) {
-        let (representatives, mut keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(|&key| needs_equality_key(&self[key]));
+        let (representatives, mut keys): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|&key| needs_equality_key(&self[key]));
         for output in representatives {
             let input = self.copy_column(output);
             relation.visit_mut(&mut |relation| relation.operator.rename_columns(&[(output, input)].into()));

@@ -362,7 +362,9 @@ impl<Column: ColumnReference> Aggregate<Column> {
             (AggregateFunction::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (AggregateFunction::Sum, _) => DataType::Decimal128(38, 0),
             (AggregateFunction::ExactFloatSum, _) => DataType::BinaryView,
-            (AggregateFunction::NumericSum | AggregateFunction::Min | AggregateFunction::Max, _) => input_type.clone(),
+            (AggregateFunction::NumericSum | AggregateFunction::Min | AggregateFunction::Max, _) => {
+                input_type.clone()
+            }
         }
     }
 }

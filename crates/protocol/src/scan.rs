@@ -29,6 +29,10 @@ pub struct ScanColumn {
     pub data_type: DataType,
 }
 
+/// Followed by a column's name, the key of a Parquet footer's property which says that the column's strings are `numeric`s.
+/// Its value is their static scale, or empty.
+pub const NUMERIC_PROPERTY_PREFIX: &str = "plimsoll.numeric.";
+
 /// Consecutive row groups of a table. A split describes their column chunks, so a worker reads no footer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Split {

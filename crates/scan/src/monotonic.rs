@@ -76,12 +76,17 @@ fn widen_bound(bound: Scalar, data_type: &DataType, margin: &Margin, direction: 
     }
 }
 
+/// The fewest significant digits of a `numeric` quotient.
+const MIN_QUOTIENT_DIGITS: i32 = 16;
+
 /// Returns `None` unless `call` is monotonic in its argument at `index`.
 fn find_margin(call: &Expr, index: usize, types: &[DataType]) -> Option<Margin> {
     use Function::{Add, Cast, Divide, Multiply, Named, Negate, Subtract};
     let Expr::Call { function, arguments, data_type } = call else { return None };
     let operand_type = &arguments[index].get_type(types);
     let is_exact = |data_type| get_exact_digits(data_type).is_some();
+    let has_exact_arguments =
+        arguments.iter().all(|argument| get_exact_digits(&argument.get_type(types)).is_some());
     let is_instant = |data_type: &DataType| matches!(data_type, Date32 | Timestamp(..));
     let get_text = |index: usize| match arguments.get(index)? {
         Expr::Literal(Scalar::Text(text), _) => Some(text.as_str()),
@@ -99,8 +104,13 @@ fn find_margin(call: &Expr, index: usize, types: &[DataType]) -> Option<Margin> 
             }
             _ => is_instant(data_type) || is_exact(data_type),
         },
-        Add | Subtract | Multiply | Negate => is_exact(operand_type) && is_exact(data_type),
-        Divide => index == 0 && is_exact(operand_type) && is_exact(data_type),
+        Add | Subtract | Multiply | Negate => has_exact_arguments,
+        // The scale of a quotient varies with its magnitude, which can reorder those of dividends with more digits.
+        Divide if !data_type.is_integer() => {
+            let has_few_digits = |(digits, scale): (i32, i8)| digits + i32::from(scale) < MIN_QUOTIENT_DIGITS;
+            index == 0 && has_exact_arguments && get_exact_digits(operand_type).is_some_and(has_few_digits)
+        }
+        Divide => index == 0 && has_exact_arguments,
         Named(name) => match (name.as_str(), index, operand_type) {
             ("floor" | "ceil" | "round" | "trunc" | "rescale_saturating", 0, _) => is_exact(operand_type),
             ("to_timestamp", 0, DataType::Float64) => true,

@@ -7,8 +7,9 @@ use std::cmp::Ordering;
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::{build_array, get_scalar, is_deterministic};
+use plimsoll_page::NUMERIC_SCALE_BYTES;
 use plimsoll_protocol::error;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Expr, Function, Scalar, is_numeric_type};
 use plimsoll_protocol::preemption::run_with_check;
 
 use crate::conjunct::Conjunct;
@@ -49,6 +50,14 @@ impl Domain {
             ValueSet::Between(min, max) if min == max && !self.may_be_null => Some(min),
             _ => None,
         }
+    }
+
+    /// Reduces the bounds of a per-value `numeric` to their keys, which compare as the numbers do.
+    fn remove_scales(mut self) -> Self {
+        if let ValueSet::Between(Scalar::Binary(min), Scalar::Binary(max)) = &mut self.values {
+            [min, max].into_iter().for_each(|bound| bound.truncate(bound.len() - NUMERIC_SCALE_BYTES));
+        }
+        self
     }
 
     /// Converts the bounds, if the conversion is the same in SQL and in Arrow and keeps the order of values.
@@ -173,16 +182,21 @@ impl Pruner<'_> {
 
     /// Bounds the disjunction of the comparisons of `value` with each of `items`.
     fn bound_comparisons(&self, value: &Expr, items: &[Expr], holds: fn(Ordering) -> bool) -> Outcomes {
-        let (domain, data_type) = (self.bound_value(value), value.get_type(self.types));
-        let compare_item = |item: &Expr| {
-            let has_one_unit = match (&data_type, &item.get_type(self.types)) {
+        let data_type = value.get_type(self.types);
+        let bound_operand = |operand| match self.bound_value(operand) {
+            domain if is_numeric_type(&data_type) => domain.remove_scales(),
+            domain => domain,
+        };
+        let domain = bound_operand(value);
+        let compare_item = |item| {
+            let has_one_unit = match (&data_type, &Expr::get_type(item, self.types)) {
                 (DataType::Decimal128(_, left_scale), DataType::Decimal128(_, right_scale)) => {
                     left_scale == right_scale
                 }
                 (left, right) => left == right || left.is_integer() && right.is_integer(),
             };
             if has_one_unit {
-                compare_domains(&domain, &self.bound_value(item), holds)
+                compare_domains(&domain, &bound_operand(item), holds)
             } else {
                 Outcomes::UNKNOWN
             }

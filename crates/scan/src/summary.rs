@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Scalar, build_numeric_type, build_scaled_numeric_type};
 use plimsoll_protocol::scan::{
-    BlockChecksums, ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, PhysicalType,
+    BlockChecksums, ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, NUMERIC_PROPERTY_PREFIX,
+    PhysicalType,
 };
 use plimsoll_protocol::{Result, bail, error};
 
@@ -168,6 +169,8 @@ pub fn summarize_file(
     }
     let writer = Writer::identify(metadata, is_managed);
     let duration_units = HashMap::<_, _>::from_iter(list_duration_units(metadata).unwrap_or_default());
+    let numeric_types =
+        HashMap::<_, _>::from_iter(metadata.properties.iter().filter_map(parse_numeric_property));
     let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
     for (element, leaf) in fields {
         let format = match row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]))
@@ -175,6 +178,15 @@ pub fn summarize_file(
             Some(description) => Err(description.into()),
             None => describe_column(element, &writer),
         };
+        let format = format.map(|format| match numeric_types.get(element.name) {
+            Some(numeric_type)
+                if (format.physical_type, &format.stored_type)
+                    == (PhysicalType::ByteArray, &DataType::Utf8View) =>
+            {
+                ColumnFormat { stored_type: numeric_type.clone(), ..format }
+            }
+            _ => format,
+        });
         let is_integer = format.as_ref().is_ok_and(|format| format.stored_type == DataType::Int64);
         let duration_unit = duration_units.get(element.name).copied().filter(|_| is_integer);
         let stated_values = format.as_ref().ok().and_then(|format| {
@@ -239,6 +251,13 @@ fn extend_chunks(row_groups: &mut [RowGroupSummary], data_end: u64) {
         range.end = next_start.clamp(range.end, range.end + MAX_HEADER_BYTES);
         next_start = range.start;
     }
+}
+
+/// Returns the name and the type of the column, if the property marks one as `numeric`.
+fn parse_numeric_property<'a>(&(key, value): &(&'a [u8], &[u8])) -> Option<(&'a str, DataType)> {
+    let name = str::from_utf8(key).ok()?.strip_prefix(NUMERIC_PROPERTY_PREFIX)?;
+    let scale = str::from_utf8(value).ok()?.parse::<u16>();
+    Some((name, scale.map_or_else(|_| build_numeric_type(), |scale| build_scaled_numeric_type(scale.into()))))
 }
 
 fn parse_variable_scale(&(key, value): &(&[u8], &[u8])) -> Option<(String, String)> {

@@ -6,7 +6,8 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
 use arrow::util::display::array_value_to_string;
 pub use plimsoll_expr::{get_engine_type, get_exact_digits};
-use plimsoll_expr::{get_scalar, get_type_name};
+use plimsoll_expr::{convert_from_numerics, convert_to_numerics, get_scalar, get_type_name, is_exact_number};
+use plimsoll_protocol::expr::{build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
@@ -168,21 +169,33 @@ pub fn widen_types(left: &DataType, right: &DataType) -> Option<DataType> {
         (Int32, Float32) => Some(Float64),
         _ => (narrow == wide).then(|| wide.clone()),
     };
-    widen_ordered(left, right).or_else(|| widen_ordered(right, left)).or_else(|| {
-        let (left, right) = (get_exact_digits(left)?, get_exact_digits(right)?);
-        let scale = left.1.max(right.1);
-        let precision = (left.0.max(right.0) + i32::from(scale)) as u8;
-        (precision <= DECIMAL128_MAX_PRECISION).then_some(Decimal128(precision, scale))
+    (widen_ordered(left, right).or_else(|| widen_ordered(right, left))).or_else(|| {
+        (is_exact_number(left) && is_exact_number(right)).then(|| widen_exact_types([left, right]))
     })
+}
+
+fn widen_exact_types(types: [&DataType; 2]) -> DataType {
+    let [Some(left_scale), Some(right_scale)] = types.map(get_static_scale) else {
+        return build_numeric_type();
+    };
+    let scale = left_scale.max(right_scale);
+    match types.map(get_exact_digits) {
+        [Some(left), Some(right)]
+            if let precision @ ..=DECIMAL128_MAX_PRECISION = (left.0.max(right.0) + scale) as u8 =>
+        {
+            DataType::Decimal128(precision, scale as i8)
+        }
+        _ => build_scaled_numeric_type(scale),
+    }
 }
 
 /// Returns whether each value of a stored column converts to `table_type` exactly, or else fails the query.
 pub fn is_convertible(format: &ColumnFormat, table_type: &DataType) -> bool {
     let Ok(stored_type) = get_engine_type(&format.stored_type) else { return false };
-    let digits = get_exact_digits(&stored_type).zip(get_exact_digits(table_type));
+    let scales = get_static_scale(&stored_type).zip(get_static_scale(table_type));
     widen_types(&stored_type, table_type).as_ref() == Some(table_type)
         || may_round(&stored_type, table_type)
-        || digits.is_some_and(|(stored, table)| stored.1 <= table.1)
+        || scales.is_some_and(|(stored, table)| stored <= table)
         || (&stored_type, table_type) == (&DataType::Utf8View, &DataType::BinaryView)
         // INT96 does not say whether it is an instant or a local time.
         || format.physical_type == PhysicalType::Int96 && matches!(table_type, DataType::Timestamp(..))
@@ -193,7 +206,7 @@ pub fn is_exact_declaration(format: &ColumnFormat, table_type: &DataType) -> boo
     use DataType::*;
     matches!(
         (&format.stored_type, table_type),
-        (Date32 | Time32(_) | Time64(_) | Timestamp(..) | Decimal256(..), Utf8View)
+        (Date32 | Time32(_) | Time64(_) | Timestamp(..) | Decimal256(..) | Struct(_), Utf8View)
             | (Time64(TimeUnit::Nanosecond) | Timestamp(TimeUnit::Nanosecond, _), Int64)
     )
 }
@@ -214,6 +227,12 @@ pub fn format_type(data_type: &DataType) -> String {
 pub fn convert_array(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
     if array.data_type() == data_type {
         return Ok(array);
+    }
+    if is_numeric_type(array.data_type()) {
+        return convert_array(convert_from_numerics(&array, &DataType::Utf8View)?, data_type);
+    }
+    if is_numeric_type(data_type) {
+        return convert_to_numerics(&array, data_type);
     }
     let cast = |array: &ArrayRef, target_type| {
         cast_with_options(array, target_type, &CastOptions { safe: false, ..CastOptions::default() }).map_err(

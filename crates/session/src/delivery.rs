@@ -13,7 +13,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use plimsoll_budget::{Cached, Charge, Pool};
+use plimsoll_expr::Numeric;
+use plimsoll_page::unwrap_numeric_array;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Error, Result, error};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
@@ -213,7 +216,13 @@ fn count_string_bytes(batch: &RecordBatch) -> usize {
         let text_views = column.as_string_view_opt().map(|strings| strings.views());
         text_views.or(column.as_binary_view_opt().map(|strings| strings.views()))
     });
-    views.flatten().map(|&view| view as u32 as usize).sum()
+    let numerics = batch.columns().iter().filter(|column| is_numeric_type(column.data_type()));
+    let digit_counts = numerics.map(|column| {
+        let count_digits =
+            |bytes| Numeric::measure_encoded(bytes?).map(|(digits, scale)| (digits + scale) as usize);
+        unwrap_numeric_array(column).iter().filter_map(count_digits).sum()
+    });
+    views.flatten().map(|&view| view as u32 as usize).chain(digit_counts).sum()
 }
 
 /// Runs `work` until it would wait, and then as a task, so that it releases what it holds even if nobody polls it.

@@ -67,7 +67,7 @@ impl Execution<'_> {
             Some(_) => Ok(()),
         };
         let query = self.bind_query(query).await?;
-        let (rows, variable_scales) = if let Some(query_id) = query.whole_result_id {
+        let (mut rows, variable_scales) = if let Some(query_id) = query.whole_result_id {
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
@@ -86,6 +86,9 @@ impl Execution<'_> {
             (rows, list_variable_scales(&plan, &names))
         };
         self.handle.begin_span(SpanKind::Delivery);
+        if format.is_none() {
+            rows.choose_decimal_types().await?;
+        }
         let time_zone = self.session.get_settings().get_time_zone();
         let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;

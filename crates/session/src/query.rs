@@ -23,6 +23,7 @@ use crate::local::LOCAL_SHAPE;
 use crate::maintenance::ListedState;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
+use crate::rows::has_numeric_column;
 use crate::saved_result::attach_variable_scales;
 use crate::timeline::format_timeline;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
@@ -188,7 +189,8 @@ impl Execution<'_> {
                     Some(bound) => self.resolver.plan_query(*bound).await?,
                     None => self.plan_logically(query).await?,
                 };
-                let rows = if self.session.omits_saved_rows {
+                // The values of a `numeric` decide its type in Arrow.
+                let rows = if self.session.omits_saved_rows && !has_numeric_column(plan.schema().as_arrow()) {
                     let manifest = self.run_plan(&plan, self.build_client_spec()).await?.manifest;
                     RowStream::from_batches(manifest.schema.clone(), Vec::new())
                 } else {

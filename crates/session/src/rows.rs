@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_budget::{Account, Charge};
+use plimsoll_expr::{NumericExtent, convert_from_numerics};
 use plimsoll_pgformat::convert_to_text;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_store::{Manifest, ResultReader, decode_inline_result};
 
 use crate::Service;
@@ -65,6 +67,10 @@ impl RowSource {
 
 fn count_rows(batches: &[RecordBatch]) -> u64 {
     batches.iter().map(|batch| batch.num_rows() as u64).sum()
+}
+
+pub(crate) fn has_numeric_column(schema: &Schema) -> bool {
+    schema.fields().iter().any(|field| is_numeric_type(field.data_type()))
 }
 
 impl RowStream {
@@ -131,8 +137,41 @@ impl RowStream {
         self.delivery_guard.take_if(|_| self.remaining_rows.is_empty())
     }
 
+    /// Gives each per-value `numeric` in `schema` the decimal type that holds all its values exactly, if there is one.
+    pub async fn choose_decimal_types(&mut self) -> Result<()> {
+        if !has_numeric_column(&self.schema) {
+            return Ok(());
+        }
+        let (fields, mut rows) = (self.schema.fields(), self.remaining_rows.clone());
+        let mut extents = Vec::from_iter(
+            fields.iter().map(|field| is_numeric_type(field.data_type()).then(NumericExtent::default)),
+        );
+        while !rows.is_empty() {
+            let (batches, _part) = self.source.read_rows(rows.clone()).await?;
+            rows.start += count_rows(&batches);
+            self.source.prefetch_row(rows.start);
+            for batch in batches {
+                for (extent, column) in extents.iter_mut().zip(batch.columns()) {
+                    *extent = extent.map(|extent| extent.include_array(column));
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        let fields = fields.iter().zip(extents).map(|(field, extent)| {
+            match extent
+                .map(|extent| extent.choose_plain_type(field.data_type()))
+                .filter(DataType::is_decimal)
+            {
+                Some(decimal_type) => Arc::new(field.as_ref().clone().with_data_type(decimal_type)),
+                None => field.clone(),
+            }
+        });
+        self.schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+        Ok(())
+    }
+
     /// The stream holds a part between batches, so its consumer must not wait for a client.
-    /// A column whose type in `schema` is text is converted to that.
+    /// A column whose type in `schema` is text, or a `numeric` whose type there is a decimal, is converted to that.
     pub(crate) fn into_batches(self) -> BoxStream<'static, Result<RecordBatch>> {
         let read_part = async |mut rows: Self| {
             if rows.remaining_rows.is_empty() {
@@ -145,10 +184,10 @@ impl RowStream {
             let apply_schema = move |batch: RecordBatch| {
                 let _part = &part;
                 let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-                    match field.data_type() == &DataType::Utf8View && column.data_type() != field.data_type()
-                    {
-                        true => convert_to_text(column),
-                        false => Ok(column.clone()),
+                    match (column.data_type(), field.data_type()) {
+                        (source, target) if source == target => Ok(column.clone()),
+                        (_, DataType::Utf8View) => convert_to_text(column),
+                        (_, decimal_type) => convert_from_numerics(column, decimal_type),
                     }
                 });
                 Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)

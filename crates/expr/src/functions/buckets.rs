@@ -5,15 +5,19 @@ use arrow::datatypes::DataType;
 use plimsoll_page::{Column, StringsBuilder, match_physical_type};
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Bytes, FirstArgument, Float, Integer, Text};
-use super::{Overload, define_integer, define_vectorized};
+use super::Type::{Bigint, Bytes, FirstArgument, Float, Integer, Numeric, Text};
+use super::{Overload, define_decimal, define_integer, define_vectorized};
 use crate::element::Halves;
 use crate::kernels::comparison::get_float_key;
 use crate::operand::Call;
+use crate::types::{MAX_PRECISION, get_scale};
+use crate::values::decimal::Decimal;
 
 const MAX_LEVEL: i32 = 127;
 /// The bytes of a string that decide its bucket. Digits give 1,000 buckets.
 const HEAD_BYTES: usize = 3;
+/// The leading bits of an encoded `numeric` that tell about as much as the sign and exponent of a float.
+const NUMERIC_EXPONENT_BITS: u32 = 16;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("get_bucket", &[Integer, Float, FirstArgument], Bigint, compute_buckets)
@@ -21,6 +25,13 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("get_cell_level", &[FirstArgument, FirstArgument], Integer, compute_levels)
         .mark_infallible(),
     define_vectorized("get_cell", &[Integer, FirstArgument, Bigint], Bigint, compute_cells).mark_infallible(),
+    // Rounds to the result's scale, and saturates. The result never decreases as the value increases.
+    define_decimal("approximate_numeric", &[Numeric], |row| {
+        let (value, scale) = (row.get_numeric(0), get_scale(row.result_type));
+        let limit = i128::from(value.get_sign()) * (10i128.pow(MAX_PRECISION.into()) - 1);
+        Ok(Decimal::new(value.round(scale.into()).to_small().map_or(limit, |(unscaled, _)| unscaled), scale))
+    })
+    .mark_infallible(),
     define_integer("measure_common_prefix", &[Text, Text], |row| {
         Ok(row.get_bytes(0).iter().zip(row.get_bytes(1)).take_while(|(left, right)| left == right).count()
             as i64)
@@ -31,17 +42,22 @@ pub(super) const OVERLOADS: &[Overload] = &[
 
 /// Maps the stored values of the third argument to integers that never decrease as the values increase. The
 /// constants before it are a bit count and an origin: a bucket is that many leading mantissa bits, and the
-/// exponent, of the distance from the origin. That of a string is its leading bytes.
+/// exponent, of the distance from the origin. That of a string or a per-value `numeric` is its leading bits.
 fn compute_buckets(call: &Call) -> Result<ArrayRef> {
-    let shift = f64::MANTISSA_DIGITS - 1 - call.arguments[0].get_values::<u32>()[0];
+    let bit_count = call.arguments[0].get_values::<u32>()[0];
+    let shift = f64::MANTISSA_DIGITS - 1 - bit_count;
+    let map_leading_bits = |count: u32| {
+        call.map_total(|view: Halves| i64::from(((view.low >> 32) as u32).swap_bytes() >> (32 - count)))
+    };
     let origin = call.arguments[1].get_values::<f64>()[0];
     let get_bucket = |value: f64| get_float_key(value - origin) >> shift;
     match call.arguments[2].get_type() {
         DataType::Float32 => call.map_total(|value: f32| get_bucket(value.into())),
         DataType::Float64 => call.map_total(get_bucket),
+        DataType::Struct(_) => map_leading_bits(NUMERIC_EXPONENT_BITS + bit_count),
         other => match_physical_type!(other,
             Native => call.map_total(|value: Native| get_bucket(value as f64)),
-            _ => call.map_total(|view: Halves| i64::from(((view.low >> 32) as u32).swap_bytes() >> (32 - 8 * HEAD_BYTES))),
+            _ => map_leading_bits(8 * HEAD_BYTES as u32),
         ),
     }
 }

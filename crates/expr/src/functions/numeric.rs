@@ -1,8 +1,9 @@
 //! Functions of `numeric`.
 
+use plimsoll_page::build_numeric_keys;
+
 use super::Type::{Bytes, Integer, Numeric};
 use super::{Overload, define_numeric, define_vectorized};
-use crate::kernels::numeric::build_numeric_keys;
 use crate::values::numeric;
 
 pub(super) const OVERLOADS: &[Overload] =

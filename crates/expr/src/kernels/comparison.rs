@@ -7,12 +7,12 @@ use arrow::array::{ArrayRef, BooleanArray, Datum};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use plimsoll_page::build_numeric_keys;
 use plimsoll_page::{MAX_INLINE_LENGTH, Strings, vectorize};
 use plimsoll_protocol::expr::{Function, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::bits::{pack_bits, retain_rows};
-use super::numeric::build_numeric_keys;
 use crate::element::{Halves, Word, match_width};
 use crate::operand::{Call, Kernel, Operand};
 use crate::text_writer::TextBudget;

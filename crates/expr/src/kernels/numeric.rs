@@ -1,10 +1,8 @@
 //! Kernels for per-value `numeric`s. A row whose operands and result are small needs no [`Numeric`].
 
-use std::sync::Arc;
-
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::datatypes::DataType;
-use plimsoll_page::{MAX_INLINE_LENGTH, NUMERIC_SCALE_BYTES, unwrap_numeric_array, wrap_numeric_array};
+use plimsoll_page::{unwrap_numeric_array, wrap_numeric_array};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, get_static_scale, is_numeric_type};
 
@@ -127,17 +125,4 @@ pub(crate) fn cast_to_numeric(call: &Call) -> Result<ArrayRef> {
         }
         None => map_numerics(call, |[value]| Some(value), &|[value]| Ok(value)),
     }
-}
-
-/// Returns each value of `array` without its scale. The result shares the data buffers.
-pub(crate) fn build_numeric_keys(array: &dyn Array) -> ArrayRef {
-    let (views, buffers, nulls) = unwrap_numeric_array(array).into_parts();
-    let remove_scale = |&view: &u128| match view as u32 as usize {
-        MAX_INLINE_LENGTH => (view & u128::MAX >> (8 * NUMERIC_SCALE_BYTES)) - NUMERIC_SCALE_BYTES as u128,
-        length if length > MAX_INLINE_LENGTH + NUMERIC_SCALE_BYTES => view - NUMERIC_SCALE_BYTES as u128,
-        _ => 0,
-    };
-    let views = views.iter().map(remove_scale).collect();
-    // SAFETY: each view is empty, or is a prefix of a valid one. It is inline, and padded with zeros, exactly if that was.
-    Arc::new(unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) })
 }

@@ -171,9 +171,8 @@ impl GroupTable {
             .filter(|data_type| Strings::is_string_type(data_type))
             .count();
         let key_bytes = self.codec.bound_string_bytes();
-        let row_bytes = fixed_bytes
-            + key_bytes.min(MAX_UNMEASURED_KEY_BYTES)
-            + state_string_count * MAX_SMALL_SUM_BYTES;
+        let row_bytes =
+            fixed_bytes + key_bytes.min(MAX_UNMEASURED_KEY_BYTES) + state_string_count * MAX_SMALL_SUM_BYTES;
         let may_exceed_batch = key_bytes > MAX_UNMEASURED_KEY_BYTES
             || self.accumulators.iter().any(|accumulator| accumulator.get_heap_bytes() > 0);
         let max_count = (MAX_BATCH_BYTES / row_bytes.max(1))

@@ -41,7 +41,8 @@ struct Candidate {
 
 #[inline]
 fn compare_with_candidate(ranks: &Ranks, row: usize, other: &Candidate) -> Ordering {
-    let compare = |index: usize| compare_values(&ranks[index].values, row, &other.ranks[index].values, other.row);
+    let compare =
+        |index: usize| compare_values(&ranks[index].values, row, &other.ranks[index].values, other.row);
     compare(0).then_with(|| compare(1))
 }
 
@@ -55,7 +56,8 @@ pub(super) struct Scanner {
 
 impl Scanner {
     pub fn new(column: usize, preferred: Ordering) -> Self {
-        let convert: fn(&dyn Array) -> _ = |array| Rc::new([normalize_array(array), Column::from_array(array)]);
+        let convert: fn(&dyn Array) -> _ =
+            |array| Rc::new([normalize_array(array), Column::from_array(array)]);
         Self { reader: ColumnReader::new(column, convert), preferred, best: None }
     }
 
@@ -180,8 +182,7 @@ fn choose_better<'a>(
 ) -> Option<&'a Candidate> {
     match (left, right) {
         (Some(left), Some(right)) => {
-            let is_left =
-                compare_with_candidate(&left.ranks, left.row, right) == preferred;
+            let is_left = compare_with_candidate(&left.ranks, left.row, right) == preferred;
             Some(if is_left { left } else { right })
         }
         _ => left.or(right),

@@ -304,9 +304,10 @@ fn get_result_bytes(function: &WindowFunction) -> usize {
             aggregate: Aggregate { function: AggregateFunction::ExactFloatSum, .. },
             ..
         } => ExactSum::MAX_HEAP_BYTES + size_of::<u128>(),
-        WindowFunction::Aggregate { aggregate: Aggregate { function: AggregateFunction::NumericSum, .. }, .. } => {
-            Numeric::MAX_ENCODED_BYTES + size_of::<u128>()
-        }
+        WindowFunction::Aggregate {
+            aggregate: Aggregate { function: AggregateFunction::NumericSum, .. },
+            ..
+        } => Numeric::MAX_ENCODED_BYTES + size_of::<u128>(),
         _ => size_of::<usize>() + size_of::<u128>(),
     }
 }

@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Decimal128Builder, Int64Array, NullBufferBuilder};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewBuilder, Decimal128Builder, Int64Array, NullBufferBuilder,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type, i256};
 use plimsoll_expr::{ExactSum, Numeric};
@@ -47,7 +49,8 @@ impl Total {
             Ordering::Equal => self.max_scale_count += sign,
             Ordering::Less => {}
         }
-        self.numeric_sum = if sign > 0 { self.numeric_sum.add(value) } else { self.numeric_sum.subtract(value) };
+        self.numeric_sum =
+            if sign > 0 { self.numeric_sum.add(value) } else { self.numeric_sum.subtract(value) };
     }
 
     /// Whether `numeric_sum` has the scale of terms that have all left the frame.
@@ -118,7 +121,9 @@ impl SlidingTotal {
         loader: &mut Loader,
     ) -> Result<ArrayRef> {
         let add = |total: &mut Total, column: &Column, row: usize, sign: i64| {
-            let Values::Strings(terms) = &column.values else { panic!("NumericSum needs a per-value numeric") };
+            let Values::Strings(terms) = &column.values else {
+                panic!("NumericSum needs a per-value numeric")
+            };
             total.add_numeric(&Numeric::decode(terms.get_bytes(row)), sign);
         };
         let (mut sums, mut bytes) = (StringsBuilder::with_capacity(frames.len()), Vec::new());

@@ -62,9 +62,11 @@ impl Distributor<'_> {
     ) -> Fragment {
         let (mut operands, mut nulls_match, mut residual) = ([vec![], vec![]], vec![], vec![]);
         for condition in conditions {
-            match split_key(condition, &|column| inputs[0].layout.find_position(column).is_some())
-                .and_then(|(left, right, nulls_match)| Some((build_join_keys([left, right], &self.types)?, nulls_match)))
-            {
+            match split_key(condition, &|column| inputs[0].layout.find_position(column).is_some()).and_then(
+                |(left, right, nulls_match)| {
+                    Some((build_join_keys([left, right], &self.types)?, nulls_match))
+                },
+            ) {
                 Some((pair, is_null_matched)) => {
                     operands.iter_mut().zip(pair).for_each(|(operands, operand)| operands.push(operand));
                     nulls_match.push(is_null_matched);

@@ -24,11 +24,12 @@ fn is_uuid(format: &ColumnFormat) -> bool {
     format.stored_type == DataType::Utf8View && format.physical_type != PhysicalType::ByteArray
 }
 
-/// If stored values are formatted as text, returns the size of a view, its characters and their spare capacity.
+/// If stored values are formatted as text or as per-value `numeric`s, returns the size of a view, its bytes and their spare capacity.
 pub fn get_formatted_bytes(format: &ColumnFormat, data_type: &DataType) -> Option<usize> {
     match (&format.stored_type, data_type) {
         _ if is_uuid(format) => Some(64),
-        (DataType::Decimal256(..), DataType::Utf8View) => Some(192),
+        (DataType::Decimal256(..), DataType::Utf8View | DataType::Struct(_)) => Some(192),
+        (_, DataType::Struct(_)) => Some(64),
         (stored_type, DataType::Utf8View) if stored_type.is_temporal() => Some(96),
         _ => None,
     }
@@ -108,6 +109,10 @@ fn interpret_bytes(array: BinaryViewArray, format: &ColumnFormat) -> Result<Arra
         DataType::Utf8View => {
             Arc::new(array.iter().map(|bytes| bytes.map(format_uuid)).collect::<StringViewArray>())
         }
+        // A per-value `numeric` is stored as its text.
+        DataType::Struct(_) => Arc::new(
+            array.to_string_view().map_err(|_| error!(InvalidData, "the text of a numeric is not UTF-8"))?,
+        ),
         DataType::Decimal128(..) => parse_decimals::<Decimal128Type>(&array, format, i256::to_i128)?,
         DataType::Decimal256(..) => parse_decimals::<Decimal256Type>(&array, format, Some)?,
         DataType::Float16 => {

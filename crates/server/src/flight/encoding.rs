@@ -10,6 +10,8 @@ use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use plimsoll_expr::{NumericExtent, convert_from_numerics};
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{Delivery, RowStream, Service};
 use prost::Message;
@@ -24,18 +26,30 @@ pub struct EncodedRows {
     pub delivery: Delivery,
 }
 
-/// Replaces the view types, which many Arrow libraries cannot read yet.
+/// Replaces the view types, which many Arrow libraries cannot read yet. A per-value `numeric` becomes text.
 pub fn convert_schema(schema: &Schema) -> SchemaRef {
     let fields = schema.fields().iter().map(|field| match field.data_type() {
         DataType::Utf8View => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
+        other if is_numeric_type(other) => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
         DataType::BinaryView => Arc::new(field.as_ref().clone().with_data_type(DataType::Binary)),
         _ => field.clone(),
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
+/// Like [`convert_schema`], for rows that do not exist yet. A per-value `numeric` has the type of an empty column.
+pub fn predict_schema(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        data_type if is_numeric_type(data_type) => Arc::new(
+            field.as_ref().clone().with_data_type(NumericExtent::default().choose_plain_type(data_type)),
+        ),
+        _ => field.clone(),
+    });
+    convert_schema(&Schema::new(fields.collect::<Vec<_>>()))
+}
+
 pub fn encode_schema(schema: &Schema) -> Result<Bytes> {
-    Ok(IpcMessage::try_from(SchemaAsIpc::new(&convert_schema(schema), &Default::default()))?.0)
+    Ok(IpcMessage::try_from(SchemaAsIpc::new(&predict_schema(schema), &Default::default()))?.0)
 }
 
 pub fn encode_rows(service: &Service, mut rows: RowStream) -> EncodedRows {
@@ -57,7 +71,11 @@ fn encode_frame(message: FlightData) -> Vec<u8> {
 
 fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
     let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(column, field)| cast(column, field.data_type())).collect::<Result<_, _>>()?;
+    let columns = columns.map(|(column, field)| match is_numeric_type(column.data_type()) {
+        true => Ok(cast(&convert_from_numerics(column, field.data_type())?, field.data_type())?),
+        false => Ok(cast(column, field.data_type())?),
+    });
+    let columns = columns.collect::<Result<_>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &options)?;
     // No column of a result is a dictionary.

@@ -9,7 +9,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::{CATALOG_NAME, RelationInfo, RelationPattern, Session, USER_SCHEMA};
 use plimsoll_store::Definition;
 
-use super::encoding::convert_schema;
+use super::encoding::predict_schema;
 
 const TABLE_TYPES: [&str; 2] = ["TABLE", "VIEW"];
 /// Each column's name and type, and whether it is nullable. No table has a key.
@@ -63,7 +63,7 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
             let appended =
                 relations.into_iter().try_for_each(|RelationInfo { name, definition, schema, .. }| {
                     let table_type = TABLE_TYPES[usize::from(matches!(definition, Definition::View { .. }))];
-                    let schema = convert_schema(schema.as_deref().unwrap_or(&Schema::empty()));
+                    let schema = predict_schema(schema.as_deref().unwrap_or(&Schema::empty()));
                     builder.append(CATALOG_NAME, USER_SCHEMA, name, table_type, &schema)
                 });
             appended.and_then(|()| builder.build())

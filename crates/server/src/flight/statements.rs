@@ -143,6 +143,19 @@ impl Handle {
         Ok((response, query_id))
     }
 
+    /// Like [`Self::execute`], and gives the `numeric` columns of any rows their decimal types.
+    async fn execute_for_arrow(
+        &self,
+        session: RequestSession,
+        interrupt: &Interrupt,
+    ) -> Result<(Response, Option<QueryId>)> {
+        let (mut response, query_id) = self.execute(session, interrupt.clone()).await?;
+        if let Response::Rows { rows, .. } = &mut response {
+            interrupt.run(rows.choose_decimal_types()).await?;
+        }
+        Ok((response, query_id))
+    }
+
     pub async fn build_flight_info(
         &self,
         service: &Service,
@@ -150,7 +163,7 @@ impl Handle {
     ) -> Result<FlightInfo> {
         session.0.omits_saved_rows = true;
         let interrupt = create_interrupt(&session.0);
-        let (response, query_id) = self.execute(session, interrupt).await?;
+        let (response, query_id) = self.execute_for_arrow(session, &interrupt).await?;
         let info = match (response, query_id) {
             (Response::Rows { rows, tag: None }, Some(query_id)) => build_ticket_info(
                 &rows.schema,
@@ -170,7 +183,7 @@ impl Handle {
     }
 
     pub async fn fetch_rows(&self, session: RequestSession, interrupt: &Interrupt) -> Result<RowStream> {
-        match self.execute(session, interrupt.clone()).await?.0 {
+        match self.execute_for_arrow(session, interrupt).await?.0 {
             Response::Rows { rows, .. } => Ok(rows),
             _ => bail!(InvalidArgument, "the ticket's statement returns no rows"),
         }

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
@@ -17,8 +17,11 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::SchemaDescPtr;
+use plimsoll_expr::convert_from_numerics;
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
+use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
+use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
 
@@ -34,6 +37,8 @@ const COLUMN_ENCODER_BYTES: usize = 2 << 20;
 const CHUNK_METADATA_BYTES: usize = 1280;
 /// An estimate of a column chunk in the footer, without its name.
 const ENCODED_CHUNK_BYTES: usize = 160;
+/// The text of this many `numeric`s takes at most 256 KB.
+const FORMATTED_ROW_COUNT: usize = 64;
 
 pub struct ParquetEncoder<W: Write> {
     file: TrackedWrite<W>,
@@ -80,16 +85,40 @@ fn build_properties(max_value_bytes: usize) -> Arc<WriterProperties> {
     Arc::new(properties.build())
 }
 
+/// Parquet has no type for a per-value `numeric`, so it is stored as its text.
+fn get_stored_field(field: &FieldRef) -> FieldRef {
+    match is_numeric_type(field.data_type()) {
+        true => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
+        false => field.clone(),
+    }
+}
+
+fn build_numeric_property(field: &FieldRef) -> Option<KeyValue> {
+    let scale = get_static_scale(field.data_type()).map(|scale| scale.to_string()).unwrap_or_default();
+    is_numeric_type(field.data_type())
+        .then(|| KeyValue::new(format!("{NUMERIC_PROPERTY_PREFIX}{}", field.name()), scale))
+}
+
 /// Each array is freed once it is encoded, which makes room for the chunk's pages.
 fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
+    let field = &get_stored_field(field);
     // A factory creates the writers of all its columns at once, so each column gets its own.
     let schema = Arc::new(Schema::new([field.clone()]));
     let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
     let template =
         SerializedFileWriter::new(io::sink(), root, build_properties(get_max_value_bytes(&arrays)))?;
     let mut writer = ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0);
+    let mut write_array =
+        |array: ArrayRef| compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf));
     for array in arrays {
-        compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+        if !is_numeric_type(array.data_type()) {
+            write_array(array)?;
+            continue;
+        }
+        for start in (0..array.len()).step_by(FORMATTED_ROW_COUNT) {
+            let numerics = array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start));
+            write_array(convert_from_numerics(&numerics, field.data_type()).map_err(io::Error::other)?)?;
+        }
     }
     let mut chunk = writer.close()?;
     copy_decimal_bounds(&mut chunk.close_mut().metadata)?;
@@ -107,14 +136,15 @@ fn copy_decimal_bounds(metadata: &mut ColumnChunkMetaData) -> Result<()> {
 }
 
 impl<W: Write + Send> ParquetEncoder<W> {
-    /// `schema` has at least one column, and no nested type.
+    /// `schema` has at least one column, and only engine types.
     pub fn new(sink: W, schema: SchemaRef) -> Result<Self> {
         let mut file = TrackedWrite::new(sink);
         file.write_all(MAGIC)?;
+        let stored_schema = Schema::new(Vec::from_iter(schema.fields().iter().map(get_stored_field)));
         Ok(Self {
             file,
             footer: ParquetFooter::default(),
-            parquet_schema: Arc::new(ArrowSchemaConverter::new().convert(&schema)?),
+            parquet_schema: Arc::new(ArrowSchemaConverter::new().convert(&stored_schema)?),
             columns: vec![Vec::new(); schema.fields().len()],
             buffered_bytes: 0,
             max_value_bytes: 0,
@@ -194,7 +224,11 @@ impl<W: Write + Send> ParquetEncoder<W> {
         self.end_row_group()?;
         // Unlike `into_inner`, this keeps the type of the sink's error.
         self.file.flush()?;
-        let properties = properties.into_iter().map(|(key, value)| KeyValue::new(key, value)).collect();
+        let properties = properties
+            .into_iter()
+            .map(|(key, value)| KeyValue::new(key, value))
+            .chain(self.schema.fields().iter().filter_map(build_numeric_property))
+            .collect();
         Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema, properties)?))
     }
 

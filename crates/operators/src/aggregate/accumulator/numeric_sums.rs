@@ -98,7 +98,8 @@ impl States for NumericSums {
     }
 
     fn bound_heap_growth_bytes(&self, argument: &Values, rows: Range<usize>) -> usize {
-        let (sum_count, extent) = (self.wide_sums.len(), self.measure_terms(get_strings(Some(argument)), rows.clone()));
+        let (sum_count, extent) =
+            (self.wide_sums.len(), self.measure_terms(get_strings(Some(argument)), rows.clone()));
         bound_growth_bytes(&self.wide_sums, rows.len()) + (sum_count + rows.len()) * bound_sum_bytes(extent)
             - sum_count * bound_sum_bytes(self.extent)
     }

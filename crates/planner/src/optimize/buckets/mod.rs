@@ -24,7 +24,8 @@ use super::rewriter::Rewriter;
 use crate::bind::Window;
 use crate::cost::JoinDistribution;
 use crate::expression::{
-    build_bigint, build_cast, build_comparison, build_float, build_named_call, needs_equality_key, rename_columns,
+    build_bigint, build_cast, build_comparison, build_float, build_named_call, needs_equality_key,
+    rename_columns,
 };
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, Expr, Frame, FrameBound, JoinKind, Operator, Relation,
@@ -378,7 +379,10 @@ impl Rewriter<'_> {
                     equality_key => self.compute_column(relation, equality_key)?,
                 });
             }
-            self.add_operator(relation, Operator::Aggregate { keys: Vec::from_iter(peer_keys), aggregates: partials })?;
+            self.add_operator(
+                relation,
+                Operator::Aggregate { keys: Vec::from_iter(peer_keys), aggregates: partials },
+            )?;
         }
         let aggregates = std::mem::take(aggregates);
         self.add_operator(relation, Operator::Aggregate { keys: keys.into_iter().collect(), aggregates })?;

@@ -54,7 +54,8 @@ impl Rewriter<'_> {
     ) -> Option<[Window; 2]> {
         let mut windows = [(); 2].map(|()| Window::new(spec.partition_keys.clone(), spec.order_keys.clone()));
         for (function, &output) in spec.functions.iter().zip(outputs) {
-            let window = &mut windows[usize::from(!is_decomposable(function, self.types) || sees_ties(function))];
+            let window =
+                &mut windows[usize::from(!is_decomposable(function, self.types) || sees_ties(function))];
             window.spec.functions.push(*function);
             window.outputs.push(output);
         }

@@ -7,7 +7,9 @@ use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
-use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call, needs_equality_key};
+use crate::expression::{
+    build_bigint, build_conditional, build_connective, build_float, build_named_call, needs_equality_key,
+};
 use crate::relation::{
     Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, OrderedAggregate, Relation, SortKey,
     WindowFunction, WindowSpec,

@@ -7,9 +7,10 @@ use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{Histogram, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
-use crate::expression::{build_bigint, build_cast, build_named_call};
+use crate::expression::{build_bigint, build_cast, build_named_call, needs_equality_key};
 use crate::relation::{
-    Aggregate, ColumnId, ColumnSet, ColumnTypes, Expr, Frame, JoinKind, Operator, Relation, WindowFunction, WindowSpec,
+    Aggregate, ColumnId, ColumnSet, ColumnTypes, Expr, Frame, JoinKind, Operator, Relation, WindowFunction,
+    WindowSpec,
 };
 
 fn is_unordered(function: &WindowFunction) -> bool {
@@ -23,7 +24,8 @@ pub(super) fn is_decomposable(function: &WindowFunction, types: &ColumnTypes) ->
         CumulativeDistribution, DenseRank, Ntile, PercentRank, Rank, RowNumber,
     };
     // Of equal values, `least` and `greatest` do not choose the one that `min` and `max` do.
-    if let WindowFunction::Aggregate { aggregate: Aggregate { function, column: Some(column) }, .. } = *function
+    if let WindowFunction::Aggregate { aggregate: Aggregate { function, column: Some(column) }, .. } =
+        *function
         && matches!(function, AggregateFunction::Min | AggregateFunction::Max)
         && needs_equality_key(&types[column])
     {
@@ -56,7 +58,8 @@ struct Parts {
 impl Rewriter<'_> {
     pub(super) fn can_split_window(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(is_unordered) && self.has_large_partitions(spec, row_count)
-            || spec.functions.iter().all(|function| is_decomposable(function, self.types)) && self.needs_parallel_sort(spec, row_count)
+            || spec.functions.iter().all(|function| is_decomposable(function, self.types))
+                && self.needs_parallel_sort(spec, row_count)
     }
 
     pub(super) fn split_window(

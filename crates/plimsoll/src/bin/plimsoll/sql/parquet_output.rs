@@ -1,18 +1,28 @@
 //! Writes a result as Parquet, by parsing each value's text as the type of its column.
+//!
+//! The values of a `numeric` without a declared precision decide its type, so such a result waits in a temporary file.
 
 use std::borrow::Cow;
+use std::fs::File;
+use std::io::{BufWriter, Seek};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::{
     ArrayBuilder, ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray, StringBuilder,
 };
 use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
+use plimsoll_expr::{NumericExtent, convert_from_numerics, convert_to_numerics};
+use plimsoll_protocol::expr::{build_numeric_type, is_numeric_type};
+use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 use tokio_postgres::Column;
 use tokio_postgres::types::Type;
 
@@ -27,11 +37,64 @@ const CYCLE_DAYS: i64 = 146_097;
 pub struct ParquetWriter<'a> {
     output: Option<Output<'a>>,
     writer: Option<ArrowWriter<Output<'a>>>,
+    /// Holds the rows while there is no `writer`.
+    spool: Option<Spool>,
     schema: SchemaRef,
     builders: Vec<StringBuilder>,
 }
 
-/// Any type that is not listed, and a numeric without a declared scale, keeps its text.
+struct Spool {
+    file: StreamWriter<BufWriter<File>>,
+    /// The index of each per-value `numeric` column, and the extent of its values.
+    extents: Vec<(usize, NumericExtent)>,
+}
+
+fn create_writer(output: Output<'_>, schema: SchemaRef) -> Result<ArrowWriter<Output<'_>>> {
+    let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+    Ok(ArrowWriter::try_new(output, schema, Some(properties))?)
+}
+
+impl Spool {
+    fn append_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.extents
+            .iter_mut()
+            .for_each(|(index, extent)| *extent = extent.include_array(batch.column(*index)));
+        self.file.write(batch).context("cannot write the result to a temporary file")
+    }
+
+    fn copy_rows(self, output: Output<'_>) -> Result<ArrowWriter<Output<'_>>> {
+        let mut file = self.file.into_inner()?.into_inner()?;
+        file.rewind()?;
+        let batches = StreamReader::try_new_buffered(file, None)?;
+        let mut fields = batches.schema().fields().to_vec();
+        for &(index, extent) in &self.extents {
+            fields[index] = Arc::new(Field::new(
+                fields[index].name(),
+                extent.choose_plain_type(&build_numeric_type()),
+                true,
+            ));
+        }
+        let schema = Arc::new(Schema::new(fields));
+        let mut writer = create_writer(output, schema.clone())?;
+        let numeric_fields = self.extents.iter().map(|&(index, _)| (index, schema.field(index)));
+        for (_, field) in numeric_fields.clone().filter(|(_, field)| field.data_type().is_string()) {
+            writer.append_key_value_metadata(KeyValue::new(
+                format!("{NUMERIC_PROPERTY_PREFIX}{}", field.name()),
+                String::new(),
+            ));
+        }
+        for batch in batches {
+            let (_, mut columns, _) = batch?.into_parts();
+            for (index, field) in numeric_fields.clone() {
+                columns[index] = convert_from_numerics(&columns[index], field.data_type())?;
+            }
+            writer.write(&RecordBatch::try_new(schema.clone(), columns)?)?;
+        }
+        Ok(writer)
+    }
+}
+
+/// Any type that is not listed keeps its text.
 fn get_arrow_type(column: &Column) -> DataType {
     // A numeric's modifier is 4 + (precision << 16 | scale).
     let (precision, scale) = ((column.type_modifier() - 4) >> 16, (column.type_modifier() - 4) as i8);
@@ -45,6 +108,7 @@ fn get_arrow_type(column: &Column) -> DataType {
         Type::NUMERIC if (1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision) => {
             DataType::Decimal128(precision as u8, scale)
         }
+        Type::NUMERIC => build_numeric_type(),
         Type::BYTEA => DataType::Binary,
         Type::DATE => DataType::Date32,
         Type::TIME => DataType::Time64(TimeUnit::Microsecond),
@@ -81,6 +145,7 @@ fn parse_column(texts: &StringArray, data_type: &DataType) -> Result<ArrayRef> {
     let options = CastOptions { safe: false, ..CastOptions::default() };
     let units_per_day = match data_type {
         DataType::Binary => return decode_bytea(texts),
+        DataType::Struct(_) => return Ok(convert_to_numerics(texts, data_type)?),
         DataType::Date32 => 1,
         DataType::Time64(_) | DataType::Timestamp(..) => MICROSECONDS_PER_DAY,
         _ => return Ok(cast_with_options(texts, data_type, &options)?),
@@ -95,7 +160,13 @@ fn parse_column(texts: &StringArray, data_type: &DataType) -> Result<ArrayRef> {
 
 impl<'a> ParquetWriter<'a> {
     pub fn new(output: Output<'a>) -> Self {
-        Self { output: Some(output), writer: None, schema: Arc::new(Schema::empty()), builders: Vec::new() }
+        Self {
+            output: Some(output),
+            writer: None,
+            spool: None,
+            schema: Arc::new(Schema::empty()),
+            builders: Vec::new(),
+        }
     }
 
     fn write_batch(&mut self) -> Result<()> {
@@ -104,8 +175,12 @@ impl<'a> ParquetWriter<'a> {
                 .with_context(|| format!("cannot write column \"{}\" as Parquet", field.name()))
         });
         let arrays = arrays.collect::<Result<Vec<ArrayRef>>>()?;
+        let build_batch = || RecordBatch::try_new(self.schema.clone(), arrays);
+        if let Some(spool) = &mut self.spool {
+            return spool.append_batch(&build_batch()?);
+        }
         let writer = self.writer.as_mut().context("the statement has no result to write as Parquet")?;
-        Ok(writer.write(&RecordBatch::try_new(self.schema.clone(), arrays)?)?)
+        Ok(writer.write(&build_batch()?)?)
     }
 }
 
@@ -121,9 +196,16 @@ impl ResultWriter for ParquetWriter<'_> {
 
     fn write_header(&mut self, names: &[&str]) -> Result<()> {
         check_distinct_names(names)?;
-        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-        let output = self.output.take().context("a Parquet file holds only one result")?;
-        self.writer = Some(ArrowWriter::try_new(output, self.schema.clone(), Some(properties))?);
+        ensure!(self.writer.is_none() && self.spool.is_none(), "a Parquet file holds only one result");
+        let numeric_indexes = (0..self.schema.fields().len())
+            .filter(|&index| is_numeric_type(self.schema.field(index).data_type()));
+        let extents = Vec::from_iter(numeric_indexes.map(|index| (index, NumericExtent::default())));
+        if let Some(output) = self.output.take_if(|_| extents.is_empty()) {
+            self.writer = Some(create_writer(output, self.schema.clone())?);
+        } else {
+            let file = tempfile::tempfile().context("cannot create a temporary file for the result")?;
+            self.spool = Some(Spool { file: StreamWriter::try_new_buffered(file, &self.schema)?, extents });
+        }
         self.builders.resize_with(names.len(), StringBuilder::new);
         Ok(())
     }
@@ -138,6 +220,9 @@ impl ResultWriter for ParquetWriter<'_> {
 
     fn finish(mut self: Box<Self>) -> Result<()> {
         self.write_batch()?;
+        if let Some((spool, output)) = self.spool.zip(self.output) {
+            self.writer = Some(spool.copy_rows(output)?);
+        }
         self.writer.map_or(Ok(()), |writer| Ok(writer.into_inner()?.flush()?))
     }
 }
