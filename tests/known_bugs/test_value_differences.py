@@ -8,13 +8,8 @@ import pytest
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT INTERVAL '1' WEEK",
         """SELECT a BETWEEN 1 AND 2 FROM (VALUES (1)) AS v (a)
             GROUP BY GROUPING SETS ((a), (a >= 1)) HAVING grouping(a) = 0""",
-        "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
-        "SELECT current_time::text LIKE '%+%' OR current_time::text LIKE '%-%'",
-        "SELECT round(max(x)) FROM (SELECT var_samp(n) FROM generate_series(1, 5) AS n) AS v (x)",
-        "SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS v (x)",
     ],
 )
 def test_value_matches_postgres(empty_cluster, postgres, sql):

@@ -1,19 +1,16 @@
 """`numeric` computations, digit for digit against PostgreSQL."""
 
 import random
+from collections import Counter
 
-import psycopg
 import pytest
-
-from harness.reference import assert_same_rows
 
 TABLE = """CREATE TABLE contracts AS SELECT n AS id, (n * 7919 % 400000 / 100.0 + 0.01)::numeric(12,2) AS fee,
     n % 9 - 2 AS years, (n * 37 % 1000 / 1000.0)::numeric(4,3) AS rate, lpad((n * n)::text, 7, '0') AS code,
     CASE n % 3 WHEN 0 THEN '1.50' WHEN 1 THEN '-2e3' END AS label, n * 0.37::float8 AS weight,
     4000000000000000000 + n AS token, (12000000000.5 + n * n)::numeric(38,9) AS revenue
     FROM generate_series(1, 400) AS n"""
-# The text of each is compared.
-TEXT_EXPRESSIONS = [
+EXPRESSIONS = [
     "code::numeric",
     "label::numeric * 2 + code::numeric",
     "weight::numeric",
@@ -33,9 +30,6 @@ TEXT_EXPRESSIONS = [
     "|/ fee",
     "(3e38 % (id + 1))::int",
     "1e40 + id - 1e40",
-]
-# The value of each is compared. Its text has the trailing zeros of its type.
-VALUE_EXPRESSIONS = [
     "coalesce(nullif(fee, 79.2), 0)",
     "CASE years WHEN 1 THEN fee WHEN 2 THEN fee / 7 WHEN 3 THEN '1.5' WHEN 4 THEN NULL ELSE 1 END",
     "fee / 30 / 8",
@@ -107,6 +101,26 @@ QUERIES = [
         (weight / 7e9)::numeric < weight FROM contracts""",
     "SELECT least(power(fee, 0.5), 'Infinity')::int FROM contracts",
     "SELECT round(rate::numeric(18,16) * rate::numeric(18,16) * 100000000 + 1000, 2) FROM contracts",
+    "SELECT sum(rate / 3e15 * (fee / 7e15)) FROM contracts",
+    "SELECT -(fee / 3e25) * 2 FROM contracts",
+    "SELECT rate / 3e25 FROM contracts UNION ALL SELECT 1e-25",
+    "SELECT token / (rate + 0.001) FROM contracts",
+    "SELECT (weight * 1e19)::numeric FROM contracts",
+    "SELECT rate / 3000000 FROM contracts",
+    "SELECT power(10.0, id % 30) FROM contracts",
+    "SELECT exp(rate) FROM contracts",
+    "SELECT fee / 3e15 / 7e9 * 1e20 FROM contracts",
+    "SELECT sum(fee / 30) FILTER (WHERE id > 9) / 8 FROM contracts GROUP BY ROLLUP (years)",
+    "SELECT round((fee / 7 + 1) * 7 / 2, 2) FROM contracts",
+    "SELECT a / b / 0.3 FROM (VALUES (22.0, 20), (7.7, 7)) AS v (a, b)",
+    "SELECT round(fee / 30 / 8 * 120, 2) FROM (VALUES (0.01), (3000.01)) AS v (fee)",
+    "SELECT power(1.05, years) FROM contracts",
+    "SELECT (fee / 7)::text FROM contracts",
+    "SELECT coalesce(nullif(fee, 79.2), 0)::text FROM contracts",
+    "SELECT number::text FROM (SELECT label::numeric AS number FROM contracts) AS c",
+    "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
+    "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
+    "SELECT x::text FROM stored_values",
 ]
 VARIANCE_ARGUMENTS = ["revenue", "-revenue::numeric(38,20)", "token", "token * 1e19", "fee / 7 + 1000000000"]
 
@@ -120,17 +134,18 @@ def connection(empty_cluster, postgres):
         yield connection
 
 
+def fetch_text_rows(connection, sql):
+    result = connection.execute(sql).pgresult
+    columns = range(result.nfields)
+    return Counter(tuple(result.get_value(row, column) for column in columns) for row in range(result.ntuples))
+
+
 def assert_matches_postgres(connection, postgres, sql):
-    assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
+    assert fetch_text_rows(connection, sql) == fetch_text_rows(postgres, sql), sql
 
 
-@pytest.mark.parametrize("expression", TEXT_EXPRESSIONS)
-def test_text_of_expression(connection, postgres, expression):
-    assert_matches_postgres(connection, postgres, f"SELECT id, ({expression})::text FROM contracts")
-
-
-@pytest.mark.parametrize("expression", VALUE_EXPRESSIONS)
-def test_value_of_expression(connection, postgres, expression):
+@pytest.mark.parametrize("expression", EXPRESSIONS)
+def test_expression(connection, postgres, expression):
     assert_matches_postgres(connection, postgres, f"SELECT id, {expression} FROM contracts")
 
 
@@ -145,26 +160,20 @@ def draw_expression(rng, depth):
     left, right = (draw_expression(rng, rng.randrange(depth)) for _ in range(2))
     forms = [
         *(f"({left}::numeric {operator} {right})" for operator in "+-*"),
-        *(f"({left}::numeric {operator} (abs({right}) + 0.003))" for operator in "//"),
-        # A remainder would amplify the rounding of its operands at 20 decimals without a bound.
-        f"(round({left}::numeric, 6) % (abs(round({right}::numeric, 6)) + 0.003))",
+        *(f"({left}::numeric {operator} (abs({right}) + 0.003))" for operator in "//%"),
         f"{rng.choice(['round', 'trunc'])}({left} / 7.0, {rng.randint(-1, 6)})",
         f"{rng.choice(['floor', 'ceil', 'sign', '-'])}({left}::numeric)",
         f"{rng.choice(['sqrt', 'ln', 'log'])}(abs({left}) + 0.001)",
-        f"power(abs({left}) + 0.5, {rng.choice(['-2', '0.3', 'rate'])})::numeric(38,9)",
+        f"power(abs({left}) + 0.5, {rng.choice(['-2', '0.3', 'rate'])})",
     ]
     return rng.choice(forms)
 
 
-def test_random_expressions_have_fourteen_digits(connection, postgres):
+def test_random_expressions(connection, postgres):
     rng = random.Random(0)
     for _ in range(300):
-        sql = f"SELECT id, ({draw_expression(rng, 4)})::numeric(38,9) FROM contracts WHERE id % 20 = 1"
-        actual, expected = (
-            [float(value) for _, value in sorted(endpoint.execute(sql))]
-            for endpoint in (connection, postgres)
-        )
-        assert actual == pytest.approx(expected, rel=1e-14, abs=1.1e-9), sql
+        sql = f"SELECT id, {draw_expression(rng, 4)} FROM contracts WHERE id % 20 = 1"
+        assert_matches_postgres(connection, postgres, sql)
 
 
 def draw_ratio(rng):
@@ -188,77 +197,21 @@ def draw_ratio(rng):
     ]
 
 
-def has_known_scale(quotient):
-    """Return whether the leading digit of `quotient` in base 10,000 exceeds 1, which determines its scale."""
-    return quotient is None or quotient >= 2 * 10_000 ** (quotient.adjusted() // 4)
-
-
 def test_random_ratios_are_exact_inline_and_through_columns(connection, postgres):
-    rng, compared_count = random.Random(0), 0
+    rng = random.Random(0)
     for _ in range(100):
-        expressions, source = ["fee"], "(SELECT *, fee AS x FROM contracts WHERE fee > 200)"
+        inline, source = "fee", "(SELECT *, fee AS x FROM contracts)"
         for step in draw_ratio(rng):
-            expressions.append(step.format(x=expressions[-1]))
+            inline = step.format(x=inline)
             source = f"(SELECT id, fee, rate, years, {step.format(x='x')} AS x FROM {source} AS c)"
-        inline_sql = f"SELECT id, {expressions[-1]}, {expressions[3]} FROM contracts WHERE fee > 200"
-        actual = {row[0]: row[1] for row in connection.execute(inline_sql)}
-        assert dict(connection.execute(f"SELECT id, x FROM {source} AS c").fetchall()) == actual, inline_sql
-        for row_id, expected, quotient in postgres.execute(inline_sql):
-            if has_known_scale(quotient):
-                assert actual[row_id] == expected, (inline_sql, row_id)
-                compared_count += 1
-    assert compared_count > 30_000
+        assert_matches_postgres(connection, postgres, f"SELECT id, {inline} FROM contracts")
+        assert_matches_postgres(connection, postgres, f"SELECT id, x FROM {source} AS c")
 
 
 @pytest.mark.parametrize("argument", VARIANCE_ARGUMENTS)
 def test_variance_is_exact(connection, postgres, argument):
     for sql in (
-        f"SELECT var_samp({argument})::float8, stddev_pop({argument})::float8 FROM contracts GROUP BY years",
-        f"SELECT (var_pop({argument}) OVER (PARTITION BY years))::float8 FROM contracts",
+        f"SELECT var_samp({argument}), stddev_pop({argument}) FROM contracts GROUP BY years",
+        f"SELECT var_pop({argument}) OVER (PARTITION BY years) FROM contracts",
     ):
-        actual, expected = (
-            [value for row in sorted(endpoint.execute(sql)) for value in row]
-            for endpoint in (connection, postgres)
-        )
-        assert actual == pytest.approx(expected, rel=1e-12, abs=0)
-
-
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT sum(rate / 3e15 * (fee / 7e15)) FROM contracts",
-        "SELECT -(fee / 3e25) * 2 FROM contracts",
-        "SELECT rate / 3e25 FROM contracts UNION ALL SELECT 1e-25",
-        "SELECT power(fee, 100000)::text FROM contracts",
-    ],
-)
-def test_value_beyond_its_column_is_refused(connection, sql):
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        connection.execute(sql)
-
-
-@pytest.mark.xfail(strict=True, reason="a column has one scale", raises=(AssertionError, psycopg.DataError))
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT token / (rate + 0.001) FROM contracts",
-        "SELECT (weight * 1e19)::numeric FROM contracts",
-        "SELECT rate / 3000000 FROM contracts",
-        "SELECT power(10.0, id % 30) FROM contracts",
-        "SELECT exp(rate) FROM contracts",
-        "SELECT fee / 3e15 / 7e9 * 1e20 FROM contracts",
-        "SELECT sum(fee / 30) FILTER (WHERE id > 9) / 8 FROM contracts GROUP BY ROLLUP (years)",
-        "SELECT round((fee / 7 + 1) * 7 / 2, 2) FROM contracts",
-        "SELECT a / b / 0.3 FROM (VALUES (22.0, 20), (7.7, 7)) AS v (a, b)",
-        "SELECT round(fee / 30 / 8 * 120, 2) FROM (VALUES (0.01), (3000.01)) AS v (fee)",
-        "SELECT power(1.05, years) FROM contracts",
-        "SELECT (fee / 7)::text FROM contracts",
-        "SELECT coalesce(nullif(fee, 79.2), 0)::text FROM contracts",
-        "SELECT number::text FROM (SELECT label::numeric AS number FROM contracts) AS c",
-        "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
-        "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
-        "SELECT x::text FROM stored_values",
-    ],
-)
-def test_column_of_values_with_different_scales(connection, postgres, sql):
-    assert_matches_postgres(connection, postgres, sql)
+        assert_matches_postgres(connection, postgres, sql)

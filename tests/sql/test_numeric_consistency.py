@@ -2,7 +2,6 @@
 
 import random
 
-import psycopg
 import pytest
 
 TABLE = """CREATE TABLE prices AS SELECT n AS id, (n * 7919 % 400000 / 100.0 + 0.01)::numeric(12,2) AS fee,
@@ -105,7 +104,7 @@ def test_average_equals_its_copy(connection, copy):
 
 
 def test_random_expression_equals_its_steps(connection):
-    rng, compared_count = random.Random(0), 0
+    rng = random.Random(0)
     operands = ["fee", "rate", "quantity", "3", "0.07", "12345.678", "(fee / 7)", "(rate / 900)"]
     steps = [
         *(f"({{x}} {operator} {{y}})" for operator in "+-**///%"),
@@ -124,20 +123,14 @@ def test_random_expression_equals_its_steps(connection):
             source = (
                 f"(SELECT id, fee, rate, quantity, {step.format(x='x', y=operand)} AS x FROM {source} AS p)"
             )
-        try:
-            expected = sorted(connection.execute(f"SELECT id, x FROM {source} AS p"))
-        except psycopg.errors.NumericValueOutOfRange:
-            continue
+        expected = sorted(connection.execute(f"SELECT id, x FROM {source} AS p"))
         assert sorted(connection.execute(f"SELECT id, {direct} FROM prices")) == expected, direct
-        compared_count += 1
-    assert compared_count > 120
 
 
-@pytest.mark.xfail(strict=True, reason="a column has one scale and one type", raises=AssertionError)
 @pytest.mark.parametrize(
     ("reader", "value"), [("{x}::text", "fee::text::numeric"), ("floor({x})", "fee * power(10.0, years)")]
 )
-def test_exact_operand_differs_from_its_column(connection, reader, value):
+def test_operand_equals_its_column(connection, reader, value):
     direct = f"SELECT id, {reader.format(x=f'({value})')} FROM prices"
     indirect = f"SELECT id, {reader.format(x='x')} FROM (SELECT id, {value} AS x FROM prices) AS p"
     assert sorted(connection.execute(direct)) == sorted(connection.execute(indirect))

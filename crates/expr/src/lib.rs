@@ -26,13 +26,9 @@ mod text_writer;
 mod types;
 mod values;
 
-pub use bind::{
-    Binder, DateInput, Forms, LARGE_NUMBER, LiteralSource, ScaleOperand, VariableScale, build_equality_key,
-    list_function_names,
-};
+pub use bind::{Binder, DateInput, LiteralSource, build_equality_key, list_function_names};
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
 pub use functions::clear_pattern_cache;
-pub use functions::numeric_cast::relax_operand_cast;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use numeric_extent::{NumericExtent, convert_from_numerics, convert_to_numerics};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};

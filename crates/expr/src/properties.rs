@@ -2,11 +2,12 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_page::Strings;
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_numeric_type};
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
 use crate::functions::{Behavior, has_behavior, select_overload};
-use crate::types::{get_engine_type, get_exact_digits, is_lossless_cast};
+use crate::types::{get_engine_type, get_exact_digits, get_integer_digits, is_lossless_cast, is_number};
+use crate::values::numeric::Numeric;
 
 /// Returns whether no input can make `expr` fail, so that it may run on rows that a filter would drop.
 pub fn is_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
@@ -37,6 +38,7 @@ fn is_partial_call<C: ColumnReference>(
     input_types: &[DataType],
 ) -> bool {
     let may_be_invalid = |argument: &Expr<C>| match argument {
+        Expr::Literal(Scalar::Binary(bytes), DataType::Struct(_)) => Numeric::decode(bytes).is_zero(),
         Expr::Literal(value, _) => matches!(value, Scalar::Integer(0) | Scalar::Float(0)),
         _ => true,
     };
@@ -60,10 +62,11 @@ fn is_partial_call<C: ColumnReference>(
 }
 
 fn is_partial_cast(source: &DataType, target: &DataType) -> bool {
-    // No decimal holds a float's NaN.
-    let is_widest = matches!(target, DataType::Decimal128(38, _)) && !source.is_floating()
-        || *target == DataType::Float64;
-    (source.is_string() || source.is_numeric() && target.is_numeric() && !is_widest)
+    // No decimal holds NaN.
+    let is_widest = matches!(target, DataType::Decimal128(38, _)) && get_exact_digits(source).is_some()
+        || *target == DataType::Float64
+        || is_numeric_type(target);
+    (source.is_string() || is_number(source) && is_number(target) && !is_widest)
         && !target.is_string()
         && !is_lossless_cast(source, target)
 }
@@ -75,6 +78,7 @@ pub(crate) fn is_cheap(expr: &Expr, input_types: &[DataType]) -> bool {
     check_calls(expr, &|function, arguments, data_type| {
         call_count.update(|count| count + 1);
         call_count.get() <= MAX_CALL_COUNT
+            && !is_numeric_type(data_type)
             && match function {
                 Function::Named(name) => {
                     matches!(name.as_str(), "extract" | "date_trunc")
@@ -126,12 +130,12 @@ fn is_infallible_call<C: ColumnReference>(
             (source, _) => is_lossless_cast(&source, data_type),
         },
         Function::Add | Function::Subtract | Function::Multiply => {
-            let digits = [&get_type(0), &get_type(1), data_type].map(get_exact_digits);
-            let [Some(left), Some(right), Some(result)] = digits else { return false };
-            let required =
-                if function == &Function::Multiply { left.0 + right.0 } else { left.0.max(right.0) + 1 };
-            let may_underflow = function == &Function::Multiply && left.1 + right.1 > result.1;
-            matches!(data_type, DataType::Decimal128(..)) && required <= result.0 && !may_underflow
+            let [Some(left), Some(right)] = [0, 1].map(|index| get_integer_digits(&get_type(index))) else {
+                return false;
+            };
+            let required = if function == &Function::Multiply { left + right } else { left.max(right) + 1 };
+            is_numeric_type(data_type)
+                || data_type.is_decimal() && Some(required) <= get_integer_digits(data_type)
         }
         Function::Divide | Function::Remainder => {
             data_type.is_integer() && matches!(arguments[1], Expr::Literal(Scalar::Integer(1..), _))

@@ -7,6 +7,7 @@ use plimsoll_protocol::expr::{
 use plimsoll_protocol::{Result, bail};
 
 use crate::types::{INTERVAL, MAX_PRECISION, TIME, TIMESTAMP, build_timestamptz_type};
+use crate::values::wide_decimal::MAX_DIGITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SqlType {
@@ -59,14 +60,8 @@ impl SqlType {
             &(Decimal32(precision, scale)
             | Decimal64(precision, scale)
             | Decimal128(precision, scale)
-            | Decimal256(precision, scale))
-                if scale <= MAX_PRECISION as i8 =>
-            {
-                let precision = (i32::from(precision) - i32::from(scale)).max(0) + i32::from(scale.max(0));
-                Self::Decimal {
-                    precision: precision.clamp(1, MAX_PRECISION.into()) as u8,
-                    scale: scale.max(0),
-                }
+            | Decimal256(precision, scale)) => {
+                Self::from_static_scale(Some(i32::from(precision) - i32::from(scale)), scale.max(0).into())
             }
             _ if is_numeric_type(data_type) => Self::Numeric { scale: get_static_scale(data_type) },
             Date32 | Date64 => Self::Date,
@@ -80,6 +75,16 @@ impl SqlType {
             List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
             other => bail!(Unsupported, "values of type {other} are not supported"),
         })
+    }
+
+    /// Returns the `numeric` for at most `integer_digits` before the point, if they have a bound, and `scale` digits after it.
+    pub(crate) fn from_static_scale(integer_digits: Option<i32>, scale: i32) -> Self {
+        match integer_digits.map(|digits| (digits.max(0) + scale).max(1)) {
+            Some(precision) if precision <= MAX_PRECISION.into() => {
+                Self::Decimal { precision: precision as u8, scale: scale as i8 }
+            }
+            _ => Self::Numeric { scale: (scale <= MAX_DIGITS).then_some(scale) },
+        }
     }
 
     /// Returns the Arrow type in which the engine computes on values of this type.

@@ -42,6 +42,16 @@ pub(crate) fn build_decimal_type(integer_digits: i32, scale: i8) -> DataType {
     Decimal128((integer_digits.max(0) + i32::from(scale)).clamp(1, MAX_PRECISION.into()) as u8, scale)
 }
 
+/// Returns the physical type of [`SqlType::from_static_scale`].
+pub(crate) fn build_static_scale_type(integer_digits: Option<i32>, scale: i32) -> DataType {
+    SqlType::from_static_scale(integer_digits, scale).get_physical_type()
+}
+
+/// Returns the most digits before the point of an integer or decimal type.
+pub(crate) fn get_integer_digits(data_type: &DataType) -> Option<i32> {
+    get_exact_digits(data_type).map(|(digits, _)| digits)
+}
+
 /// Returns the digits before and after the point of an integer or decimal type.
 pub fn get_exact_digits(data_type: &DataType) -> Option<(i32, i8)> {
     match data_type {
@@ -67,7 +77,8 @@ pub(crate) fn get_conversion_rank(data_type: &DataType) -> Option<(Category, u8)
     SqlType::from_arrow(data_type).ok()?.get_conversion_rank()
 }
 
-/// Returns the type in which an operator compares or combines values of two types.
+/// Returns the type in which an operator compares or combines values of two types. It holds every number of both, but may pad
+/// them to a larger scale.
 pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let (left, right) = (get_engine_type(left).ok()?, get_engine_type(right).ok()?);
     if left == right || right == Null {
@@ -83,11 +94,14 @@ pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let (lower, higher) = if left_rank < right_rank { (left, right) } else { (right, left) };
     Some(match higher {
         Float32 => Float64,
-        Decimal128(..) => {
-            let (lower, higher) = (get_exact_digits(&lower)?, get_exact_digits(&higher)?);
-            build_decimal_type(lower.0.max(higher.0), lower.1.max(higher.1))
+        _ if let Some((lower, higher)) =
+            get_exact_digits(&lower).zip(get_exact_digits(&higher).filter(|_| higher.is_decimal()))
+            && let decimal @ Decimal128(..) =
+                build_static_scale_type(Some(lower.0.max(higher.0)), lower.1.max(higher.1).into()) =>
+        {
+            decimal
         }
-        _ if is_numeric_type(&higher) && get_static_scale(&lower) != get_static_scale(&higher) => {
+        _ if is_exact_number(&higher) && get_static_scale(&lower) != get_static_scale(&higher) => {
             build_numeric_type()
         }
         other => other,

@@ -1,22 +1,27 @@
 //! Explicit and implicit casts.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
+use plimsoll_protocol::expr::{
+    ColumnReference, Expr, Function, Scalar, build_numeric_type, get_static_scale,
+};
 use plimsoll_protocol::{Result, bail, error};
 
-use super::{Binder, build_named_call, build_text_literal};
-use crate::functions::numeric_cast::build_numeric_cast;
+use super::{Binder, build_equality_key, build_named_call, build_text_literal};
 use crate::kernels::cast;
 use crate::projection::evaluate_constant;
 use crate::types::{
-    MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_common_type, get_engine_type,
-    get_exact_digits, get_type_name, is_lossless_cast,
+    TIMESTAMP, build_decimal_type, build_timestamptz_type, convert_integer_to_decimal, get_common_type,
+    get_engine_type, get_type_name, is_exact_number, is_lossless_cast,
 };
-use crate::values::decimal::{Decimal, DecimalLiteral, Rounding};
+use crate::values::decimal::count_digits;
+use crate::values::numeric::Numeric;
 use crate::values::zone::Zone;
 
-/// The scale of `NULL::numeric`.
-const NULL_SCALE: i8 = 16;
+/// Returns a literal of the narrowest decimal type.
+pub(super) fn build_decimal_literal<C: ColumnReference>(unscaled: i128, scale: i8) -> Expr<C> {
+    let digits = count_digits(unscaled.unsigned_abs()) as i32 - i32::from(scale);
+    Expr::Literal(Scalar::Integer(unscaled), build_decimal_type(digits, scale))
+}
 
 impl Binder<'_> {
     /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
@@ -72,24 +77,23 @@ impl Binder<'_> {
 
     /// Binds a cast to `numeric` with no precision, which keeps the value's own scale.
     pub fn cast_to_numeric<C: ColumnReference>(&self, expr: Expr<C>) -> Result<Expr<C>> {
-        let (digits, scale) = match (&expr, self.get_known_type(&expr)?) {
+        match (&expr, self.get_known_type(&expr)?) {
             (Expr::Literal(Scalar::Text(text), _), _) => {
-                let literal = DecimalLiteral::parse(text)?;
-                let digits = literal.count_integer_digits().clamp(0, MAX_PRECISION.into());
-                let scale = literal.get_scale().min(i64::from(MAX_PRECISION) - digits) as i8;
-                Decimal::parse_with_rounding(text, scale, Rounding::Refused)?;
-                (digits as i32, scale)
+                let value = Numeric::parse(text)?;
+                match value.to_small() {
+                    Some((unscaled, scale)) => Ok(build_decimal_literal(unscaled, scale)),
+                    None => Ok(Expr::Literal(value.to_scalar()?, build_numeric_type())),
+                }
             }
-            (_, source @ (Float32 | Float64 | Utf8View)) => return Ok(build_numeric_cast(expr, &source)),
-            (_, source) => get_exact_digits(&source).unwrap_or((MAX_PRECISION.into(), NULL_SCALE)),
-        };
-        self.cast(expr, &build_decimal_type(digits, scale))
+            (_, source) if is_exact_number(&source) => self.cast(expr, &convert_integer_to_decimal(&source)),
+            _ => self.cast(expr, &build_numeric_type()),
+        }
     }
 
-    /// Converts `expr` implicitly. Where `target` is a decimal, a quoted literal keeps its own digits.
+    /// Converts `expr` implicitly. Where `target` is a `numeric`, a quoted literal keeps its own digits.
     pub(super) fn coerce<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
         match (&expr, target) {
-            (Expr::Literal(_, Utf8), Decimal128(..)) => self.cast_to_numeric(expr),
+            (Expr::Literal(_, Utf8), Decimal128(..) | Struct(_)) => self.cast_to_numeric(expr),
             _ => self.cast(expr, target),
         }
     }
@@ -114,39 +118,60 @@ impl Binder<'_> {
         }
     }
 
-    /// Returns the type that holds the values of all `exprs`, as the branches of CASE or UNION need.
+    /// Returns the type that holds the values of all `exprs` with their scales, as the branches of CASE or UNION need.
     pub fn find_common_type<C: ColumnReference>(
         &self,
         exprs: &[Expr<C>],
         construct: &str,
     ) -> Result<DataType> {
-        let types = self.list_known_types(exprs)?;
-        let common_type = self.combine_types(exprs, &types, |left, right| {
+        let (common_type, types) = self.combine_types(exprs, |left, right| {
             error!(TypeMismatch, "{construct} types {left} and {right} cannot be matched")
         })?;
-        Ok(if common_type == Float64 && !types.contains(&Float64) { Float32 } else { common_type })
+        let has_other_scale =
+            |other: &DataType| !other.is_null() && get_static_scale(other) != get_static_scale(&common_type);
+        Ok(match common_type {
+            Float64 if !types.contains(&Float64) => Float32,
+            Decimal128(..) | Struct(_) if types.iter().any(has_other_scale) => build_numeric_type(),
+            _ => common_type,
+        })
     }
 
+    /// Returns the type in which `operator` compares `operands`.
+    pub fn find_comparison_type<C: ColumnReference>(
+        &self,
+        operands: &[Expr<C>],
+        operator: &str,
+    ) -> Result<DataType> {
+        let combined = self.combine_types(operands, |left, right| {
+            error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
+        });
+        combined.map(|(common_type, _)| common_type)
+    }
+
+    /// Returns the common type of `exprs`, and the type of each. Beside a `numeric`, a quoted literal has that of its digits.
     fn combine_types<C: ColumnReference>(
         &self,
         exprs: &[Expr<C>],
-        types: &[DataType],
         build_error: impl Fn(&str, &str) -> plimsoll_protocol::Error,
-    ) -> Result<DataType> {
+    ) -> Result<(DataType, Vec<DataType>)> {
         let combine = |left: DataType, right: &DataType| {
             get_common_type(&left, right)
                 .ok_or_else(|| build_error(get_type_name(&left), get_type_name(right)))
         };
-        match types.iter().try_fold(Null, combine)? {
-            Null => Ok(Utf8View),
-            decimal @ Decimal128(..) => {
-                let mut literals = exprs.iter().filter(|expr| matches!(expr, Expr::Literal(_, Utf8)));
-                literals.try_fold(decimal, |common_type, literal| {
-                    combine(common_type, &self.cast_to_numeric(literal.clone())?.get_type(&[]))
-                })
+        let mut types = self.list_known_types(exprs)?;
+        let common_type = match types.iter().try_fold(Null, combine)? {
+            Null => Utf8View,
+            Decimal128(..) | Struct(_) => {
+                for (expr, data_type) in exprs.iter().zip(&mut types) {
+                    if matches!(expr, Expr::Literal(Scalar::Text(_), Utf8)) {
+                        *data_type = self.cast_to_numeric(expr.clone())?.get_type(&[]);
+                    }
+                }
+                types.iter().try_fold(Null, combine)?
             }
-            other => Ok(other),
-        }
+            other => other,
+        };
+        Ok((common_type, types))
     }
 
     /// `operands` are a value and the list that it is compared with. The elements first get their common type,
@@ -172,9 +197,7 @@ impl Binder<'_> {
         operator: &str,
     ) -> Result<Vec<Expr<C>>> {
         let types = self.list_known_types(&operands)?;
-        let common_type = self.combine_types(&operands, &types, |left, right| {
-            error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
-        })?;
+        let common_type = self.find_comparison_type(&operands, operator)?;
         let mut variable_types =
             operands.iter().zip(&types).filter(|(operand, _)| !matches!(operand, Expr::Literal(..)));
         let narrow_type = variable_types.next().map(|(_, first)| first).filter(|&first| {
@@ -183,25 +206,7 @@ impl Binder<'_> {
         let narrowed = narrow_type.and_then(|narrow_type| {
             operands.iter().map(|operand| self.narrow_operand(operand, narrow_type, &common_type)).collect()
         });
-        match (narrowed, operands.len()) {
-            (Some(narrowed), _) => Ok(narrowed),
-            (None, 2) => {
-                operands.into_iter().map(|operand| self.widen_operand(operand, &common_type)).collect()
-            }
-            (None, _) => self.convert_all(operands, &common_type),
-        }
-    }
-
-    /// Of two decimals, only the one with the smaller scale can overflow `common_type`, so it may saturate.
-    fn widen_operand<C: ColumnReference>(&self, operand: Expr<C>, common_type: &DataType) -> Result<Expr<C>> {
-        let source = self.get_known_type(&operand)?;
-        if get_exact_digits(&source).is_none()
-            || !matches!(common_type, Decimal128(..))
-            || is_lossless_cast(&source, common_type)
-        {
-            return self.cast(operand, common_type);
-        }
-        Ok(build_named_call("rescale_saturating", vec![operand], common_type.clone()))
+        narrowed.map_or_else(|| self.convert_all(operands, &common_type), Ok)
     }
 
     /// Returns `operand` in `narrow_type`, if comparing in that type gives the same answers.
@@ -221,6 +226,10 @@ impl Binder<'_> {
         }
         let wide = self.cast(operand.clone(), common_type).ok()?;
         let narrow = self.cast(wide.clone(), narrow_type).ok()?;
-        (self.cast(narrow.clone(), common_type).ok()? == wide).then_some(narrow)
+        let compute_key = |literal| match build_equality_key(literal, &[]) {
+            Expr::Literal(key, _) => Some(key),
+            call => evaluate_constant(&call).ok(),
+        };
+        (compute_key(self.cast(narrow.clone(), common_type).ok()?)? == compute_key(wide)?).then_some(narrow)
     }
 }

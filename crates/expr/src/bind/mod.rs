@@ -7,22 +7,19 @@
 mod conversion;
 mod date_input;
 mod operators;
-mod variable_scale;
-mod wide;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_numeric_type};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, build_numeric_type, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 pub use self::date_input::{DateInput, LiteralSource};
-pub use self::variable_scale::{ScaleOperand, VariableScale};
-pub use self::wide::Forms;
 use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
-    MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
+    TIME, TIMESTAMP, build_decimal_type, build_static_scale_type, build_timestamptz_type, get_engine_type,
+    get_exact_digits, get_integer_digits, is_exact_number,
 };
-use crate::values::calendar::MIN_DATE;
+use crate::values::calendar::MICROSECONDS_PER_DAY;
 use crate::values::unit::Unit;
 
 /// Other names for functions of the allowlist.
@@ -41,11 +38,8 @@ const ALIASES: &[(&str, &str)] = &[
     ("~~*", "ilike"),
 ];
 
-/// Takes the text of a literal that has over 38 digits. Its fixed form is a float.
-pub const LARGE_NUMBER: &str = "large number";
-
 /// The functions that the binder composes from others.
-const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", "|/", LARGE_NUMBER];
+const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", "|/"];
 
 fn resolve_alias(name: &str) -> &str {
     ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name)
@@ -94,6 +88,13 @@ pub fn build_equality_key<C: ColumnReference>(expr: Expr<C>, input_types: &[Data
     }
 }
 
+/// Returns the type of a value of `source` that is rounded to `scale`, which may be negative.
+fn resolve_rounded_type(source: &DataType, scale: i32) -> DataType {
+    let digits = get_exact_digits(source)
+        .map(|(digits, source_scale)| digits + i32::from(scale < source_scale.into()));
+    build_static_scale_type(digits, scale.max(0))
+}
+
 impl Binder<'_> {
     /// Binds a function, an operator such as `+`, or a keyword construct such as `case` or `between`.
     pub fn bind_call<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
@@ -101,9 +102,7 @@ impl Binder<'_> {
         match (name, arguments.len()) {
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),
-            ("sqrt" | "ln" | "log", 1) | ("power" | "log", 2) => self.bind_irrational(name, arguments),
-            ("|/", 1) => self.bind_overload("sqrt", arguments),
-            (LARGE_NUMBER, 1) => self.cast(arguments[0].clone(), &DataType::Float64),
+            ("|/", 1) => self.bind_overload("sqrt", self.convert_numerics_to_floats(arguments)?),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
             ("abs", 1) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
                 self.cast(self.bind_overload(name, arguments)?, &DataType::Float32)
@@ -150,29 +149,35 @@ impl Binder<'_> {
             arguments.into_iter().zip(&types).map(|(argument, target)| self.coerce(argument, target));
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
         let first_type = arguments.first().map_or(DataType::Null, |first| first.get_type(self.input_types));
-        // The wide form of a quotient, for one, can need more digits before the point than its type has.
-        let digits = match first_type {
-            DataType::Decimal128(MAX_PRECISION, scale) => Some((MAX_PRECISION.into(), scale)),
-            _ => get_exact_digits(&first_type),
-        };
-        let data_type = match (overload.result, digits) {
-            (Type::Rounded, Some((digits, scale))) => match arguments.get(1) {
-                None => build_decimal_type(digits + 1, 0),
-                Some(Expr::Literal(Scalar::Integer(scale), _)) => {
-                    build_decimal_type(digits + 1, (*scale).clamp(0, 37) as i8)
+        let data_type = match overload.result {
+            Type::Rounded => match arguments.get(1) {
+                None => resolve_rounded_type(&first_type, 0),
+                Some(&Expr::Literal(Scalar::Integer(scale), _)) if let Ok(scale) = i16::try_from(scale) => {
+                    resolve_rounded_type(&first_type, scale.into())
                 }
-                Some(_) => build_decimal_type(digits + 1, scale),
+                Some(_) => build_numeric_type(),
             },
-            (Type::Fixed, _) => DataType::Decimal128(38, 0),
-            (Type::WidestArgument, _) => {
+            Type::IntegerQuotient => {
+                let digits = get_integer_digits(&first_type).zip(get_exact_digits(&types[1]));
+                build_static_scale_type(digits.map(|(digits, (_, scale))| digits + i32::from(scale)), 0)
+            }
+            Type::Fixed => DataType::Decimal128(38, 0),
+            Type::WidestArgument => {
                 types.into_iter().max_by_key(DataType::primitive_width).unwrap_or(first_type)
             }
-            (result, _) => result.resolve(&first_type),
+            result => result.resolve(&first_type),
         };
         if overload.uses_session_zone() {
             arguments.insert(0, build_text_literal(self.time_zone));
         }
         Ok(build_named_call(name, arguments, data_type))
+    }
+
+    fn convert_numerics_to_floats<C: ColumnReference>(&self, values: Vec<Expr<C>>) -> Result<Vec<Expr<C>>> {
+        match self.list_known_types(&values)?.iter().all(is_exact_number) {
+            true => self.convert_all(values, &DataType::Float64),
+            false => Ok(values),
+        }
     }
 
     /// Converts a value to the text that a client would see. Only for a boolean does that differ from a cast.
@@ -228,17 +233,22 @@ impl Binder<'_> {
             arguments.push(source);
         }
         if unit == Some(Unit::Julian) && matches!(source_type, DataType::Timestamp(..)) {
-            let build_integer = |value| Expr::Literal(Scalar::Integer(value), DataType::Int32);
-            let seconds = self.bind_extract(vec![build_text_literal("epoch"), arguments.remove(1)])?;
-            let days = self.bind_call("/", vec![seconds, build_integer(86_400)])?;
-            return self.bind_call("-", vec![days, build_integer(MIN_DATE.into())]);
+            let extract = |unit, data_type| {
+                self.bind_extract(vec![build_text_literal(unit), self.cast(arguments[1].clone(), data_type)?])
+            };
+            let build_integer = |value: i64| Expr::Literal(Scalar::Integer(value.into()), DataType::Int64);
+            let microseconds =
+                self.bind_call("*", vec![extract("epoch", &TIME)?, build_integer(1_000_000)])?;
+            let fraction = self.bind_call("/", vec![microseconds, build_integer(MICROSECONDS_PER_DAY)])?;
+            return self.bind_call("+", vec![extract("julian", &DataType::Date32)?, fraction]);
         }
         let Expr::Call { function, arguments, .. } = self.bind_overload("extract", arguments)? else {
             bail!(Internal, "extract is not bound to a call");
         };
-        let scale = unit.map_or(6, |unit| get_field_scale(unit, &source_type));
-        let digits = if unit.is_none_or(|unit| unit == Unit::Epoch) { 18 } else { 10 };
-        Ok(Expr::build_call(function, arguments, build_decimal_type(digits, scale)))
+        let data_type = unit.map_or_else(build_numeric_type, |unit| {
+            build_decimal_type(if unit == Unit::Epoch { 18 } else { 10 }, get_field_scale(unit, &source_type))
+        });
+        Ok(Expr::build_call(function, arguments, data_type))
     }
 
     fn bind_date_part<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {

@@ -1,20 +1,18 @@
 //! Operators, and the constructs that SQL writes with keywords.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
+use plimsoll_protocol::expr::{
+    ColumnReference, Expr, Function, Scalar, build_numeric_type, get_static_scale,
+};
 use plimsoll_protocol::{Result, bail};
 
+use super::conversion::build_decimal_literal;
 use super::{Binder, build_equality_key, build_named_call};
 use crate::types::{
-    INTERVAL, MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_common_type,
-    get_exact_digits, get_type_name,
+    INTERVAL, TIMESTAMP, build_static_scale_type, build_timestamptz_type, convert_integer_to_decimal,
+    get_common_type, get_integer_digits, get_type_name, is_exact_number, is_number,
 };
 use crate::values::zone::Zone;
-
-/// The scale of a decimal quotient, and of a product whose exact scale would leave too few integer digits.
-pub(super) const QUOTIENT_SCALE: i8 = 20;
-/// The smallest scale to which a quotient that need not terminate is reduced.
-const MIN_QUOTIENT_SCALE: i32 = 16;
 
 const COMPARISONS: &[(&str, Function)] = &[
     ("=", Function::Equal),
@@ -39,10 +37,6 @@ const ARITHMETIC: &[(&str, Function)] = &[
 
 fn find_function(table: &[(&str, Function)], name: &str) -> Option<Function> {
     table.iter().find(|(symbol, _)| *symbol == name).map(|(_, function)| function.clone())
-}
-
-pub(super) fn is_comparison(name: &str) -> bool {
-    name.starts_with("between") || find_function(COMPARISONS, name).is_some()
 }
 
 fn build_predicate<C: ColumnReference>(function: Function, arguments: Vec<Expr<C>>) -> Expr<C> {
@@ -117,8 +111,8 @@ impl Binder<'_> {
                 self.bind_overlaps([&bounds[0], &bounds[1]], [&bounds[2], &bounds[3]])
             }
             ("&" | "|" | "#" | "gcd" | "lcm", [_, _]) => {
-                let integer_type = self.list_known_types(&arguments)?.into_iter().find(DataType::is_integer);
-                self.bind_overload(name, self.coerce_untyped(arguments, &integer_type.unwrap_or(Int32))?)
+                let exact_type = self.list_known_types(&arguments)?.into_iter().find(is_exact_number);
+                self.bind_overload(name, self.coerce_untyped(arguments, &exact_type.unwrap_or(Int32))?)
             }
             ("case", _) if arguments.len() % 2 == 1 => self.bind_case(arguments),
             ("simple case", [value, branches @ .., otherwise]) if branches.len() % 2 == 0 => {
@@ -143,10 +137,12 @@ impl Binder<'_> {
             ("nullif", [value, other]) => {
                 // The result has the type that the comparison converts `value` to.
                 let result = match (self.get_known_type(value)?, self.get_known_type(other)?) {
-                    (Int16 | Int32 | Int64 | Decimal128(..), Float32 | Float64) => {
+                    (Int16 | Int32 | Int64 | Decimal128(..) | Struct(_), Float32 | Float64) => {
                         self.cast(value.clone(), &Float64)?
                     }
-                    (Int16 | Int32 | Int64, Decimal128(..)) => self.cast_to_numeric(value.clone())?,
+                    (Int16 | Int32 | Int64, Decimal128(..) | Struct(_)) => {
+                        self.cast_to_numeric(value.clone())?
+                    }
                     (Null, other_type) if other_type != Null => self.coerce(value.clone(), &other_type)?,
                     _ => value.clone(),
                 };
@@ -172,7 +168,9 @@ impl Binder<'_> {
     ) -> Result<Expr<C>> {
         let mut operands = self.unify_operands(operands, operator)?;
         // An optimizer can turn each of these, or its negation, into a join key.
-        if !operator.starts_with(['<', '>']) || function == Function::NotEqual {
+        if (!operator.starts_with(['<', '>']) || function == Function::NotEqual)
+            && self.get_known_type(&operands[0])? == INTERVAL
+        {
             operands =
                 operands.into_iter().map(|operand| build_equality_key(operand, self.input_types)).collect();
         }
@@ -189,7 +187,7 @@ impl Binder<'_> {
         for element in elements {
             // All exact types give the same comparison.
             let key = get_common_type(&value_type, &self.get_known_type(&element)?)
-                .map(|common_type| get_exact_digits(&common_type).map_or(common_type, |_| Int64));
+                .map(|common_type| if is_exact_number(&common_type) { Int64 } else { common_type });
             match lists.iter_mut().find(|(list_key, _)| *list_key == key) {
                 Some((_, operands)) => operands.push(element),
                 None => lists.push((key, vec![value.clone(), element])),
@@ -303,7 +301,7 @@ impl Binder<'_> {
     fn bind_sign<C: ColumnReference>(&self, sign: &str, operand: Expr<C>) -> Result<Expr<C>> {
         let data_type = match self.get_known_type(&operand)? {
             Null => Int32,
-            data_type if data_type.is_numeric() || data_type == INTERVAL => data_type,
+            data_type if is_number(&data_type) || data_type == INTERVAL => data_type,
             other => bail!(UndefinedFunction, "operator does not exist: {sign} {}", get_type_name(&other)),
         };
         let operand = self.cast(operand, &data_type)?;
@@ -326,6 +324,14 @@ impl Binder<'_> {
             };
             operands[index] = self.coerce(operands[index].clone(), &target)?;
         }
+        // With only the digits of its value, an integer literal lets more results fit a decimal type.
+        for (operand, other_type) in operands.iter_mut().zip(known_types.iter().rev()) {
+            if let (&Expr::Literal(Scalar::Integer(value), Int32 | Int64), Decimal128(..)) =
+                (&*operand, other_type)
+            {
+                *operand = build_decimal_literal(value, 0);
+            }
+        }
         let mut types = self.list_known_types(&operands)?;
         let rank_temporal = |data_type: &DataType| match data_type {
             Date32 | Timestamp(..) => 3,
@@ -338,19 +344,13 @@ impl Binder<'_> {
             operands.swap(0, 1);
             types.swap(0, 1);
         }
-        let Some([left_type, right_type, mut data_type]) =
-            resolve_arithmetic(&function, &types[0], &types[1])
+        let Some([left_type, right_type, data_type]) = resolve_arithmetic(&function, &types[0], &types[1])
         else {
             let [left, right] = [&known_types[0], &known_types[1]].map(get_type_name);
             bail!(UndefinedFunction, "operator does not exist: {left} {operator} {right}");
         };
         let (right, left) =
             (self.cast(operands.remove(1), &right_type)?, self.cast(operands.remove(0), &left_type)?);
-        if let (Function::Divide, Decimal128(..), Expr::Literal(Scalar::Integer(divisor), _)) =
-            (&function, &data_type, &right)
-        {
-            data_type = resolve_constant_division(&left_type, *divisor, &right_type).unwrap_or(data_type);
-        }
         if matches!(data_type, Timestamp(_, Some(_))) && Zone::parse(self.time_zone)? != Zone::UTC {
             return self
                 .bind_overload("timestamptz_pl_interval", vec![left, self.bind_sign(operator, right)?]);
@@ -373,53 +373,26 @@ fn resolve_arithmetic(function: &Function, left: &DataType, right: &DataType) ->
         (Subtract, Date32 | Timestamp(..) | Time64(_), _) => {
             get_common_type(left, right).map(|common_type| [common_type.clone(), common_type, INTERVAL])
         }
-        (Multiply | Divide, Interval(_), _) if right.is_numeric() => Some([INTERVAL, Float64, INTERVAL]),
-        _ => match get_common_type(left, right).filter(DataType::is_numeric)? {
-            Decimal128(..) => {
-                let (left, right) = (get_exact_digits(left)?, get_exact_digits(right)?);
-                let result = resolve_decimal_result(function, left, right);
-                Some([left, right, result].map(|(digits, scale)| build_decimal_type(digits, scale)))
+        (Multiply | Divide, Interval(_), _) if is_number(right) => Some([INTERVAL, Float64, INTERVAL]),
+        _ => match get_common_type(left, right).filter(is_number)? {
+            Decimal128(..) | Struct(_) => {
+                let result = resolve_static_scale(function, left, right).unwrap_or_else(build_numeric_type);
+                Some([convert_integer_to_decimal(left), convert_integer_to_decimal(right), result])
             }
             common_type => Some([common_type.clone(), common_type.clone(), common_type]),
         },
     }
 }
 
-/// Each pair is the digits before and after the point.
-fn resolve_decimal_result(function: &Function, left: (i32, i8), right: (i32, i8)) -> (i32, i8) {
-    let larger_scale = left.1.max(right.1);
-    match function {
-        Function::Multiply => {
-            let digits = left.0 + right.0;
-            let available_scale =
-                (i32::from(MAX_PRECISION) - digits).max(larger_scale.max(QUOTIENT_SCALE).into());
-            (digits, (left.1 + right.1).min(available_scale as i8))
-        }
-        Function::Divide => (left.0 + i32::from(right.1), larger_scale.max(QUOTIENT_SCALE)),
-        Function::Remainder => (left.0.min(right.0), larger_scale),
-        _ => (left.0.max(right.0) + 1, larger_scale),
-    }
-}
-
-/// Returns a type with less than [`QUOTIENT_SCALE`], if the quotient needs the integer digits, and the division
-/// by the unscaled `divisor` is either exact or cannot overflow in that type.
-fn resolve_constant_division(
-    dividend_type: &DataType,
-    divisor: i128,
-    divisor_type: &DataType,
-) -> Option<DataType> {
-    let (dividend_digits, dividend_scale) = get_exact_digits(dividend_type)?;
-    let (divisor, divisor_scale) = (divisor.unsigned_abs(), get_exact_digits(divisor_type)?.1);
-    let digits = dividend_digits + i32::from(divisor_scale) - divisor.checked_ilog10()? as i32;
-    let available_scale = i32::from(MAX_PRECISION) - digits;
-    let exact_scale = (0..=MAX_PRECISION.into())
-        .find(|&exponent| 10u128.pow(exponent).is_multiple_of(divisor))
-        .map(|exponent| exponent as i32 + i32::from(dividend_scale - divisor_scale));
-    let scale = if available_scale >= MIN_QUOTIENT_SCALE {
-        available_scale
-    } else {
-        exact_scale?.max(available_scale)
+/// Returns the type of a `numeric` result, if its scale does not depend on the operands' values.
+fn resolve_static_scale(function: &Function, left: &DataType, right: &DataType) -> Option<DataType> {
+    let (left_scale, right_scale) = (get_static_scale(left)?, get_static_scale(right)?);
+    let digits = get_integer_digits(left).zip(get_integer_digits(right));
+    let (digits, scale) = match function {
+        Function::Divide => return None,
+        Function::Multiply => (digits.map(|(left, right)| left + right), left_scale + right_scale),
+        Function::Remainder => (digits.map(|(left, right)| left.min(right)), left_scale.max(right_scale)),
+        _ => (digits.map(|(left, right)| left.max(right) + 1), left_scale.max(right_scale)),
     };
-    let scale = scale.max(dividend_scale.max(divisor_scale).into());
-    (scale < QUOTIENT_SCALE.into()).then_some(Decimal128(MAX_PRECISION, scale as i8))
+    Some(build_static_scale_type(digits, scale))
 }

@@ -2,11 +2,13 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano};
+use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Error, Result, error};
 
-use super::Type::{self, Date, Fixed, Text, Time, Timestamp, TimestampTz};
+use super::Type::{self, Date, Numeric, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_vectorized};
 use crate::element::{Halves, Word};
+use crate::kernels::numeric::cast_to_numeric;
 use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::types::{get_scale, get_type_name};
 use crate::values::calendar::{
@@ -20,13 +22,15 @@ use crate::values::unit::Unit;
 use crate::values::zone::Zone;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_vectorized("extract", &[Text, Date], Fixed, |call| apply_unit(call, extract_from_dates))
+    define_vectorized("extract", &[Text, Date], Numeric, |call| apply_unit(call, extract_from_dates))
         .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Timestamp], Fixed, |call| apply_unit(call, extract_from_timestamps))
+    define_vectorized("extract", &[Text, Timestamp], Numeric, |call| {
+        apply_unit(call, extract_from_timestamps)
+    })
+    .mark_partial_in(&[0]),
+    define_vectorized("extract", &[Text, Time], Numeric, |call| apply_unit(call, extract_from_timestamps))
         .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Time], Fixed, |call| apply_unit(call, extract_from_timestamps))
-        .mark_partial_in(&[0]),
-    define_vectorized("extract", &[Text, Type::Interval], Fixed, |call| {
+    define_vectorized("extract", &[Text, Type::Interval], Numeric, |call| {
         apply_unit(call, extract_from_intervals)
     })
     .mark_partial_in(&[0]),
@@ -77,6 +81,11 @@ fn apply_text(
 fn apply_unit(call: &Call, kernel: impl Fn(&Call, Unit) -> Result<ArrayRef>) -> Result<ArrayRef> {
     apply_text(call, 0, &|call, unit| match call.arguments[1].array.null_count() == call.row_count {
         true => Ok(new_null_array(call.data_type, call.row_count)),
+        false if is_numeric_type(call.data_type) => {
+            let unit = Unit::parse(unit)?;
+            let data_type = &DataType::Decimal128(38, get_field_scale(unit, call.arguments[1].get_type()));
+            call.map_array(kernel(&Call { data_type, ..*call }, unit)?, cast_to_numeric)
+        }
         false => kernel(call, Unit::parse(unit)?),
     })
 }

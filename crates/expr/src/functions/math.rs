@@ -1,23 +1,18 @@
-//! Fixed functions.
+//! Functions of integers and floats.
 
 use std::f64::consts::PI;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, i256};
-use plimsoll_protocol::expr::Scalar;
+use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{FirstArgument, Fixed, Float, Integer, OnlyFloat, Rounded, WidestArgument};
-use super::{Overload, define_decimal, define_float, define_integer, define_vectorized};
+use super::Type::{FirstArgument, Float, Integer, OnlyFloat, WidestArgument};
+use super::{Overload, define_float, define_integer, define_vectorized};
 use crate::conditional::merge_operands;
 use crate::kernels::arithmetic::check_float;
-use crate::kernels::cast::try_round_words;
 use crate::kernels::comparison::{Relation, compare_operands};
 use crate::operand::{Call, Operand};
-use crate::row::{Row, RowFunction, build_range_error};
-use crate::scalar::get_scalar;
-use crate::types::get_scale;
-use crate::values::decimal::{Decimal, get_power_of_ten};
+use crate::row::{Row, build_range_error};
 
 macro_rules! define_total {
     ($name:literal, $function:expr) => {
@@ -51,12 +46,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("abs", &[Integer], |row| narrow_unsigned(row.get_integer(0).unsigned_abs().into()))
         .with_result(FirstArgument)
         .mark_overflowing(),
-    define_decimal("abs", &[Fixed], |row| {
-        let value = row.get_decimal(0);
-        Ok(Decimal::new(value.unscaled.abs(), value.scale))
-    })
-    .with_result(FirstArgument)
-    .mark_overflowing(),
     define_total!("abs", f64::abs),
     define_total!("sign", |x| if x > 0.0 {
         1.0
@@ -65,36 +54,16 @@ pub(super) const OVERLOADS: &[Overload] = &[
     } else {
         0.0
     }),
-    define_decimal("sign", &[Fixed], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
-        .with_result(Rounded)
-        .mark_overflowing(),
     define_total!("round", f64::round_ties_even),
-    define_vectorized("round", &[Fixed, Integer], Rounded, round_decimals)
-        .with_optional(1)
-        .mark_overflowing(),
     define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, round_product)))
         .mark_overflowing(),
     define_total!("trunc", f64::trunc),
-    define_decimal("trunc", &[Fixed, Integer], |row| {
-        Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0)))
-    })
-    .with_optional(1)
-    .with_result(Rounded)
-    .mark_overflowing(),
     define_float("trunc", &[OnlyFloat, Integer], |row| {
         Ok(round_float(row, |value, factor| (value * factor).trunc()))
     })
     .mark_overflowing(),
     define_total!("floor", f64::floor),
-    define_decimal("floor", &[Fixed], |row| Ok(row.get_decimal(0).round_down()))
-        .with_result(Rounded)
-        .mark_overflowing(),
     define_total!("ceil", f64::ceil),
-    define_decimal("ceil", &[Fixed], |row| Ok(row.get_decimal(0).negate().round_down().negate()))
-        .with_result(Rounded)
-        .mark_overflowing(),
-    define_decimal("div", &[Fixed, Fixed], |row| row.get_decimal(0).divide_to_integer(row.get_decimal(1)))
-        .mark_partial_in(&[1]),
     define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into()))
         .with_result(WidestArgument)
         .mark_overflowing(),
@@ -122,12 +91,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .mark_partial(),
     define_float("log", &[Float], |row| check_logarithm_argument(row.get_float(0)).map(f64::log10))
         .mark_partial(),
-    define_float("log", &[Float, Float], |row| match check_logarithm_argument(row.get_float(0))? {
-        1.0 => bail!(DivisionByZero, "division by zero"),
-        10.0 => Ok(check_logarithm_argument(row.get_float(1))?.log10()),
-        base => Ok(check_logarithm_argument(row.get_float(1))?.log2() / base.log2()),
-    })
-    .mark_partial(),
+    define_float("log", &[OnlyFloat, Float], compute_logarithm).mark_partial(),
+    define_float("log", &[Float, OnlyFloat], compute_logarithm).mark_partial(),
     define_float("pi", &[], |_| Ok(PI)).mark_infallible(),
     define_float("random", &[], |_| Ok(rand::random())).mark_volatile(),
     define_float("degrees", &[Float], |row| scale_angle(row, |angle| angle / (PI / 180.0)))
@@ -150,20 +115,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let [value, start, end] = [0, 1, 2].map(|argument| row.get_float(argument));
         let is_valid = !value.is_nan() && start.is_finite() && end.is_finite();
         find_bucket(row, [value, start, end], is_valid, |count| {
-            (count as f64 * (value - start) / (end - start)) as i64
+            Ok((count as f64 * (value - start) / (end - start)) as i64)
         })
     })
     .mark_partial(),
-    define_integer("width_bucket", &[Fixed, Fixed, Fixed, Integer], |row| {
-        let scale = (0..3).map(|argument| row.get_decimal(argument).scale).max().unwrap_or(0);
-        let [value, start, end] =
-            [0, 1, 2].map(|argument| row.get_decimal(argument).rescale(scale).map(i256::from_i128));
-        let (value, start, end) = (value?, start?, end?);
-        find_bucket(row, [value, start, end], true, |count| {
-            (i256::from(count) * (value - start) / (end - start)).as_i128() as i64
-        })
-    })
-    .mark_partial_in(&[1, 2, 3]),
     define_integer_operator!("&", &),
     define_integer_operator!("|", |),
     define_integer_operator!("#", ^),
@@ -235,6 +190,14 @@ fn compute_power(base: f64, exponent: f64) -> Result<f64> {
     check_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)
 }
 
+fn compute_logarithm(row: &Row) -> Result<f64> {
+    match check_logarithm_argument(row.get_float(0))? {
+        1.0 => bail!(DivisionByZero, "division by zero"),
+        10.0 => Ok(check_logarithm_argument(row.get_float(1))?.log10()),
+        base => Ok(check_logarithm_argument(row.get_float(1))?.log2() / base.log2()),
+    }
+}
+
 fn check_logarithm_argument(value: f64) -> Result<f64> {
     match value {
         value if value <= 0.0 => {
@@ -245,11 +208,11 @@ fn check_logarithm_argument(value: f64) -> Result<f64> {
 }
 
 /// `count_full_buckets` gets the bucket count, and is called only for a value between the bounds.
-fn find_bucket<T: PartialOrd>(
+pub(super) fn find_bucket<T: PartialOrd>(
     row: &Row,
     [value, start, end]: [T; 3],
     is_valid: bool,
-    count_full_buckets: impl Fn(i64) -> i64,
+    count_full_buckets: impl Fn(i64) -> Result<i64>,
 ) -> Result<i64> {
     let count = row.get_integer(3);
     if count <= 0 || start == end || !is_valid {
@@ -258,23 +221,8 @@ fn find_bucket<T: PartialOrd>(
     Ok(match if start < end { (value < start, value >= end) } else { (value > start, value <= end) } {
         (true, _) => 0,
         (_, true) => count.saturating_add(1),
-        _ => count_full_buckets(count).min(count - 1) + 1,
+        _ => count_full_buckets(count)?.min(count - 1) + 1,
     })
-}
-
-fn round_decimals(call: &Call) -> Result<ArrayRef> {
-    let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
-    let is_result_scale =
-        |digits: &Operand| digits.is_scalar && get_scalar(&digits.array, 0) == Scalar::Integer(scale.into());
-    if call.arguments[1..].iter().all(is_result_scale)
-        && let Some(divisor) = get_power_of_ten((source_scale - scale).into())
-        && let Some(rounded) =
-            try_round_words(&Call { arguments: &call.arguments[..1], ..*call }, divisor, i128::MAX)
-    {
-        return Ok(rounded);
-    }
-    RowFunction::Decimal(|row| row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0)))
-        .build_kernel(true)(call)
 }
 
 /// NULL arguments are ignored.

@@ -10,10 +10,8 @@ pub(crate) mod like;
 mod math;
 mod number_template;
 mod numeric;
-pub(crate) mod numeric_cast;
 mod regex;
 mod string;
-mod wide;
 
 use std::sync::LazyLock;
 
@@ -65,8 +63,10 @@ pub(crate) enum Type {
     FirstArgument,
     /// A result of the widest integer argument's type.
     WidestArgument,
-    /// A decimal result whose scale is the second argument.
+    /// A `numeric` result whose scale is the second argument, or 0.
     Rounded,
+    /// A `numeric` result that is the integer part of the quotient of two arguments.
+    IntegerQuotient,
 }
 
 /// What the planner may assume when it moves, copies or merges a call.
@@ -208,11 +208,11 @@ impl Type {
             Self::Boolean => DataType::Boolean,
             Self::Integer => DataType::Int32,
             Self::Bigint => DataType::Int64,
-            Self::Fixed | Self::Rounded => {
+            Self::Fixed => {
                 let (digits, scale) = get_exact_digits(argument_type).unwrap_or((38, 0));
                 build_decimal_type(digits, scale)
             }
-            Self::Numeric => build_numeric_type(),
+            Self::Numeric | Self::Rounded | Self::IntegerQuotient => build_numeric_type(),
             Self::Float | Self::OnlyFloat => DataType::Float64,
             Self::Text | Self::SessionZone => DataType::Utf8View,
             Self::Bytes => DataType::BinaryView,
@@ -271,9 +271,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         number_template::OVERLOADS,
         numeric::OVERLOADS,
         numeric::PRIVATE_OVERLOADS,
-        numeric_cast::OVERLOADS,
         regex::OVERLOADS,
-        wide::OVERLOADS,
     ];
     for overload in groups.into_iter().flatten() {
         overloads.entry(overload.name).or_default().push(overload);
@@ -284,19 +282,9 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
     OVERLOADS.keys().copied().filter(|&name| {
-        let private = [
-            aggregate::OVERLOADS,
-            buckets::OVERLOADS,
-            numeric::PRIVATE_OVERLOADS,
-            numeric_cast::OVERLOADS,
-            wide::OVERLOADS,
-        ];
+        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric::PRIVATE_OVERLOADS];
         !private.into_iter().flatten().any(|overload| overload.name == name)
     })
-}
-
-pub(crate) fn is_defined(name: &str) -> bool {
-    OVERLOADS.contains_key(name)
 }
 
 /// Returns whether there is a function `name`, and all its overloads have `behavior`.

@@ -2,18 +2,20 @@
 
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Fixed, OnlyFloat, Text};
+use super::Type::{Numeric, OnlyFloat, Text};
 use super::{Overload, define_text};
 use crate::row::Row;
 use crate::text_writer::TextWriter;
-use crate::values::wide_decimal::WideDecimal;
 
 const MAX_TEMPLATE_BYTES: usize = 256;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_text("to_char", &[Fixed, Text], |row, output| {
+    define_text("to_char", &[Numeric, Text], |row, output| {
         let template = Template::parse(row.get_text(1))?;
-        let rounded = row.get_decimal(0).round(template.fraction_count as i64)?;
+        let rounded = row.get_numeric(0).round(template.fraction_count as i32);
+        if !rounded.is_finite() {
+            bail!(Unsupported, "to_char of {rounded} is not supported");
+        }
         template.write(&rounded.to_string(), output)
     })
     .mark_partial_in(&[1]),
@@ -22,11 +24,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_text("to_char real", &[OnlyFloat, Text], |row, output| write_float(row, f32::DIGITS, output))
         .mark_partial(),
 ];
-
-pub(super) fn write_wide_decimal(value: WideDecimal, template: &str, output: &mut TextWriter) -> Result<()> {
-    let template = Template::parse(template)?;
-    template.write(&value.round(template.fraction_count as i32).to_string(), output)
-}
 
 /// The template loses its fraction digits after the `digit_count` that the value's type holds.
 fn write_float(row: &Row, digit_count: u32, output: &mut TextWriter) -> Result<()> {
@@ -82,9 +79,10 @@ impl Template {
             let symbol = match (character.to_ascii_uppercase(), next) {
                 ('\\', Some('"')) => characters.next().map_or(Symbol::Literal('"'), Symbol::Literal),
                 ('"', _) => {
-                    template
-                        .symbols
-                        .extend(characters.by_ref().take_while(|&quoted| quoted != '"').map(Symbol::Literal));
+                    while let Some(quoted) = characters.next().filter(|&quoted| quoted != '"') {
+                        let escaped = if quoted == '\\' { characters.next() } else { None };
+                        template.symbols.push(Symbol::Literal(escaped.unwrap_or(quoted)));
+                    }
                     continue;
                 }
                 ('F', Some('M')) => {

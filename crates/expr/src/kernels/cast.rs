@@ -20,7 +20,7 @@ use crate::types::{convert_integer_to_decimal, get_engine_type, get_scale, get_t
 use crate::values::calendar::{
     MICROSECONDS_PER_DAY, check_timestamp, convert_timestamp_to_date, is_valid_date,
 };
-use crate::values::decimal::{Decimal, format_significant_digits, get_power_of_ten};
+use crate::values::decimal::{Decimal, get_power_of_ten};
 use crate::values::interval::Interval;
 use crate::values::numeric::Numeric;
 use crate::values::zone::Zone;
@@ -193,10 +193,10 @@ where
 }
 
 fn cast_float_to_decimal<S: ArrowNativeType + Into<f64>>(call: &Call) -> Result<ArrayRef> {
-    let scale = get_scale(call.data_type);
-    call.map_unary_exact(|value: S| {
-        Decimal::parse(&format_significant_digits(value), scale)?.fit_type(call.data_type)
-    })
+    let &Decimal128(precision, scale) = call.data_type else {
+        bail!(Internal, "{} is not a decimal", call.data_type)
+    };
+    call.map_unary_exact(|value: S| Numeric::from_float(value).to_decimal(precision, scale))
 }
 
 fn cast_float_to_float<S, T>(call: &Call) -> Result<ArrayRef>
@@ -281,10 +281,7 @@ fn select_parser(target: &DataType) -> Option<RowFunction> {
             RowFunction::Float(|row| Ok(text::parse_float::<f32>(row.get_text(0), row.result_type)?.into()))
         }
         Float64 => RowFunction::Float(|row| text::parse_float(row.get_text(0), row.result_type)),
-        Decimal128(..) => RowFunction::Decimal(|row| {
-            let value = Decimal::parse(row.get_text(0), get_scale(row.result_type))?;
-            value.fit_type(row.result_type).map(|_| value)
-        }),
+        Decimal128(..) => RowFunction::Numeric(|row| Numeric::parse(row.get_text(0))),
         Struct(_) => RowFunction::Numeric(|row| round_to_result(row, Numeric::parse(row.get_text(0))?)),
         Date32 => RowFunction::Integer(|row| datetime_input::parse_date(row.get_text(0))),
         Time64(_) => RowFunction::Integer(|row| datetime_input::parse_time(row.get_text(0))),

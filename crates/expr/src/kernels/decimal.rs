@@ -1,15 +1,16 @@
 //! Decimal arithmetic. A batch is computed in the narrowest form that is exact for all its rows: vectorized 64-bit
-//! words, then 128-bit integers, and then the general operations of [`Decimal`], which also report errors.
+//! words, then 128-bit integers, and then the general operations of [`Numeric`], which also report errors.
 
 use arrow::array::ArrayRef;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Function::{self, Add, Divide, Multiply, Negate, Subtract};
+use plimsoll_protocol::expr::Function::{self, Add, Multiply, Negate, Subtract};
 
-use super::division::{Scales, try_divide};
+use super::numeric::apply_operator;
 use crate::element::{Halves, Word};
 use crate::operand::Call;
-use crate::types::get_scale;
-use crate::values::decimal::{Decimal, get_power_of_ten};
+use crate::types::{MAX_PRECISION, get_scale};
+use crate::values::decimal::get_power_of_ten;
+use crate::values::numeric::Numeric;
 
 /// Every magnitude of this many bits has at most 38 digits.
 const MAX_RESULT_BITS: u32 = 126;
@@ -23,7 +24,7 @@ pub(super) fn compute_decimals(function: &Function, call: &Call) -> Result<Array
     let scale = get_scale(call.data_type);
     let left_scale = get_scale(call.arguments[0].get_type());
     if function == &Negate {
-        return call.map_unary_exact(|value: i128| Decimal::new(value, left_scale).negate().rescale(scale));
+        return call.map_total(i128::wrapping_neg);
     }
     let right_scale = get_scale(call.arguments[1].get_type());
     let get_factor = |from_scale: i8| get_power_of_ten((scale - from_scale).into());
@@ -31,30 +32,13 @@ pub(super) fn compute_decimals(function: &Function, call: &Call) -> Result<Array
         (Add, Some(left_factor), Some(right_factor)) => try_add(call, left_factor, right_factor),
         (Subtract, Some(left_factor), Some(right_factor)) => try_add(call, left_factor, -right_factor),
         (Multiply, ..) if scale == left_scale + right_scale => try_multiply(call),
-        (Divide, ..) => {
-            try_divide(call, Scales { dividend: left_scale, divisor: right_scale, quotient: scale })
-        }
         _ => None,
     };
-    let operation = match function {
-        Add => Decimal::add,
-        Subtract => Decimal::subtract,
-        Multiply => Decimal::multiply,
-        Divide => Decimal::divide,
-        _ => Decimal::compute_remainder,
+    let exact = |left, right| {
+        let operands = [Numeric::from_decimal(left, left_scale), Numeric::from_decimal(right, right_scale)];
+        apply_operator(function, operands)?.to_decimal(MAX_PRECISION, scale)
     };
-    let exact =
-        |left, right| operation(Decimal::new(left, left_scale), Decimal::new(right, right_scale), scale);
     result.map_or_else(|| call.map_binary_exact(exact), Ok)
-}
-
-/// Divides a sum by a count. Terms that nearly cancel leave a small average, which is no underflow.
-pub(crate) fn divide_sums(call: &Call) -> Result<ArrayRef> {
-    let (dividend, quotient) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
-    let exact =
-        |sum, count| Decimal::new(sum, dividend).divide_unless_overflow(Decimal::new(count, 0), quotient);
-    try_divide(call, Scales { dividend, divisor: 0, quotient })
-        .map_or_else(|| call.map_binary_exact(exact), Ok)
 }
 
 fn try_add(call: &Call, left_factor: i128, right_factor: i128) -> Option<ArrayRef> {

@@ -6,7 +6,6 @@ pub(crate) mod cast;
 pub(crate) mod comparison;
 pub(crate) mod decimal;
 pub(crate) mod distinct;
-mod division;
 mod mask;
 mod membership;
 pub(crate) mod numeric;

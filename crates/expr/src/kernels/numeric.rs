@@ -84,31 +84,24 @@ fn read_small_operands<const N: usize>(readers: &[Reader; N], row: usize) -> Opt
     Some(operands)
 }
 
-pub(super) fn compute_numerics(function: &Function, call: &Call) -> Result<ArrayRef> {
+pub(super) fn apply_operator(function: &Function, [left, right]: [Numeric; 2]) -> Result<Numeric> {
     match function {
-        Function::Add => {
-            map_numerics(call, |[left, right]| left.checked_add(right), &|[left, right]| Ok(left.add(&right)))
-        }
-        Function::Subtract => {
-            map_numerics(call, |[left, right]| left.checked_add(right.negate()), &|[left, right]| {
-                Ok(left.subtract(&right))
-            })
-        }
-        Function::Multiply => {
-            map_numerics(call, |[left, right]| left.checked_multiply(right), &|[left, right]| {
-                Ok(left.multiply(&right))
-            })
-        }
-        Function::Divide => {
-            map_numerics(call, |[left, right]| left.checked_divide(right), &|[left, right]| {
-                left.divide(&right)
-            })
-        }
-        Function::Remainder => {
-            map_numerics(call, |[left, right]| left.checked_remainder(right), &|[left, right]| {
-                left.compute_remainder(&right)
-            })
-        }
+        Function::Add => Ok(left.add(&right)),
+        Function::Subtract => Ok(left.subtract(&right)),
+        Function::Multiply => Ok(left.multiply(&right)),
+        Function::Divide => left.divide(&right),
+        _ => left.compute_remainder(&right),
+    }
+}
+
+pub(super) fn compute_numerics(function: &Function, call: &Call) -> Result<ArrayRef> {
+    let general = &|operands| apply_operator(function, operands);
+    match function {
+        Function::Add => map_numerics(call, |[left, right]| left.checked_add(right), general),
+        Function::Subtract => map_numerics(call, |[left, right]| left.checked_add(right.negate()), general),
+        Function::Multiply => map_numerics(call, |[left, right]| left.checked_multiply(right), general),
+        Function::Divide => map_numerics(call, |[left, right]| left.checked_divide(right), general),
+        Function::Remainder => map_numerics(call, |[left, right]| left.checked_remainder(right), general),
         _ => map_numerics(call, |[value]| Some(value.negate()), &|[value]| Ok(value.negate())),
     }
 }

@@ -5,13 +5,9 @@ use std::fmt;
 use arrow::datatypes::{DataType, i256};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::text::{build_syntax_error, quote_input};
+use super::text::build_syntax_error;
 use crate::format::write_decimal;
-use crate::kernels::arithmetic::build_division_error;
 use crate::types::MAX_PRECISION;
-
-/// A product or quotient that would be rounded to fewer digits is an error.
-pub(crate) const MIN_SIGNIFICANT_DIGITS: usize = 4;
 
 pub(crate) const POWERS_OF_TEN: [i128; 39] = {
     let mut powers = [1; 39];
@@ -112,28 +108,6 @@ fn divide_wide(dividend: i256, divisor: i128, exponent: i32) -> Option<u128> {
     let dividend = shift_left(dividend, exponent).ok()?.wrapping_abs();
     let Ok(divisor) = shift_left(i256::from_i128(divisor).wrapping_abs(), -exponent) else { return Some(0) };
     dividend.checked_add(divisor >> 1u8)?.checked_div(divisor)?.to_i128().map(i128::unsigned_abs)
-}
-
-#[inline(always)]
-pub(crate) fn has_too_few_digits(unscaled: i128) -> bool {
-    unscaled.abs() < POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1]
-}
-
-/// Returns whether `rounded`, the result of [`divide_scaled`] for the other arguments, is inexact and has too few digits.
-#[inline(always)]
-fn is_underflow(rounded: i128, dividend: i256, divisor: i128, exponent: i32) -> bool {
-    has_too_few_digits(rounded)
-        && shift_left(i256::from_i128(rounded) * i256::from_i128(divisor), -exponent)
-            != shift_left(dividend, exponent)
-}
-
-#[cold]
-pub(crate) fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
-    error!(
-        NumericOverflow,
-        "numeric value out of range: {operation} has fewer than {MIN_SIGNIFICANT_DIGITS} significant digits in \
-         numeric({MAX_PRECISION},{scale}); use double precision"
-    )
 }
 
 /// `groups` are the results of [`Decimal::get_leading_group`] for the dividend and the divisor.
@@ -246,13 +220,6 @@ impl Decimal {
         divide_scaled(i256::from_i128(self.unscaled), 1, i32::from(scale) - i32::from(self.scale))
     }
 
-    /// Returns the unscaled value at a larger `scale` or, if that overflows, a value beyond every decimal.
-    #[inline]
-    pub fn rescale_saturating(self, scale: i8) -> i128 {
-        let limit = POWERS_OF_TEN[usize::from(MAX_PRECISION)];
-        self.unscaled.saturating_mul(POWERS_OF_TEN[(scale - self.scale) as usize]).clamp(-limit, limit)
-    }
-
     /// Returns the unscaled value in the decimal type `data_type`.
     pub fn fit_type(self, data_type: &DataType) -> Result<i128> {
         let &DataType::Decimal128(precision, scale) = data_type else {
@@ -267,65 +234,8 @@ impl Decimal {
         }
     }
 
-    /// Returns both unscaled values at the larger scale, and that scale.
-    fn align(self, other: Self) -> Result<(i256, i256, i32)> {
-        let scale = i32::from(self.scale.max(other.scale));
-        let widen = |value: Self| shift_left(i256::from_i128(value.unscaled), scale - i32::from(value.scale));
-        Ok((widen(self)?, widen(other)?, scale))
-    }
-
-    /// Like the other operations, returns the unscaled result at `scale`.
-    pub fn add(self, other: Self, scale: i8) -> Result<i128> {
-        let (left, right, common_scale) = self.align(other)?;
-        divide_scaled(left.wrapping_add(right), 1, i32::from(scale) - common_scale)
-    }
-
-    pub fn subtract(self, other: Self, scale: i8) -> Result<i128> {
-        self.add(other.negate(), scale)
-    }
-
     pub fn negate(self) -> Self {
         Self::new(self.unscaled.wrapping_neg(), self.scale)
-    }
-
-    pub fn multiply(self, other: Self, scale: i8) -> Result<i128> {
-        let product = multiply_wide(i256::from_i128(self.unscaled), other.unscaled);
-        let exponent = i32::from(scale) - i32::from(self.scale) - i32::from(other.scale);
-        let product = product.ok_or_else(build_overflow_error)?;
-        let rounded = divide_scaled(product, 1, exponent)?;
-        if is_underflow(rounded, product, 1, exponent) {
-            return Err(build_underflow_error(format_args!("{self} * {other}"), scale));
-        }
-        Ok(rounded)
-    }
-
-    /// Rounds at the digit where PostgreSQL does, which leaves at least 16 significant digits, or at
-    /// `scale` if that comes first.
-    pub fn divide(self, divisor: Self, scale: i8) -> Result<i128> {
-        let quotient = self.divide_unless_overflow(divisor, scale)?;
-        let exponent = i32::from(scale) - i32::from(self.scale) + i32::from(divisor.scale);
-        if is_underflow(quotient, i256::from_i128(self.unscaled), divisor.unscaled, exponent) {
-            return Err(build_underflow_error(format_args!("{self} / {divisor}"), scale));
-        }
-        Ok(quotient)
-    }
-
-    /// Like [`Self::divide`], however few digits remain.
-    pub fn divide_unless_overflow(self, divisor: Self, scale: i8) -> Result<i128> {
-        if divisor.unscaled == 0 {
-            return Err(build_division_error());
-        }
-        let groups = [self.get_leading_group(), divisor.get_leading_group()];
-        let rounding_scale = choose_quotient_scale(groups, self.scale.max(divisor.scale), scale);
-        let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
-        let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent);
-        quotient.and_then(|quotient| Self::new(quotient, rounding_scale as i8).rescale(scale)).map_err(|_| {
-            error!(
-                NumericOverflow,
-                "numeric value out of range: {self} / {divisor} does not fit numeric({MAX_PRECISION},{scale}); \
-                 use div() or double precision"
-            )
-        })
     }
 
     /// Returns the exponent and value of the leading digit in base 10,000.
@@ -342,32 +252,6 @@ impl Decimal {
             Err(_) => magnitude / get_power(shift),
         };
         (weight, group)
-    }
-
-    pub fn compute_remainder(self, divisor: Self, scale: i8) -> Result<i128> {
-        let (left, right, common_scale) = self.align(divisor)?;
-        let remainder = left.checked_rem(right).ok_or_else(build_division_error)?;
-        divide_scaled(remainder, 1, i32::from(scale) - common_scale)
-    }
-
-    /// Returns the quotient, truncated to an integer.
-    pub fn divide_to_integer(self, divisor: Self) -> Result<Self> {
-        let (left, right, _) = self.align(divisor)?;
-        let quotient = left.checked_div(right).ok_or_else(build_division_error)?;
-        Ok(Self::new(divide_scaled(quotient, 1, 0)?, 0))
-    }
-
-    /// Rounds to `scale` digits after the point. `scale` may be negative.
-    pub fn round(self, scale: i64) -> Result<Self> {
-        let scale = scale.clamp(-40, self.scale.into()) as i8;
-        Ok(Self::new(self.rescale(scale)?, scale))
-    }
-
-    /// Like [`Self::round`], but toward zero.
-    pub fn truncate(self, scale: i64) -> Self {
-        let scale = scale.clamp(-40, self.scale.into()) as i8;
-        let divisor = get_power_of_ten((self.scale - scale).into());
-        Self::new(divisor.map_or(0, |divisor| self.unscaled / divisor), scale)
     }
 
     pub fn round_down(self) -> Self {
@@ -389,53 +273,6 @@ impl Decimal {
         let sticky = quotient.as_i128() | i128::from(quotient.wrapping_mul(divisor) != dividend);
         (self.unscaled.signum() * sticky) as f64 * 0.5f64.powi(shift as i32 + i32::from(self.scale))
     }
-
-    /// Parses `text` and rounds it to `scale`.
-    pub fn parse(text: &str, scale: i8) -> Result<Self> {
-        Self::parse_with_rounding(text, scale, Rounding::Nearest)
-    }
-
-    pub fn parse_with_rounding(text: &str, scale: i8, rounding: Rounding) -> Result<Self> {
-        let literal = DecimalLiteral::parse(text)?;
-        let kept_count = literal.count_integer_digits() + i64::from(scale);
-        let mut digits = literal.iterate_significant_digits().peekable();
-        if digits.peek().is_none() {
-            return Ok(Self::new(0, scale));
-        }
-        let build_error = || {
-            error!(
-                NumericOverflow,
-                "numeric value out of range: {} does not fit numeric({MAX_PRECISION},{scale}); cast it to \
-                 numeric({MAX_PRECISION},s) with the scale s to round it to, or to double precision",
-                quote_input(text)
-            )
-        };
-        if kept_count > MAX_PRECISION.into() {
-            return Err(build_error());
-        }
-        let mut magnitude =
-            (0..kept_count).fold(0, |value, _| 10 * value + i128::from(digits.next().unwrap_or(0)));
-        match rounding {
-            Rounding::Nearest => magnitude += i128::from(kept_count >= 0 && digits.next().unwrap_or(0) >= 5),
-            Rounding::NearestUnlessUnderflow if magnitude >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1] => {
-                magnitude += i128::from(digits.next().unwrap_or(0) >= 5)
-            }
-            Rounding::Refused | Rounding::NearestUnlessUnderflow if digits.any(|digit| digit != 0) => {
-                return Err(build_error());
-            }
-            _ => {}
-        }
-        Ok(Self::new(if literal.is_negative { -magnitude } else { magnitude }, scale))
-    }
-}
-
-/// What happens to the digits beyond a scale.
-#[derive(Clone, Copy)]
-pub(crate) enum Rounding {
-    Nearest,
-    /// An error if fewer than [`MIN_SIGNIFICANT_DIGITS`] would remain of more.
-    NearestUnlessUnderflow,
-    Refused,
 }
 
 /// Returns the digits of a float that a cast to `numeric` keeps.
@@ -464,9 +301,6 @@ impl<'a> DecimalLiteral<'a> {
     pub fn parse(text: &'a str) -> Result<Self> {
         let trimmed = text.trim_ascii();
         let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
-        if ["nan", "inf", "infinity"].iter().any(|name| unsigned.eq_ignore_ascii_case(name)) {
-            bail!(Unsupported, "type numeric cannot hold {trimmed}; use double precision");
-        }
         let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
         let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let has_only_digits = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());

@@ -1,13 +1,13 @@
 //! Roots, powers and logarithms of a [`WideDecimal`], rounded at the digit where PostgreSQL 15 rounds them.
 //!
-//! An irrational result is computed in binary fixed point, with enough guard bits to round it correctly.
+//! The caller checks each function's domain. An irrational result is computed in binary fixed point, with enough guard bits to round it correctly.
 
 use std::f64::consts::{LN_10, LOG2_10, LOG10_E};
 
 use num_bigint::BigInt;
 use num_traits::{One, Signed, ToPrimitive, Zero};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::preemption::report_steps;
-use plimsoll_protocol::{Result, bail};
 
 use super::wide_decimal::{
     MAX_ROUNDING_SCALE, WideDecimal, check_digit_count, compute_power_of_ten, divide_to_nearest,
@@ -47,14 +47,6 @@ fn compute_exponential(exponent: &BigInt, bits: usize) -> BigInt {
 }
 
 impl WideDecimal {
-    pub fn compute_square_root(self) -> Result<Self> {
-        if self.unscaled.is_negative() {
-            bail!(InvalidPower, "cannot take square root of a negative number");
-        }
-        let scale = self.choose_root_scale();
-        Ok(self.compute_root_at_scale(scale))
-    }
-
     pub fn choose_root_scale(&self) -> i32 {
         choose_scale(2 * self.get_leading_group().0 + 1, self.scale)
     }
@@ -78,14 +70,14 @@ impl WideDecimal {
     }
 
     pub fn compute_natural_logarithm(self) -> Result<Self> {
-        let scale = choose_scale(self.estimate_logarithm_exponent()?, self.scale);
+        let scale = choose_scale(self.estimate_logarithm_exponent(), self.scale);
         let bits = choose_fraction_bits(scale)?;
         Ok(Self::from_fixed_point(self.compute_fixed_logarithm(bits), bits, scale))
     }
 
     pub fn compute_logarithm(self, base: Self) -> Result<Self> {
-        let base_exponent = base.estimate_logarithm_exponent()?;
-        let exponent = self.estimate_logarithm_exponent()? - base_exponent;
+        let base_exponent = base.estimate_logarithm_exponent();
+        let exponent = self.estimate_logarithm_exponent() - base_exponent;
         let scale = choose_scale(exponent, self.scale.max(base.scale));
         let bits = choose_fraction_bits(scale + 2 * base_exponent.abs())?;
         let divisor = Some(base.compute_fixed_logarithm(bits)).filter(|divisor| !divisor.is_zero());
@@ -95,12 +87,6 @@ impl WideDecimal {
 
     pub fn compute_power(self, exponent: Self) -> Result<Self> {
         let integer = Some(exponent.clone().remove_trailing_zeros()).filter(|integer| integer.scale == 0);
-        if self.unscaled.is_zero() && exponent.unscaled.is_negative() {
-            bail!(InvalidPower, "zero raised to a negative power is undefined");
-        }
-        if self.unscaled.is_negative() && integer.is_none() {
-            bail!(InvalidPower, "a negative number raised to a non-integer power yields a complex result");
-        }
         let small_integer = integer.as_ref().and_then(|integer| integer.unscaled.to_i32());
         let integer_scale = small_integer.map(|_| choose_scale(0, self.scale));
         if let Some((count, scale)) = small_integer.zip(integer_scale)
@@ -149,13 +135,10 @@ impl WideDecimal {
     }
 
     /// Returns about the exponent of the first digit of the natural logarithm.
-    fn estimate_logarithm_exponent(&self) -> Result<i32> {
-        if !self.unscaled.is_positive() {
-            bail!(InvalidLogarithm, "cannot take logarithm of zero or a negative number");
-        }
+    fn estimate_logarithm_exponent(&self) -> i32 {
         let offset = self.clone().add(Self::new((-1).into(), 0));
         let is_near_one = offset.unscaled.abs() * 10 <= compute_power_of_ten(offset.scale);
-        Ok(if is_near_one { offset.list_digits().1 } else { self.estimate_logarithm().abs().log10() as i32 })
+        if is_near_one { offset.list_digits().1 } else { self.estimate_logarithm().abs().log10() as i32 }
     }
 
     /// Corrects a float's estimate `y` by the series of `ln(1 + z)`, where `1 + z = self / e^y`.

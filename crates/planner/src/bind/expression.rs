@@ -1,13 +1,12 @@
 //! Scalar expressions. Each subquery becomes a join on an input relation.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
-use plimsoll_expr::{Forms, is_deterministic};
+use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
@@ -16,9 +15,7 @@ use crate::convert_error;
 use crate::expression::{build_boolean, build_cast, build_predicate, get_call, reads_any};
 use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
-use crate::scalar::{
-    can_have_variable_scale, get_engine_type, get_variable_scale, lower_expr, set_variable_scale,
-};
+use crate::scalar::{get_engine_type, lower_expr};
 use crate::simplify::simplify_expr;
 use crate::sql::get_subquery;
 
@@ -53,27 +50,6 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
-        self.bind_lowered(expr, scope, inputs, |forms, bind| bind(forms.fixed))
-    }
-
-    /// Like [`Self::bind_expr`], with the wide form of a `numeric`.
-    pub(super) fn bind_forms(
-        &mut self,
-        expr: &logical::Expr,
-        scope: &Scope,
-        inputs: &mut [&mut Relation],
-    ) -> Result<Forms<ColumnId>> {
-        self.bind_lowered(expr, scope, inputs, |forms, bind| forms.try_map(bind))
-    }
-
-    /// Passes the forms of `expr` to `bind_selected`, with a function that binds one form.
-    fn bind_lowered<T>(
-        &mut self,
-        expr: &logical::Expr,
-        scope: &Scope,
-        inputs: &mut [&mut Relation],
-        bind_selected: impl FnOnce(Forms<usize>, &mut dyn FnMut(PositionalExpr) -> Result<Expr>) -> Result<T>,
-    ) -> Result<T> {
         let (mut fields, mut leaves) = (Vec::new(), Vec::new());
         let replace_leaf = |expr: logical::Expr| {
             let is_column =
@@ -84,11 +60,7 @@ impl Binder<'_> {
             plimsoll_budget::check_budget();
             let name = leaves.len().to_string();
             let data_type = expr.get_type(&scope.schema)?;
-            let scale = match can_have_variable_scale(&data_type) {
-                true => get_variable_scale(&expr.to_field(&scope.schema)?.1),
-                false => None,
-            };
-            fields.push(Arc::new(set_variable_scale(Field::new(&name, data_type.clone(), true), scale)));
+            fields.push(Field::new(&name, data_type.clone(), true));
             leaves.push(Leaf { expr, data_type, values: vec![] });
             Ok(Transformed::new(
                 logical::Expr::Column(Column::from_name(name)),
@@ -101,22 +73,18 @@ impl Binder<'_> {
         let lowered = lower_expr(&rewritten.data, &schema)?;
         let subqueries =
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
-        bind_selected(lowered, &mut |lowered| {
-            let bound = self.bind_leaves(lowered, &subqueries, inputs, &mut |binder, index, inputs| {
-                // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
-                let leaf = &mut leaves[index];
-                if let Some((_, value)) =
-                    leaf.values.iter().find(|(guard, _)| binder.guard.starts_with(guard))
-                {
-                    return Ok(value.clone());
-                }
-                let value = binder.bind_leaf(leaf, scope, inputs)?;
-                let guard = if subqueries.contains(&index) { binder.guard.clone() } else { vec![] };
-                leaf.values.push((guard, value.clone()));
-                Ok(value)
-            })?;
-            Ok(simplify_expr(bound, &self.types))
-        })
+        let bound = self.bind_leaves(lowered, &subqueries, inputs, &mut |binder, index, inputs| {
+            // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
+            let leaf = &mut leaves[index];
+            if let Some((_, value)) = leaf.values.iter().find(|(guard, _)| binder.guard.starts_with(guard)) {
+                return Ok(value.clone());
+            }
+            let value = binder.bind_leaf(leaf, scope, inputs)?;
+            let guard = if subqueries.contains(&index) { binder.guard.clone() } else { vec![] };
+            leaf.values.push((guard, value.clone()));
+            Ok(value)
+        })?;
+        Ok(simplify_expr(bound, &self.types))
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in

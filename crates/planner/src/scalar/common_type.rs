@@ -6,15 +6,12 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
-use plimsoll_expr::{Binder, VariableScale, get_engine_type};
+use plimsoll_expr::{Binder, get_engine_type};
 use plimsoll_protocol::expr::Expr as EngineExpr;
 
 use super::lower::convert_argument;
 use super::operators::build_cast;
 use super::parameters::get_placeholder;
-use super::variable_scale::{
-    build_scale_metadata, describe_field, describe_operand, get_variable_scale, set_variable_scale,
-};
 use super::wrap_error;
 use crate::projection::build_projection;
 
@@ -39,6 +36,18 @@ pub(super) fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_>
 }
 
 pub(super) fn find_common_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
+    combine_candidates(candidates, |binder, exprs| binder.find_common_type(exprs, construct))
+}
+
+/// Returns the type in which `=` compares `candidates`.
+pub(super) fn find_comparison_type(candidates: &[Candidate]) -> Result<DataType> {
+    combine_candidates(candidates, |binder, exprs| binder.find_comparison_type(exprs, "="))
+}
+
+fn combine_candidates(
+    candidates: &[Candidate],
+    combine: impl Fn(&Binder, &[EngineExpr]) -> plimsoll_protocol::Result<DataType>,
+) -> Result<DataType> {
     plimsoll_budget::check_budget();
     let input_types: Vec<_> = candidates.iter().map(|(data_type, _)| data_type.clone()).collect();
     let convert = |(index, (_, literal)): (usize, &Candidate)| match literal {
@@ -48,7 +57,7 @@ pub(super) fn find_common_type(candidates: &[Candidate], construct: &str) -> Res
     let exprs: Vec<_> =
         candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
     // No type depends on the time zone.
-    Binder::new(&input_types, "UTC").find_common_type(&exprs, construct).map_err(wrap_error)
+    combine(&Binder::new(&input_types, "UTC"), &exprs).map_err(wrap_error)
 }
 
 /// A column of only NULLs stays untyped.
@@ -100,43 +109,20 @@ pub fn unify_plans(plans: [LogicalPlan; 2], construct: &str) -> Result<[LogicalP
     let find_type =
         |index| find_column_type(&plans.each_ref().map(|plan| describe_column(plan, index)), construct);
     let types = (0..plans[0].schema().fields().len()).map(find_type).collect::<Result<Vec<_>>>()?;
-    let unify_scales = |(index, data_type): (usize, &DataType)| {
-        let choices = plans.each_ref().map(|plan| describe_field(plan.schema().field(index), None));
-        VariableScale::unify(&choices).filter(|_| data_type.is_decimal())
-    };
-    let scales = Vec::from_iter(types.iter().enumerate().map(unify_scales));
-    let [left, right] = plans.map(|plan| assign_scales(convert_columns(Arc::new(plan), &types)?, &scales));
+    let [left, right] = plans.map(|plan| convert_columns(Arc::new(plan), &types).map(Arc::unwrap_or_clone));
     Ok([left?, right?])
 }
 
-/// Returns `plan` with `scales` as the variable scales of its columns.
-fn assign_scales(plan: Arc<LogicalPlan>, scales: &[Option<VariableScale>]) -> Result<LogicalPlan> {
-    if plan.schema().fields().iter().map(|field| get_variable_scale(field)).eq(scales.iter().copied()) {
-        return Ok(Arc::unwrap_or_clone(plan));
-    }
-    let assign_scale = |(column, scale): (Column, &Option<VariableScale>)| {
-        let metadata = Some(build_scale_metadata(*scale));
-        Expr::Column(column.clone()).alias_qualified_with_metadata(column.relation, column.name, metadata)
-    };
-    build_projection(plan.schema().columns().into_iter().zip(scales).map(assign_scale).collect(), plan)
-}
-
-/// Converts the arguments `value` and `default` of the window function `name`. The result has the field of `value`.
+/// Converts the arguments `value` and `default` of the window function `name`.
 pub fn unify_default(value: &mut Expr, default: &mut Expr, name: &str) -> Result<()> {
-    let (data_type, scale) = unify_exprs(vec![value, default], name)?;
-    if data_type.is_decimal() && describe_operand(value)?.variable_scale != scale {
-        *value = std::mem::take(value).alias_with_metadata(name, Some(build_scale_metadata(scale)));
-    }
-    Ok(())
+    unify_exprs(vec![value, default], name).map(drop)
 }
 
-/// Converts `exprs`, whose columns are references that carry their types, and returns the common type and variable scale.
-fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<(DataType, Option<VariableScale>)> {
+/// Converts `exprs`, whose columns are references that carry their types, and returns the common type.
+fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<DataType> {
     let schema = DFSchema::empty();
     let candidates = exprs.iter().map(|expr| describe_expr(expr, &schema)).collect::<Result<Vec<_>>>()?;
     let common_type = find_column_type(&candidates, construct)?;
-    let choices = exprs.iter().filter(|_| common_type.is_decimal()).map(|expr| describe_operand(expr));
-    let scale = VariableScale::unify(&choices.collect::<Result<Vec<_>>>()?);
     for expr in exprs {
         // Lowering gives a literal its engine type, which spares long lists of strings a cast for each.
         if expr
@@ -146,15 +132,15 @@ fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<(DataType, Opti
             *expr = convert_expr(std::mem::take(expr), &schema, &common_type)?;
         }
     }
-    Ok((common_type, scale))
+    Ok(common_type)
 }
 
 /// Returns a VALUES list of `rows`, which have equal lengths.
 pub fn build_values(mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
     let mut fields = Vec::new();
     for index in 0..rows.first().map_or(0, Vec::len) {
-        let (data_type, scale) = unify_exprs(rows.iter_mut().map(|row| &mut row[index]).collect(), "VALUES")?;
-        fields.push(set_variable_scale(Field::new(format!("column{}", index + 1), data_type, true), scale));
+        let data_type = unify_exprs(rows.iter_mut().map(|row| &mut row[index]).collect(), "VALUES")?;
+        fields.push(Field::new(format!("column{}", index + 1), data_type, true));
     }
     Ok(LogicalPlan::Values(Values { schema: Arc::new(Schema::new(fields).try_into()?), values: rows }))
 }

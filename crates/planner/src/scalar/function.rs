@@ -9,9 +9,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility,
 };
-use plimsoll_expr::{
-    Binder, CompiledExpr, DateInput, FieldOrder, VariableScale, get_engine_type, list_function_names,
-};
+use plimsoll_expr::{Binder, CompiledExpr, DateInput, FieldOrder, get_engine_type, list_function_names};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, error};
@@ -19,7 +17,6 @@ use plimsoll_protocol::{ErrorKind, Result, error};
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
 use super::resolve::get_time_zone;
-use super::variable_scale::{describe_field, set_variable_scale};
 use super::wrap_error;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
@@ -33,6 +30,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "between symmetric",
     "case",
     "cast",
+    "constrain numeric",
     "in array",
     "in each",
     "is distinct from",
@@ -186,11 +184,7 @@ impl ScalarUDFImpl for SqlFunction {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let expr = self.bind_for_types(call.scalar_arguments, &types).map_err(wrap_error)?;
-        let field = Field::new(&self.name, expr.get_type(&types), true);
-        let arguments = call.arg_fields.iter().zip(call.scalar_arguments);
-        let operands = Vec::from_iter(arguments.map(|(field, literal)| describe_field(field, *literal)));
-        let scale = VariableScale::derive(&self.name, &operands, field.data_type());
-        Ok(Arc::new(set_variable_scale(field, scale)))
+        Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
     }
 
     /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.

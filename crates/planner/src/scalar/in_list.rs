@@ -7,6 +7,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::InList;
+use plimsoll_expr::is_number;
+use plimsoll_protocol::expr::is_numeric_type;
 
 use super::common_type::{convert_expr, describe_expr, find_common_type};
 use super::function::build_call;
@@ -37,9 +39,11 @@ fn convert_constants(value: &Expr, constants: Vec<&mut Expr>) -> Result<()> {
     for constant in constants {
         // Integers and decimals compare exactly without a cast, which could overflow.
         let data_type = describe_expr(constant, &schema)?.0;
-        if common_type.is_floating() || !data_type.is_numeric() {
+        if common_type.is_floating() || !is_number(&data_type) {
             *constant = match data_type {
-                DataType::Utf8 if common_type.is_decimal() => build_call("numeric", vec![constant.clone()]),
+                DataType::Utf8 if common_type.is_decimal() || is_numeric_type(&common_type) => {
+                    build_call("numeric", vec![constant.clone()])
+                }
                 _ => convert_expr(std::mem::take(constant), &schema, &common_type)?,
             };
         }

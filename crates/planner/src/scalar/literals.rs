@@ -18,26 +18,16 @@ use crate::sql::build_number;
 /// The longest element that is repeated to give its type to the quoted literals of its array.
 const MAX_MODEL_BYTES: usize = 200;
 const MAX_MODEL_COUNT: usize = 8;
-const MAX_FLOAT_DIGITS: usize = 17;
 
-/// A number that needs more than 38 digits is a float, if a float has its significant digits.
-pub(super) fn rewrite_number(digits: String) -> Result<Expr> {
+/// DataFusion reads only a number of up to 38 digits. A longer one becomes a cast of its text.
+pub(super) fn rewrite_number(digits: String) -> Expr {
     let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
     let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
     let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
         + count_digits(fraction, -i64::from(exponent));
-    if digit_count <= 38 {
-        return Ok(build_number(digits));
-    }
-    if [integer, fraction].concat().trim_matches('0').len() > MAX_FLOAT_DIGITS {
-        bail!(
-            NumericOverflow,
-            "a number of {digit_count} digits exceeds the 38 of type numeric: quote it and cast it to double precision"
-        );
-    }
-    Ok(build_call(plimsoll_expr::LARGE_NUMBER, [build_text(digits)]))
+    if digit_count <= 38 { build_number(digits) } else { build_call("numeric", [build_text(digits)]) }
 }
 
 /// A field after the value is the unit of its last number, if that has none, and the precision of the result.

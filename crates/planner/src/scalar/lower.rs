@@ -8,16 +8,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
-use plimsoll_expr::{
-    Binder, Forms, VariableScale, evaluate_constant, get_engine_type, get_scalar, is_deterministic,
-};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_expr::{Binder, evaluate_constant, get_engine_type, get_scalar, is_deterministic};
+use plimsoll_protocol::expr::{Expr, Function, Scalar, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::function::SqlFunction;
 use super::operators::convert_operator;
 use super::parameters::get_placeholder;
-use super::variable_scale::{build_operand, get_variable_scale};
 use crate::convert_error;
 
 /// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
@@ -26,13 +23,13 @@ const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in",
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
 /// These have distinct names and no qualifiers.
-pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Forms<usize>> {
+pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Expr> {
     let expr = expr.clone().transform_down(|expr| Ok(Transformed::yes(convert_operator(expr))));
     let input_types = schema.fields().iter().map(|field| field.data_type());
     let input_types: Vec<_> =
         input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
     let column_indexes = schema.fields().iter().map(|field| field.name().as_str()).zip(0..).collect();
-    Lowering { schema, column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
+    Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
 }
 
 fn convert_literal<C>(value: &ScalarValue) -> Result<Expr<C>> {
@@ -59,25 +56,20 @@ pub fn convert_argument<C>(value: &ScalarValue) -> Result<Expr<C>> {
 }
 
 struct Lowering<'a> {
-    schema: &'a DFSchema,
     column_indexes: HashMap<&'a str, usize>,
     input_types: &'a [DataType],
 }
 
 impl Lowering<'_> {
-    fn lower(&self, expr: &LogicalExpr) -> Result<Forms<usize>> {
+    fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
         plimsoll_budget::check_budget();
         if let Some(placeholder) = get_placeholder(expr) {
             bail!(ProtocolViolation, "parameter {placeholder} has no value");
         }
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
-            LogicalExpr::Column(column) => {
-                let index = self.column_indexes[column.name()];
-                let scale = get_variable_scale(self.schema.field(index));
-                Ok(Forms::from_column(Expr::Column(index), &self.input_types[index], scale))
-            }
-            LogicalExpr::Literal(value, _) => convert_literal(value).map(Forms::from),
+            LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()])),
+            LogicalExpr::Literal(value, _) => convert_literal(value),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
                 self.lower_logic("and", &[left, right])
@@ -92,34 +84,18 @@ impl Lowering<'_> {
         }
     }
 
-    fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Forms<usize>> {
-        let operands =
-            operands.iter().map(|operand| Ok(self.lower(operand)?.fixed)).collect::<Result<_>>()?;
-        Binder::new(self.input_types, "UTC").bind_call(name, operands).map(Forms::from)
+    fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Expr> {
+        let operands = operands.iter().map(|operand| self.lower(operand)).collect::<Result<_>>()?;
+        Binder::new(self.input_types, "UTC").bind_call(name, operands)
     }
 
-    fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Forms<usize>> {
+    fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Expr> {
         let lower_argument = |argument: &LogicalExpr| match argument.as_literal() {
-            Some(literal) => convert_argument(literal).map(Forms::from),
+            Some(literal) => convert_argument(literal),
             None => self.lower(argument),
         };
-        let forms = arguments.iter().map(lower_argument).collect::<Result<Vec<_>>>()?;
-        let binder = Binder::new(self.input_types, &function.time_zone);
-        let mut result = binder.bind_forms(&function.name, &forms, &|lowered| {
-            let get_literal =
-                |index: usize| arguments[index].as_literal().filter(|_| lowered[index] == forms[index].fixed);
-            self.bind_call(function, &Vec::from_iter((0..arguments.len()).map(get_literal)), &lowered)
-        })?;
-        let operands = Vec::from_iter(forms.iter().zip(arguments).map(|(forms, argument)| {
-            build_operand(
-                &forms.fixed.get_type(self.input_types),
-                forms.variable_scale,
-                argument.as_literal(),
-            )
-        }));
-        result.variable_scale =
-            VariableScale::derive(&function.name, &operands, &result.fixed.get_type(self.input_types));
-        Ok(result)
+        let lowered = arguments.iter().map(lower_argument).collect::<Result<Vec<_>>>()?;
+        self.bind_call(function, &Vec::from_iter(arguments.iter().map(LogicalExpr::as_literal)), &lowered)
     }
 
     /// A call's type must be the one that DataFusion saw, so it is bound to the same literals. A comparison
@@ -180,12 +156,12 @@ impl Lowering<'_> {
     }
 }
 
-/// Returns `expr` as a literal, if it is one or is a constant of a fixed-width type.
+/// Returns `expr` as a literal, if it is one or is a constant of bounded size.
 fn fold_constant(expr: &Expr) -> Option<Expr> {
     let Expr::Call { data_type, .. } = expr else {
         return matches!(expr, Expr::Literal(..)).then(|| expr.clone());
     };
-    let mut is_constant = data_type.is_primitive() && is_deterministic(expr);
+    let mut is_constant = (data_type.is_primitive() || is_numeric_type(data_type)) && is_deterministic(expr);
     expr.visit_columns(&mut |_| is_constant = false);
     Some(Expr::Literal(is_constant.then(|| evaluate_constant(expr))?.ok()?, data_type.clone()))
 }

@@ -22,7 +22,6 @@ mod row_comparison;
 mod series;
 mod sql_types;
 mod syntax;
-mod variable_scale;
 
 use std::sync::Arc;
 
@@ -40,10 +39,6 @@ pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use series::scan_table_function;
 pub use syntax::{build_call, list_arguments, rewrite_statement};
-pub use variable_scale::{
-    build_scale_metadata, can_have_variable_scale, derive_field, get_variable_scale, list_variable_scales,
-    restore_variable_scales, set_variable_scale,
-};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {

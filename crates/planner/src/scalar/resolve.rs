@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -16,15 +15,13 @@ use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, Subquery, lit};
-use plimsoll_expr::{
-    DateInput, FieldOrder, LiteralSource, Zone, get_common_type, get_engine_type, get_type_name,
-};
-use plimsoll_protocol::error;
+use plimsoll_expr::{DateInput, FieldOrder, LiteralSource, Zone};
 
-use super::common_type::{convert_columns, convert_expr, describe_column, describe_expr, find_common_type};
+use super::common_type::{
+    convert_columns, convert_expr, describe_column, describe_expr, find_comparison_type,
+};
 use super::function::SqlFunction;
 use super::operators::convert_operator;
-use super::wrap_error;
 use crate::projection::recompute_schema;
 use crate::sql::VIEW_MARK;
 
@@ -158,16 +155,7 @@ impl Resolver {
             && subquery.schema().fields().len() == 1
         {
             let candidates = [describe_expr(value, schema)?, describe_column(subquery, 0)];
-            let unified = find_common_type(&candidates, "IN").map_err(|_| {
-                let [left, right] = candidates.each_ref().map(|(data_type, _)| {
-                    get_engine_type(data_type).map_or("unknown", |data_type| get_type_name(&data_type))
-                });
-                wrap_error(error!(UndefinedFunction, "operator does not exist: {left} = {right}"))
-            })?;
-            // Unlike a set operation, a comparison of `real` with another number is in double precision.
-            let common_type = get_common_type(&candidates[0].0, &candidates[1].0)
-                .filter(DataType::is_floating)
-                .unwrap_or(unified);
+            let common_type = find_comparison_type(&candidates)?;
             **value = self.apply_session(convert_expr((**value).clone(), schema, &common_type)?);
             let converted = convert_columns(subquery.clone(), &[common_type])?;
             if !Arc::ptr_eq(&converted, subquery) {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Decimal128Array, RecordBatch, TimestampMicrosecondArray};
+use arrow::array::{RecordBatch, TimestampMicrosecondArray, new_empty_array};
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::catalog::{MemTable, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
@@ -15,10 +15,10 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use plimsoll_expr::{
-    Binder, Zone, build_timestamptz_type, evaluate_constant, generate_timestamps, get_common_type,
-    get_engine_type, get_type_name,
+    Binder, Numeric, Zone, build_numeric_array, build_timestamptz_type, evaluate_constant,
+    generate_timestamps, get_common_type, get_engine_type, get_type_name,
 };
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Scalar, build_numeric_type, is_numeric_type};
 use plimsoll_protocol::{bail, error};
 
 use super::common_type::{Candidate, convert_columns, describe_expr, find_common_type};
@@ -29,6 +29,7 @@ use super::{convert_argument, get_time_zone, wrap_error};
 
 const NAME: &str = "generate_series";
 const MAX_VALUE_COUNT: usize = 1 << 20;
+const MAX_TOTAL_DIGITS: usize = 40 * MAX_VALUE_COUNT;
 
 /// Returns a scan of the rows that `function` gives for `arguments`.
 pub fn scan_table_function(
@@ -88,6 +89,8 @@ fn type_series_arguments(arguments: &mut [Expr]) -> Result<()> {
         }
         _ => {
             let Ok(common_type) = find_common_type(&candidates, NAME) else { return Ok(()) };
+            // A quoted literal keeps its own scale.
+            let common_type = if is_any_numeric(&common_type) { build_numeric_type() } else { common_type };
             (common_type.clone(), common_type)
         }
     };
@@ -126,11 +129,11 @@ impl TableFunctionImpl for SeriesFunction {
             [_, _] | [_, _, _] => types
                 .iter()
                 .try_fold(Int16, |left, right| get_common_type(&left, right))
-                .filter(DataType::is_decimal),
+                .filter(is_any_numeric),
             _ => None,
         };
         let batch = match bound_type {
-            Some(data_type @ Decimal128(..)) => build_decimal_series(&values, data_type),
+            Some(Decimal128(..) | Struct(_)) => build_numeric_series(&values),
             Some(data_type @ Timestamp(_, None)) => build_series(&values, data_type, "UTC"),
             Some(Date32 | Timestamp(..)) => build_series(
                 &values,
@@ -169,29 +172,45 @@ fn build_series(
 }
 
 /// `values` are the start, the end and, unless it is 1, the step.
-fn build_decimal_series(
-    values: &[&ScalarValue],
-    data_type: DataType,
-) -> plimsoll_protocol::Result<RecordBatch> {
-    let binder = Binder::new(&[], "UTC");
-    let convert = |value| evaluate_constant(&binder.cast(convert_argument::<usize>(value)?, &data_type)?);
-    let step = values.get(2).copied().unwrap_or(&ScalarValue::Int64(Some(1)));
-    let decimals = match [convert(values[0])?, convert(values[1])?, convert(step)?] {
-        [Scalar::Integer(_), Scalar::Integer(_), Scalar::Integer(0)] => {
-            bail!(InvalidArgument, "step size cannot equal zero")
-        }
-        [Scalar::Integer(start), Scalar::Integer(end), Scalar::Integer(step)] => {
-            let decimals = std::iter::successors(Some(start), |decimal| decimal.checked_add(step));
-            decimals
-                .take_while(|decimal| decimal.cmp(&end) != step.cmp(&0))
-                .take(MAX_VALUE_COUNT + 1)
-                .collect()
-        }
-        _ => Vec::new(),
+fn build_numeric_series(values: &[&ScalarValue]) -> plimsoll_protocol::Result<RecordBatch> {
+    let (binder, data_type) = (Binder::new(&[], "UTC"), build_numeric_type());
+    let convert = |value| -> plimsoll_protocol::Result<_> {
+        Ok(match evaluate_constant(&binder.cast(convert_argument::<usize>(value)?, &data_type)?)? {
+            Scalar::Binary(bytes) => Some(Numeric::decode(&bytes)),
+            _ => None,
+        })
     };
-    check_value_count(decimals.len())?;
-    let array = Decimal128Array::from(decimals).with_data_type(data_type);
-    Ok(RecordBatch::try_from_iter([("value", Arc::new(array) as _)])?)
+    let step = values.get(2).copied().unwrap_or(&ScalarValue::Int64(Some(1)));
+    let array = match [convert(values[0])?, convert(values[1])?, convert(step)?] {
+        [Some(start), Some(end), Some(step)] => {
+            let value_count = count_numerics([&start, &end, &step])?;
+            let numbers = std::iter::successors(Some(start), |number| Some(number.add(&step)));
+            build_numeric_array(numbers.take(value_count).map(|number| Ok(Some(number))), &data_type)?
+        }
+        _ => new_empty_array(&data_type),
+    };
+    Ok(RecordBatch::try_from_iter([("value", array)])?)
+}
+
+/// Returns the length of a series, if it is within the limits.
+fn count_numerics(arguments @ [start, end, step]: [&Numeric; 3]) -> plimsoll_protocol::Result<usize> {
+    if !arguments.into_iter().all(Numeric::is_finite) {
+        bail!(InvalidArgument, "the arguments of {NAME} cannot be NaN or infinity");
+    }
+    if step.is_zero() {
+        bail!(InvalidArgument, "step size cannot equal zero");
+    }
+    let count = end.subtract(start).add(step).divide_to_integer(step)?.to_float() as usize;
+    check_value_count(count)?;
+    let digit_count = start.abs().add(&end.abs()).add(&step.abs()).to_string().len();
+    if count * digit_count > MAX_TOTAL_DIGITS {
+        bail!(LimitExceeded, "{NAME} exceeds the limit of {MAX_TOTAL_DIGITS} digits in all its values");
+    }
+    Ok(count)
+}
+
+fn is_any_numeric(data_type: &DataType) -> bool {
+    data_type.is_decimal() || is_numeric_type(data_type)
 }
 
 fn check_value_count(value_count: usize) -> plimsoll_protocol::Result<()> {

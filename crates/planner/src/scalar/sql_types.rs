@@ -3,6 +3,7 @@
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::sql::sqlparser::ast::{
     Array, ArrayElemTypeDef, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo,
+    UnaryOperator,
 };
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
@@ -27,12 +28,12 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
     }
     check_padded_cast(&expr, &sql_type)?;
+    if let SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) = sql_type {
+        return build_numeric_cast(expr, digits);
+    }
     let target = convert_type(&sql_type)?;
     let cast = |expr| build_named_cast(expr, &target.to_string());
     Ok(match sql_type {
-        SqlType::Numeric(ExactNumberInfo::None)
-        | SqlType::Decimal(ExactNumberInfo::None)
-        | SqlType::Dec(ExactNumberInfo::None) => build_call("numeric", [expr]),
         SqlType::Varchar(Some(length)) | SqlType::CharacterVarying(Some(length)) => {
             build_call("left", [cast(expr), build_number(get_length(length))])
         }
@@ -43,6 +44,26 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
             bail!(Unsupported, "type time({digit_count}) is not supported: use time")
         }
         _ => cast(expr),
+    })
+}
+
+fn build_numeric_cast(expr: Expr, digits: ExactNumberInfo) -> Result<Expr> {
+    let (precision, scale) = match digits {
+        ExactNumberInfo::None => return Ok(build_call("numeric", [expr])),
+        ExactNumberInfo::Precision(precision) => (precision, 0),
+        ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+    };
+    Ok(match (precision, scale) {
+        (1..=38, 0..) if scale <= precision as i64 => {
+            build_named_cast(expr, &DataType::Decimal128(precision as u8, scale as i8).to_string())
+        }
+        (1..=1000, -1000..=1000) => {
+            let sign = if scale < 0 { UnaryOperator::Minus } else { UnaryOperator::Plus };
+            let scale = Expr::UnaryOp { op: sign, expr: Box::new(build_number(scale.abs())) };
+            build_call("constrain numeric", [build_call("numeric", [expr]), scale, build_number(precision)])
+        }
+        (1..=1000, _) => bail!(InvalidArgument, "NUMERIC scale {scale} must be between -1000 and 1000"),
+        _ => bail!(InvalidArgument, "NUMERIC precision {precision} must be between 1 and 1000"),
     })
 }
 
@@ -65,19 +86,6 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         SqlType::Float(_) | SqlType::Float8 | SqlType::Double(_) | SqlType::DoublePrecision => {
             DataType::Float64
         }
-        SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) => match *digits {
-            ExactNumberInfo::None => DataType::Decimal128(38, 0),
-            ExactNumberInfo::Precision(precision @ 1..=38) => DataType::Decimal128(precision as u8, 0),
-            ExactNumberInfo::PrecisionAndScale(precision @ 1..=38, scale)
-                if (0..=precision as i64).contains(&scale) =>
-            {
-                DataType::Decimal128(precision as u8, scale as i8)
-            }
-            _ => bail!(
-                Unsupported,
-                "type {sql_type} is not supported: the precision is 1 to 38, and the scale 0 to the precision"
-            ),
-        },
         SqlType::Text
         | SqlType::String(_)
         | SqlType::Varchar(_)

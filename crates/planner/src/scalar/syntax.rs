@@ -105,7 +105,7 @@ pub(super) fn negate_if(is_negated: bool, expr: Expr) -> Expr {
 /// The children of `expr` are already rewritten.
 fn rewrite_expr(expr: Expr) -> Result<Expr> {
     Ok(match expr {
-        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits)?,
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits),
         Expr::Value(ValueWithSpan { value: Value::NationalStringLiteral(text), .. })
             if text.ends_with(' ') =>
         {

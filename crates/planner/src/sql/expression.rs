@@ -160,17 +160,13 @@ impl Planner<'_> {
 }
 
 /// Whether `call` casts a column to its own type. PostgreSQL drops such a cast, so both are one grouping key.
-/// A cast to a decimal type fixes a variable scale, and one to a float makes a variance round as a float, so both stay.
 fn is_redundant_cast(call: &ScalarFunction) -> bool {
     let ("cast", [Expr::OuterReferenceColumn(field, _), Expr::Literal(target, _)]) =
         (call.name(), &call.args[..])
     else {
         return false;
     };
-    let source = field.data_type();
-    !source.is_decimal()
-        && !source.is_floating()
-        && target.try_as_str().flatten() == Some(&source.to_string())
+    target.try_as_str().flatten() == Some(&field.data_type().to_string())
 }
 
 fn count_text_bytes(expr: &Expr) -> usize {

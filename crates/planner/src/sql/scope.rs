@@ -11,7 +11,6 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Subquery};
 use plimsoll_protocol::{Result, bail};
 
 use crate::convert_error;
-use crate::scalar::{build_scale_metadata, derive_field, get_variable_scale};
 
 #[derive(Clone)]
 pub struct NamedValue {
@@ -135,7 +134,7 @@ pub struct Definition {
 
 impl Definition {
     pub fn new(value: Expr, qualifier: TableReference, index: usize) -> Result<Self> {
-        let field = derive_field(&value).map_err(convert_error)?.into();
+        let (_, field) = value.to_field(&DFSchema::empty()).map_err(convert_error)?;
         let column = Column::new(Some(qualifier), index.to_string());
         Ok(Self { value, reference: Expr::OuterReferenceColumn(field, column) })
     }
@@ -143,13 +142,8 @@ impl Definition {
     /// Returns the value under the name of its reference.
     pub fn build_alias(&self) -> Expr {
         match &self.reference {
-            Expr::OuterReferenceColumn(field, column) if self.reference != self.value => {
-                let metadata = get_variable_scale(field).map(Some).map(build_scale_metadata);
-                self.value.clone().alias_qualified_with_metadata(
-                    column.relation.clone(),
-                    &column.name,
-                    metadata,
-                )
+            Expr::OuterReferenceColumn(_, column) if self.reference != self.value => {
+                self.value.clone().alias_qualified(column.relation.clone(), &column.name)
             }
             _ => self.value.clone(),
         }
