@@ -9,6 +9,8 @@ VIEWS = [
         (4, '24 hours'), (5, '-1 month 31 days'), (6, NULL), (7, '1 month')) AS v (id, span)""",
     """offsets AS SELECT id, y, y::real AS r FROM (VALUES (1, '0'::float8), (2, '-0'), (3, 'NaN'), (4, NULL),
         (5, '1.5')) AS v (id, y)""",
+    """amounts AS SELECT id, x::numeric FROM (VALUES (1, '1.00'), (2, '1'), (3, '1.0'), (4, '0.0'), (5, '0'),
+        (6, NULL), (7, '-2.50'), (8, '-2.5')) AS v (id, x)""",
     "days AS SELECT n, TIMESTAMP '2026-03-01' - n * INTERVAL '1 day' AS day FROM generate_series(0, 40) n",
 ]
 START = "TIMESTAMP '2026-03-01' - span"
@@ -28,6 +30,11 @@ IDENTITY_QUERIES = [
     "SELECT id, (SELECT max(o.y::text || p.id) FROM offsets p WHERE p.y = o.y) FROM offsets o",
     "SELECT id, (SELECT count(*) FROM offsets p WHERE p.y = o.y) FROM offsets o",
     "SELECT id, (SELECT y FROM offsets p WHERE p.id = o.id)::text FROM offsets o",
+    "SELECT a.x::text, b.x::text FROM amounts a FULL JOIN amounts b ON a.x = b.x",
+    "SELECT a.x::text, b.x::text FROM amounts a JOIN amounts b USING (x) WHERE scale(a.x) = 1 AND b.x = 1",
+    "SELECT x::text, n FROM amounts JOIN days ON x = n",
+    "SELECT a.id, b.id FROM amounts a JOIN amounts b ON a.x BETWEEN b.x / 3 AND b.x",
+    "SELECT id, (SELECT max(a.x::text || n) FROM days) FROM amounts a",
     "SELECT n FROM days WHERE EXISTS (SELECT 1 FROM many_zeros WHERE atan2(y, n - 20) < -3)",
 ]
 
@@ -47,6 +54,32 @@ def test_equal_values_stay_distinguishable(connection, postgres, sql):
     for distribution in ("off", "hash"):
         connection.execute(f"SET force_distribution = {distribution}")
         assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
+
+
+@pytest.mark.parametrize("values", ["SELECT id, x FROM amounts", "SELECT id, span AS x FROM periods"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DISTINCT x FROM shuffled",
+        "SELECT x FROM shuffled GROUP BY ROLLUP (x)",
+        "SELECT DISTINCT ON (x) x FROM shuffled",
+        "SELECT x FROM shuffled INTERSECT ALL SELECT x FROM shuffled WHERE id % 2 = 1",
+        "SELECT min(x) AS x FROM shuffled UNION ALL SELECT max(x) FROM shuffled",
+        "SELECT min(x) OVER () AS x FROM shuffled UNION ALL SELECT max(x) OVER (ORDER BY id / 2) FROM shuffled",
+        "SELECT sum(DISTINCT x) AS x FROM shuffled",
+        "SELECT mode() WITHIN GROUP (ORDER BY x) AS x FROM shuffled",
+        "SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY x) AS x FROM shuffled",
+    ],
+)
+def test_choice_among_equal_values_ignores_row_order_and_plan(connection, values, query):
+    results = []
+    for order in ["id", "id DESC", "id % 3, id"]:
+        for distribution in ["off", "hash"]:
+            connection.execute(f"SET force_distribution = {distribution}")
+            sql = f"WITH shuffled AS ({values} ORDER BY {order} LIMIT 100) SELECT x::text FROM ({query}) AS q"
+            results.append(connection.execute(sql).fetchall())
+    for result in results[1:]:
+        assert_same_rows(result, results[0])
 
 
 def test_exists_compares_only_distinct_floats(connection):

@@ -137,7 +137,9 @@ def connection(empty_cluster, postgres):
 def fetch_text_rows(connection, sql):
     result = connection.execute(sql).pgresult
     columns = range(result.nfields)
-    return Counter(tuple(result.get_value(row, column) for column in columns) for row in range(result.ntuples))
+    return Counter(
+        tuple(result.get_value(row, column) for column in columns) for row in range(result.ntuples)
+    )
 
 
 def assert_matches_postgres(connection, postgres, sql):

@@ -57,7 +57,14 @@ EXPRESSIONS = [
     "(SELECT string_agg(round(15.789, n)::text, ' ' ORDER BY n) FROM generate_series(-2, 45) AS n)",
     *(
         f"(SELECT string_agg(x::text, ' ' ORDER BY x) FROM generate_series({arguments}) AS x)"
-        for arguments in ["1, 2.5", "1, 2, 0.25", "3, 1.0, '-0.50'", "2, 1.5", "1e40, 1e40 + 2", "1, 'NaN'::numeric"]
+        for arguments in [
+            "1, 2.5",
+            "1, 2, 0.25",
+            "3, 1.0, '-0.50'",
+            "2, 1.5",
+            "1e40, 1e40 + 2",
+            "1, 'NaN'::numeric",
+        ]
     ),
     "1::numeric(1001)",
 ]
@@ -108,7 +115,15 @@ def test_expression(connection, postgres, expression):
 
 @pytest.mark.parametrize(
     "expression",
-    ["1e2000", "1e-2001", "1e1999 * 10", "power(1.5, 100000)", "exp(5000.0)", "round(1.5, 2001)", "factorial(999)"],
+    [
+        "1e2000",
+        "1e-2001",
+        "1e1999 * 10",
+        "power(1.5, 100000)",
+        "exp(5000.0)",
+        "round(1.5, 2001)",
+        "factorial(999)",
+    ],
 )
 def test_more_than_2000_digits_are_refused(connection, expression):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match="more than 2000 digits"):

@@ -18,7 +18,6 @@ from sql_fuzz.query_probes import generate_queries
 
 FLOAT_TYPE_OIDS = {700, 701}
 TEXT_TYPE_OIDS = {25, 1042, 1043}
-NUMERIC_TYPE_OID = 1700
 TIME_ZONE_OPTION = "-c TimeZone=America/New_York"
 # Rows of text with the type of the last column, or a SQLSTATE.
 Outcome = tuple[list[tuple[str | None, ...]], int] | str
@@ -45,14 +44,10 @@ def run_query(conninfo: str, sql: str) -> Outcome:
 
 
 def is_equal_value(expected: str | None, actual: str | None, type_oids: set[int]) -> bool:
-    """Numbers may differ in their last digits, and a `numeric` may be a float: see docs/functions.md."""
+    """Only floats may differ, in their last digits."""
     if expected == actual or expected is None or actual is None:
         return expected == actual
-    if not type_oids <= {NUMERIC_TYPE_OID, *FLOAT_TYPE_OIDS}:
-        return False
-    return math.isclose(
-        float(expected), float(actual), rel_tol=1e-14, abs_tol=1e-16 * (NUMERIC_TYPE_OID in type_oids)
-    )
+    return type_oids <= FLOAT_TYPE_OIDS and math.isclose(float(expected), float(actual), rel_tol=1e-14)
 
 
 def classify_outcomes(expected: Outcome, actual: Outcome) -> str:

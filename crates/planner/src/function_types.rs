@@ -10,10 +10,11 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{get_engine_type, get_exact_digits, get_type_name};
+use plimsoll_expr::{get_engine_type, get_type_name, is_exact_number, is_number};
 use plimsoll_protocol::error;
+use plimsoll_protocol::expr::build_numeric_type;
 
-use crate::bind::PAIR_AGGREGATES;
+use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES, derive_sum_type};
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
 const AGGREGATES: &[(&str, &[usize])] = &[
@@ -23,14 +24,8 @@ const AGGREGATES: &[(&str, &[usize])] = &[
     ("mode", &[1]),
     ("percentile_cont", &[2]),
     ("percentile_disc", &[2]),
-    ("stddev", &[1]),
-    ("stddev_pop", &[1]),
-    ("stddev_samp", &[1]),
     ("string_agg", &[2]),
     ("sum", &[1]),
-    ("var_pop", &[1]),
-    ("var_samp", &[1]),
-    ("variance", &[1]),
 ];
 const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
     ("dense_rank", &[0]),
@@ -46,7 +41,8 @@ const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
 
 pub fn declare_functions(state: &mut SessionState) -> Result<()> {
     let pair_aggregates: Vec<_> = PAIR_AGGREGATES.iter().map(|&name| (name, &[2][..])).collect();
-    for declaration in AGGREGATES.iter().chain(&pair_aggregates).map(Declaration::new) {
+    let variances: Vec<_> = VARIANCE_AGGREGATES.iter().map(|&name| (name, &[1][..])).collect();
+    for declaration in AGGREGATES.iter().chain(&pair_aggregates).chain(&variances).map(Declaration::new) {
         state.register_udaf(Arc::new(declaration.into()))?;
     }
     for declaration in WINDOW_FUNCTIONS.iter().map(Declaration::new) {
@@ -72,9 +68,9 @@ impl Declaration {
     fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
         let wrap_error = |error| DataFusionError::External(Box::new(error));
         let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
-        let is_number = argument_type.is_numeric() || argument_type.is_null();
+        let is_number = is_number(&argument_type) || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
-        Ok(match (self.name, get_exact_digits(&argument_type)) {
+        Ok(match (self.name, is_exact_number(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
@@ -82,11 +78,8 @@ impl Declaration {
             }
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
-            ("sum", Some((digits, _))) if argument_type.is_integer() && digits <= 10 => DataType::Int64,
-            ("sum", Some((_, scale))) => DataType::Decimal128(38, scale),
-            ("avg", Some((digits, scale))) => {
-                DataType::Decimal128(38, scale.max((38 - digits).clamp(16, 20) as i8))
-            }
+            ("sum", true) => derive_sum_type(&argument_type),
+            (name, true) if name == "avg" || VARIANCE_AGGREGATES.contains(&name) => build_numeric_type(),
             ("sum" | "avg" | "median" | "percentile_cont", _) if is_interval => argument_type,
             (name, _) if is_number && !matches!(name, "every" | "string_agg") => DataType::Float64,
             (name, _) => {

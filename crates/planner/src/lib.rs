@@ -13,6 +13,7 @@ mod error;
 mod estimate;
 mod explain;
 mod expression;
+mod format_1_scale;
 mod function_types;
 mod guard;
 mod merge;
@@ -42,7 +43,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
-    list_variable_scales, resolve_calls, restore_variable_scales, type_null_columns,
+    resolve_calls, type_null_columns,
 };
 pub use sql::{
     DEFAULT_NAME, MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan,

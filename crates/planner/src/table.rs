@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -18,25 +18,38 @@ use futures::future::try_join_all;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_table::{NameUsage, Table};
 
+use crate::expression::build_null;
+use crate::format_1_scale::restore_numeric;
 use crate::normalize_name;
-use crate::relation::{ColumnSet, Operator, Query, Relation};
-use crate::scalar::restore_variable_scales;
+use crate::relation::{self, ColumnSet, Operator, Query, Relation};
 
 /// A logical plan that scans this provider keeps its file list, so every attempt reads the same files.
 #[derive(Debug)]
 pub struct ParquetTable {
     table: Arc<Table>,
     schema: SchemaRef,
+    /// The [marker](crate::format_1_scale) of each column that has one, by name.
+    format_1_scales: BTreeMap<String, String>,
 }
 
 impl ParquetTable {
     pub fn new(table: Arc<Table>) -> Self {
-        Self { schema: table.get_schema().clone(), table }
+        Self { schema: table.get_schema().clone(), table, format_1_scales: BTreeMap::new() }
     }
 
-    /// `scales` is the result of [`crate::list_variable_scales`] for the query that wrote the table.
-    pub fn with_variable_scales(self, scales: &BTreeMap<String, String>) -> Self {
-        Self { schema: Arc::new(restore_variable_scales(&self.schema, scales)), ..self }
+    pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {
+        self.format_1_scales = scales.clone();
+        let fields = self.schema.fields().iter().map(|field| {
+            let value = self.restore_value(build_null(field.data_type()), field);
+            field.as_ref().clone().with_data_type(value.get_type(&[]))
+        });
+        Self { schema: Arc::new(Schema::new(Vec::from_iter(fields))), ..self }
+    }
+
+    /// Returns the SQL value of `stored`, which the scan read from `field`.
+    pub(crate) fn restore_value(&self, stored: relation::Expr, field: &Field) -> relation::Expr {
+        let marker = self.format_1_scales.get(field.name());
+        marker.and_then(|marker| restore_numeric(stored.clone(), field.data_type(), marker)).unwrap_or(stored)
     }
 
     pub fn get_table(&self) -> &Arc<Table> {

@@ -112,7 +112,7 @@ fn find_margin(call: &Expr, index: usize, types: &[DataType]) -> Option<Margin> 
         }
         Divide => index == 0 && has_exact_arguments,
         Named(name) => match (name.as_str(), index, operand_type) {
-            ("floor" | "ceil" | "round" | "trunc" | "rescale_saturating", 0, _) => is_exact(operand_type),
+            ("floor" | "ceil" | "round" | "trunc", 0, _) => is_exact(operand_type),
             ("to_timestamp", 0, DataType::Float64) => true,
             ("date_trunc", 1, Timestamp(..)) if arguments.len() == 3 => return find_zone_margin(2),
             ("date_trunc" | "date_bin", 1, Timestamp(..)) => true,

@@ -115,7 +115,7 @@ impl Annotation {
             },
             (Self::Integer { is_signed: true, .. }, Int64) => DataType::Int64,
             (Self::Integer { is_signed: false, .. }, Int64) => DataType::UInt64,
-            (Self::Decimal { precision, scale: scale @ 0..=38 }, _) if scale <= precision => {
+            (Self::Decimal { precision, scale: scale @ 0..=76 }, _) if scale <= precision => {
                 match (precision, physical_type) {
                     (1..=38, Int32 | Int64 | ByteArray | FixedByteArray(_)) => {
                         DataType::Decimal128(precision as u8, scale as i8)

@@ -154,8 +154,8 @@ impl Execution<'_> {
             column_names: get_column_names(&schema, &target.column_names)?,
             quota_bytes: service.config.table_quota.as_u64(),
         };
-        let scales = plimsoll_planner::list_variable_scales(&plan, &spec.column_names);
-        let definition = Definition::from_columns(build_columns(&spec.column_names, &schema)?, scales);
+        let definition =
+            Definition::from_columns(build_columns(&spec.column_names, &schema)?, Default::default());
         let begin = Change::BeginWrite { query_id: self.handle.get_id().to_string() };
         service.store.update_catalog(|_| Ok(vec![begin.clone()])).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;

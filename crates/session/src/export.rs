@@ -1,6 +1,5 @@
 //! Writes rows as one file, through the coordinator and in bounded memory.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -8,9 +7,8 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
-use plimsoll_planner::{convert_error, list_variable_scales, run_planning_task, type_null_columns};
+use plimsoll_planner::{convert_error, run_planning_task, type_null_columns};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_scan::VARIABLE_SCALE_PREFIX;
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
 
 use crate::command::Query;
@@ -67,23 +65,20 @@ impl Execution<'_> {
             Some(_) => Ok(()),
         };
         let query = self.bind_query(query).await?;
-        let (mut rows, variable_scales) = if let Some(query_id) = query.whole_result_id {
+        let mut rows = if let Some(query_id) = query.whole_result_id {
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
             check_schema(&schema)?;
             self.handle.begin_span(SpanKind::Verification);
-            let variable_scales = manifest.variable_scales.clone();
             let mut rows = RowStream::read_result(service, manifest).await?;
             rows.schema = schema;
-            (rows, variable_scales)
+            rows
         } else {
             let plan = self.resolver.plan_query(query).await?;
             let plan = if format.is_none() { self.prepare_for_parquet(plan).await? } else { plan };
             check_schema(&*self.describe_plan(&plan).await?)?;
-            let rows = self.fetch_rows(&plan).await?;
-            let names = Vec::from_iter(rows.schema.fields().iter().map(|field| field.name().clone()));
-            (rows, list_variable_scales(&plan, &names))
+            self.fetch_rows(&plan).await?
         };
         self.handle.begin_span(SpanKind::Delivery);
         if format.is_none() {
@@ -109,7 +104,7 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => write_parquet(&mut upload, rows, &variable_scales, reservation).await,
+                None => write_parquet(&mut upload, rows, reservation).await,
             }
         };
         let row_count = writing.await?;
@@ -160,7 +155,6 @@ pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
 pub async fn write_parquet(
     upload: &mut FileUpload,
     rows: RowStream,
-    variable_scales: &BTreeMap<String, String>,
     mut reservation: FileWriterMemory,
 ) -> Result<u64> {
     let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
@@ -175,11 +169,7 @@ pub async fn write_parquet(
         (encoder, reservation) = encoding.await.map_err(build_error)?.map_err(build_error)?;
         upload.write(std::mem::take(encoder.get_sink())).await?;
     }
-    let properties = variable_scales
-        .iter()
-        .map(|(name, scale)| (format!("{VARIABLE_SCALE_PREFIX}{name}"), scale.clone()))
-        .collect();
-    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows(properties));
+    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows());
     let (bytes, footer_pieces) = encoding.await.map_err(build_error)?.map_err(build_error)?;
     for piece in [bytes].into_iter().chain(footer_pieces) {
         upload.write(piece).await?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Schema};
 use plimsoll_planner::ParquetTable;
+use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, ColumnType, DataFiles};
 use plimsoll_table::{ManagedFiles, MetadataStorage, Table};
@@ -23,6 +24,7 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
         DataType::Time64(_) => ColumnType::Time,
         DataType::Timestamp(_, None) => ColumnType::Timestamp,
         DataType::Timestamp(_, Some(_)) => ColumnType::Timestamptz,
+        _ if is_numeric_type(data_type) => ColumnType::Numeric { scale: get_static_scale(data_type) },
         _ => bail!(Unsupported, "a table cannot store values of type {data_type}"),
     })
 }

@@ -24,7 +24,6 @@ use crate::maintenance::ListedState;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
 use crate::rows::has_numeric_column;
-use crate::saved_result::attach_variable_scales;
 use crate::timeline::format_timeline;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 
@@ -238,7 +237,6 @@ impl Execution<'_> {
             if planned_shape != shape {
                 limit_plan_width(&mut planned.plan, shape.worker_count);
             }
-            planned.schema = attach_variable_scales(&planned.schema, plan);
             Ok(build_executable_plan(
                 planned,
                 &self.session.service.memory.statements,

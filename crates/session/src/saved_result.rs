@@ -10,11 +10,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::TableReference;
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Ident, SetExpr, TableAlias, TableFactor};
 use futures::TryStreamExt;
-use plimsoll_planner::{ParquetTable, convert_error, list_variable_scales, restore_variable_scales};
+use plimsoll_planner::{ParquetTable, convert_error};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, Outcome};
@@ -130,8 +129,7 @@ impl Session {
         let fields = Vec::from_iter(
             make_names_unique(&manifest.schema).fields().iter().map(|field| convert_field(field)),
         );
-        let scales = manifest.variable_scales.clone();
-        let schema = Arc::new(restore_variable_scales(&Schema::new(fields), &scales));
+        let schema = Arc::new(Schema::new(fields));
         let Some(reader) = reader else { return build_memory_table(schema, Vec::new()) };
         let is_small = manifest.get_byte_count() <= MAX_MEMORY_TABLE_BYTES
             && manifest.get_row_count() * schema.fields().len() as u64 <= MAX_MEMORY_TABLE_VALUES;
@@ -140,7 +138,7 @@ impl Session {
         if is_small {
             return build_memory_table(schema, rows.into_batches().try_collect().await?);
         }
-        Ok(Arc::new(self.write_temporary_table(rows, reader).await?.with_variable_scales(&scales)))
+        Ok(Arc::new(self.write_temporary_table(rows, reader).await?))
     }
 
     /// Returns `rows` as a table that the workers can scan for as long as the query `reader` runs.
@@ -153,17 +151,11 @@ impl Session {
         check_parquet_types(&rows.schema)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
-        write_parquet(&mut table.upload, rows, &Default::default(), reservation).await?;
+        write_parquet(&mut table.upload, rows, reservation).await?;
         let (url, files) = (table.finish().await?, ManagedFiles { sizes: None, has_checksums: true });
         let table = Table::open_with_files(&service.storage, &url, "temporary copy", files).await?;
         Ok(ParquetTable::new(table))
     }
-}
-
-/// Returns `schema`, which is that of the result of `plan`, in the form in which the store publishes it.
-pub fn attach_variable_scales(schema: &SchemaRef, plan: &LogicalPlan) -> SchemaRef {
-    let names = Vec::from_iter(make_names_unique(schema).fields().iter().map(|field| field.name().clone()));
-    Arc::new(Schema::clone(schema).with_metadata(list_variable_scales(plan, &names).into_iter().collect()))
 }
 
 /// The plan of a query holds the values that it reads from such a table.

@@ -1,6 +1,5 @@
 //! Functions from which the planner composes aggregates, subqueries and comparisons. SQL cannot call them.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
@@ -13,15 +12,12 @@ use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
-use crate::element::Halves;
 use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, parse_narrow, round_narrow_ratio, round_ratio};
 use crate::kernels::arithmetic::check_float;
-use crate::kernels::decimal::divide_sums;
 use crate::operand::Call;
 use crate::ranking::{find_tile, interpolate_percentile};
 use crate::row::Row;
-use crate::types::get_scale;
-use crate::values::decimal::{Decimal, build_overflow_error};
+use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
 
 pub(super) const OVERLOADS: &[Overload] = &[
@@ -46,34 +42,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
         finish_float_covariance(row, [1, 2, 3, 4])
     })
     .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Fixed, Fixed, Boolean, Boolean], |row| {
-        finish_decimal_variance(row, row.get_decimal(2).unscaled.into())
-    })
-    .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Fixed, Fixed, Fixed, Boolean, Boolean], |row| {
-        finish_decimal_variance(row, join_words(row, 2..4))
-    })
-    .mark_overflowing(),
-    // The arguments are the count, the scale, the sums of the values' 2 words and of their squares' 4, and the flags
-    // of `finish_exact_variance`.
-    define_float(
-        "finish_split_variance",
-        &[Bigint, Bigint, Fixed, Fixed, Fixed, Fixed, Fixed, Fixed, Boolean, Boolean],
-        |row| {
-            let unit = BigInt::from(10).pow(2 * row.get_integer(1) as u32);
-            finish_exact_variance(row, join_words(row, 2..4), join_words(row, 4..8), unit)
-        },
-    )
-    .mark_overflowing(),
-    // The second argument is the index of an unsigned 64-bit word, from the lowest.
-    define_vectorized("get_square_word", &[Fixed, Bigint], Fixed, |call| {
-        call.map_binary_exact(|value: i128, index: i64| {
-            let square = i256::from_i128(value).wrapping_mul(i256::from_i128(value));
-            Ok(i128::from((square >> (64 * index) as u8).as_i128() as u64))
-        })
-    })
-    .mark_infallible(),
-    define_vectorized("divide_sum", &[Fixed, Fixed], Fixed, divide_sums).mark_partial_in(&[1]),
     define_text("add_float_sums", &[Bytes, Bytes], |row, output| {
         let (mut sum, mut bytes) = (ExactSum::default(), Vec::new());
         (0..2).for_each(|argument| sum.merge_serialized(row.get_bytes(argument)));
@@ -82,25 +50,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_result(Bytes)
     .mark_overflowing(),
-    // An unscaled decimal is `(high << 64) + low`. Both words are signed, so a small value has no high word.
-    define_vectorized("get_high_word", &[Fixed], Bigint, |call| {
-        call.map_total(|value: Halves| value.high.wrapping_sub(value.low >> 63))
-    })
-    .mark_infallible(),
-    define_vectorized("get_low_word", &[Fixed], Bigint, |call| call.map_total(|value: Halves| value.low))
-        .mark_infallible(),
-    define_vectorized("join_word_sums", &[Fixed, Fixed], Fixed, |call| {
-        call.map_binary_exact(|high: i128, low: i128| {
-            let sum = (i256::from_i128(high) << 64u8).wrapping_add(i256::from_i128(low));
-            Decimal::new(sum.to_i128().ok_or_else(build_overflow_error)?, 0).rescale(0)
-        })
-    })
-    .mark_overflowing(),
-    define_vectorized("rescale_saturating", &[Fixed], Fixed, |call| {
-        let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
-        call.map_total(|value: i128| Decimal::new(value, source_scale).rescale_saturating(scale))
-    })
-    .mark_infallible(),
     define_integer("get_tile", &[Bigint, Bigint, Bigint], |row| {
         let [number, row_count, tile_count] = [0, 1, 2].map(|argument| row.get_integer(argument) as usize);
         Ok(find_tile(number - 1, row_count, tile_count) as i64 + 1)
@@ -230,30 +179,6 @@ fn finish_narrow_covariance(row: &Row, arguments: [usize; 4]) -> Option<f64> {
 
 fn count_degrees_of_freedom(row: &Row) -> i64 {
     row.get_integer(0) - i64::from(row.get_boolean(row.get_argument_count() - 1))
-}
-
-/// `arguments` are the sums of 64-bit words, from the highest.
-fn join_words(row: &Row, arguments: Range<usize>) -> BigInt {
-    arguments.fold(BigInt::ZERO, |high, argument| (high << 64) + row.get_decimal(argument).unscaled)
-}
-
-fn finish_decimal_variance(row: &Row, squares: BigInt) -> Result<f64> {
-    let sum = row.get_decimal(1);
-    let unit = BigInt::from(10).pow(2 * sum.scale as u32);
-    finish_exact_variance(row, sum.unscaled.into(), squares, unit)
-}
-
-/// Like [`finish_covariance`]. The argument before the last selects the square root, which is rounded only once, so that
-/// a root with few decimals is the float nearest to them.
-fn finish_exact_variance(row: &Row, sum: BigInt, squares: BigInt, unit: BigInt) -> Result<f64> {
-    const ROOT_BITS: i64 = 96;
-    let (count, degrees_of_freedom) = (row.get_integer(0), count_degrees_of_freedom(row));
-    if !row.get_boolean(row.get_argument_count() - 2) || degrees_of_freedom < 1 {
-        return finish_covariance(row, sum.pow(2), squares, unit);
-    }
-    let (numerator, denominator) = (squares * count - sum.pow(2), unit * count * degrees_of_freedom);
-    let root = ((numerator * &denominator) << (2 * ROOT_BITS)).sqrt();
-    Ok(round_ratio(&root, &denominator, -ROOT_BITS))
 }
 
 /// The row's first argument is the count, and its last tells whether the values are a sample.

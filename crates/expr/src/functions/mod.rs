@@ -5,7 +5,9 @@ mod binary;
 mod buckets;
 mod datetime;
 mod datetime_template;
+mod exact_aggregate;
 pub(crate) mod fields;
+mod format_1_scale;
 pub(crate) mod like;
 mod math;
 mod number_template;
@@ -265,7 +267,9 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         buckets::OVERLOADS,
         datetime::OVERLOADS,
         datetime_template::OVERLOADS,
+        exact_aggregate::OVERLOADS,
         fields::OVERLOADS,
+        format_1_scale::OVERLOADS,
         like::OVERLOADS,
         math::OVERLOADS,
         number_template::OVERLOADS,
@@ -282,7 +286,13 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
     OVERLOADS.keys().copied().filter(|&name| {
-        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric::PRIVATE_OVERLOADS];
+        let private = [
+            aggregate::OVERLOADS,
+            exact_aggregate::OVERLOADS,
+            format_1_scale::OVERLOADS,
+            buckets::OVERLOADS,
+            numeric::PRIVATE_OVERLOADS,
+        ];
         !private.into_iter().flatten().any(|overload| overload.name == name)
     })
 }

@@ -69,7 +69,7 @@ fn try_add(call: &Call, left_factor: i128, right_factor: i128) -> Option<ArrayRe
     })
 }
 
-fn try_multiply(call: &Call) -> Option<ArrayRef> {
+pub(crate) fn try_multiply(call: &Call) -> Option<ArrayRef> {
     let words = call.try_map_binary(
         #[inline(always)]
         |left: Halves, right: Halves| {

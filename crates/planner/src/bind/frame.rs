@@ -3,7 +3,7 @@
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{self as logical, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits};
-use plimsoll_expr::{build_equality_key, evaluate_constant, get_exact_digits, is_deterministic};
+use plimsoll_expr::{build_equality_key, evaluate_constant, is_deterministic};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
@@ -78,11 +78,11 @@ impl Binder<'_> {
         };
         let offset = self.bind_range_offset(offset, self.types[key.column].is_temporal())?;
         // The bound may lie outside the range of the key's own type, and must not wrap around at midnight.
-        let wide_type = match (&self.types[key.column], get_exact_digits(&self.types[key.column])) {
-            (DataType::Int16 | DataType::Int32, _) => DataType::Int64,
-            (DataType::Time64(_), _) => INTERVAL,
-            (_, Some((_, scale))) => DataType::Decimal128(38, scale),
-            (data_type, None) => data_type.clone(),
+        let wide_type = match &self.types[key.column] {
+            DataType::Int16 | DataType::Int32 => DataType::Int64,
+            DataType::Int64 => DataType::Decimal128(19, 0),
+            DataType::Time64(_) => INTERVAL,
+            data_type => data_type.clone(),
         };
         let binder = self.create_scalar_binder();
         // As in `time + interval`, months and days do not count.

@@ -3,6 +3,7 @@
 mod aggregate;
 mod constant;
 mod decorrelate;
+mod exact_aggregate;
 mod expression;
 mod frame;
 mod grouping;
@@ -23,6 +24,8 @@ use datafusion::logical_expr::{self as logical, Distinct, LogicalPlan, TableScan
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+pub use self::aggregate::VARIANCE_AGGREGATES;
+pub use self::exact_aggregate::derive_sum_type;
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
@@ -198,16 +201,25 @@ impl Binder<'_> {
         let Some(table) = provider.downcast_ref::<ParquetTable>() else {
             return self.inline_scan(plan, scan.table_name.table());
         };
-        let columns = self.add_columns(&scan.projected_schema)?;
-        let indexes = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
+        let fields = table.get_table().get_schema().fields();
+        let indexes = scan.projection.clone().unwrap_or_else(|| (0..fields.len()).collect());
+        let columns = Vec::from_iter(
+            indexes.iter().map(|&index| (self.types.add_column(fields[index].data_type().clone()), index)),
+        );
+        let values = columns
+            .iter()
+            .map(|&(column, index)| table.restore_value(Expr::Column(column), &fields[index]))
+            .collect();
         let scan = Scan {
             table: table.get_table().clone(),
             table_name: scan.table_name.table().into(),
-            columns: columns.iter().copied().zip(indexes).collect(),
+            columns,
             predicates: vec![],
             size: Default::default(),
         };
-        Ok(Bound::new(Relation::new(Operator::Scan(scan), vec![]), columns))
+        let mut relation = Relation::new(Operator::Scan(scan), vec![]);
+        let columns = self.types.compute_columns(&mut relation, values);
+        Ok(Bound::new(relation, columns))
     }
 
     fn bind_union(&mut self, union: &logical::Union) -> Result<Bound> {

@@ -5,9 +5,9 @@
 //! same qualifier, so a reference means one column wherever it is copied, and equal subqueries have equal plans.
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, TableReference};
+use datafusion::common::{Column, DFSchema, TableReference};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
-use datafusion::logical_expr::{Expr, LogicalPlan, Subquery};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Subquery};
 use plimsoll_protocol::{Result, bail};
 
 use crate::convert_error;

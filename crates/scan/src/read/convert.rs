@@ -90,12 +90,8 @@ pub fn build_array(
         }
     };
     convert_array(stored, data_type).map_err(|error| {
-        let type_name = match get_engine_type(&format.stored_type) {
-            Ok(engine_type) if !matches!(format.stored_type, DataType::Decimal256(..)) => {
-                format_type(&engine_type)
-            }
-            _ => "text".into(),
-        };
+        let type_name =
+            get_engine_type(&format.stored_type).map_or("text".into(), |data_type| format_type(&data_type));
         error!(InvalidData, "{error}: {}", advise_declaration(&type_name))
     })
 }

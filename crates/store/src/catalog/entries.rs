@@ -132,7 +132,14 @@ pub enum ColumnType {
     Bigint,
     Real,
     DoublePrecision,
-    Decimal { precision: u8, scale: i8 },
+    Decimal {
+        precision: u8,
+        scale: i8,
+    },
+    /// A per-value `numeric`, with its static scale if it has one.
+    Numeric {
+        scale: Option<i32>,
+    },
     Text,
     Bytea,
     Date,

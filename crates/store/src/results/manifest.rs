@@ -3,10 +3,9 @@
 //! `manifests/<query id>` holds either the manifest of one attempt or a tombstone. Whoever creates the key
 //! first wins, and nothing replaces it, so parts may be deleted once the key is known to exclude them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
@@ -28,8 +27,6 @@ pub struct Manifest {
     pub user_created_at: Option<u64>,
     pub target: ResultTarget,
     pub schema: SchemaRef,
-    /// As for a managed table, by the columns' unique names.
-    pub variable_scales: BTreeMap<String, String>,
     /// In result order.
     pub parts: Vec<ResultPart>,
 }
@@ -49,8 +46,6 @@ enum StoredOutcome {
         user_created_at: Option<u64>,
         target: ResultTarget,
         schema: String,
-        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-        variable_scales: BTreeMap<String, String>,
         parts: Vec<StoredPart>,
     },
     Aborted,
@@ -95,7 +90,6 @@ impl Manifest {
             target: self.target,
             schema: BASE64_STANDARD
                 .encode(IpcSchemaEncoder::new().schema_to_fb(&self.schema).finished_data()),
-            variable_scales: self.variable_scales.clone(),
             parts: parts.collect(),
         }
     }
@@ -103,9 +97,7 @@ impl Manifest {
 
 impl StoredOutcome {
     fn parse(self, store: &Store, query_id: QueryId) -> Result<Outcome> {
-        let Self::Published { attempt, user_name, user_created_at, target, schema, variable_scales, parts } =
-            self
-        else {
+        let Self::Published { attempt, user_name, user_created_at, target, schema, parts } = self else {
             return Ok(Outcome::Aborted);
         };
         let build_error = || error!(DataCorrupted, "the manifest of query {query_id} is invalid");
@@ -128,7 +120,6 @@ impl StoredOutcome {
             user_created_at,
             target,
             schema: Arc::new(schema),
-            variable_scales,
             parts: parts.collect::<Result<_>>()?,
         })))
     }
@@ -156,8 +147,7 @@ pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
 }
 
 impl Store {
-    /// Publishes the result of one attempt, given the parts of all its partitions in any order. The metadata of
-    /// `schema` becomes [`Manifest::variable_scales`].
+    /// Publishes the result of one attempt, given the parts of all its partitions in any order.
     ///
     /// It fails with `SourceChanged` if a collector has given the query up, and with `CommitOutcomeUnknown` if the store cannot
     /// say who won. If another attempt has published, that manifest is returned.
@@ -175,8 +165,7 @@ impl Store {
             user_name: user_name.into(),
             user_created_at: Some(user_created_at),
             target: spec.target,
-            schema: Arc::new(Schema::new(schema.fields().clone())),
-            variable_scales: BTreeMap::from_iter(schema.metadata().clone()),
+            schema,
             parts,
         };
         check_quota(manifest.get_byte_count(), spec.quota_bytes)?;

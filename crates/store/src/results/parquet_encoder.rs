@@ -213,22 +213,17 @@ impl<W: Write + Send> ParquetEncoder<W> {
 
     /// Writes the remaining rows and the footer.
     pub fn finish(self) -> Result<W> {
-        let (mut sink, footer_pieces) = self.finish_rows(Vec::new())?;
+        let (mut sink, footer_pieces) = self.finish_rows()?;
         footer_pieces.into_iter().try_for_each(|piece| sink.write_all(&piece))?;
         Ok(sink)
     }
 
-    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them. It has the
-    /// keys and values in `properties`.
-    pub fn finish_rows(mut self, properties: Vec<(String, String)>) -> Result<(W, Vec<Vec<u8>>)> {
+    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them.
+    pub fn finish_rows(mut self) -> Result<(W, Vec<Vec<u8>>)> {
         self.end_row_group()?;
         // Unlike `into_inner`, this keeps the type of the sink's error.
         self.file.flush()?;
-        let properties = properties
-            .into_iter()
-            .map(|(key, value)| KeyValue::new(key, value))
-            .chain(self.schema.fields().iter().filter_map(build_numeric_property))
-            .collect();
+        let properties = self.schema.fields().iter().filter_map(build_numeric_property).collect();
         Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema, properties)?))
     }
 

@@ -3,6 +3,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{Histogram, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
@@ -140,7 +141,11 @@ impl Rewriter<'_> {
                     [preceding.clone(), local.clone()],
                     DataType::BinaryView,
                 ),
-                _ => self.bind_call("+", [&preceding, &local])?,
+                _ => Expr::build_call(
+                    Function::Add,
+                    vec![preceding.clone(), local.clone()],
+                    local.get_type(self.types),
+                ),
             },
             _ => return self.bind_call("+", [&preceding, &local]),
         };
