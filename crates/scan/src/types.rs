@@ -5,9 +5,11 @@ use arrow::compute::kernels::cmp::neq;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
 use arrow::util::display::array_value_to_string;
-pub use plimsoll_expr::{get_engine_type, get_exact_digits};
 use plimsoll_expr::{convert_from_numerics, convert_to_numerics, get_scalar, get_type_name, is_exact_number};
-use plimsoll_protocol::expr::{build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type};
+pub use plimsoll_expr::{get_engine_type, get_exact_digits};
+use plimsoll_protocol::expr::{
+    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 

@@ -1,9 +1,31 @@
 //! Roots, powers, logarithms and factorials: their domains, and their limits at the infinities.
 
+use arrow::datatypes::i256;
 use plimsoll_protocol::{Result, bail};
 
 use super::Numeric;
+use crate::values::decimal::get_power_of_ten;
 use crate::values::wide_decimal::check_digit_count;
+
+/// Returns the integer that is nearest to the square root of `unscaled * 10^exponent`, if it has 1 to 29 digits.
+fn compute_small_root(unscaled: i128, exponent: i32) -> Option<i128> {
+    let factor = get_power_of_ten(exponent)?;
+    let estimate =
+        Some((unscaled as f64 * factor as f64).sqrt()).filter(|root| (1.0..1e29).contains(root))?;
+    let multiply = |left, right| i256::from_i128(left).wrapping_mul(i256::from_i128(right));
+    let compute_remainder = |root| multiply(unscaled, factor).wrapping_sub(multiply(root, root));
+    // The estimate has 50 exact bits, so one step of Newton's method leaves an error of about 1.
+    let remainder = (compute_remainder(estimate as i128) >> 24u8).as_i128() as f64 * f64::from(1 << 24);
+    let mut root =
+        estimate as i128 + if estimate < 1e15 { 0 } else { (remainder / (2.0 * estimate)) as i128 };
+    loop {
+        match compute_remainder(root).as_i128() {
+            remainder if remainder > root => root += 1,
+            remainder if remainder <= -root => root -= 1,
+            _ => return Some(root),
+        }
+    }
+}
 
 impl Numeric {
     pub fn compute_factorial(count: i64) -> Result<Self> {
@@ -22,6 +44,12 @@ impl Numeric {
     pub fn compute_square_root_at_scale(&self, scale: i32) -> Result<Self> {
         if self.is_negative() {
             bail!(InvalidPower, "cannot take square root of a negative number");
+        }
+        if let Some(root) = self
+            .to_small()
+            .and_then(|(unscaled, own_scale)| compute_small_root(unscaled, 2 * scale - i32::from(own_scale)))
+        {
+            return Ok(Self::from_decimal(root, scale as i8));
         }
         Ok(self.to_wide().map_or_else(|| self.clone(), |value| value.compute_root_at_scale(scale).into()))
     }

@@ -4,8 +4,9 @@
 //! a cell as its key, and the other is copied with each cell that it can match. The join's own conditions remain.
 
 use arrow::datatypes::DataType;
+use plimsoll_expr::is_exact_number;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::expr::{Function, is_numeric_type};
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
@@ -14,12 +15,15 @@ use crate::expression::{
     split_key,
 };
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::simplify::remove_widening_cast;
 
 /// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
 /// underestimate costs quadratic time, and an overestimate only a few stages.
 const MIN_INPUT_ROW_COUNT: f64 = 32.0;
 const MIN_PAIR_COUNT: f64 = 1e4;
 const EXPECTED_LEVEL_COUNT: f64 = 2.0;
+/// The cell of a per-value `numeric` is that of the nearest value of this type.
+const APPROXIMATE_TYPE: DataType = DataType::Decimal128(38, 16);
 
 /// Two conditions which say that a range of the left input overlaps one of the right. Each range is its low and
 /// its high bound. A point is a range with equal bounds.
@@ -98,19 +102,29 @@ impl Rewriter<'_> {
             list_inequalities(1)
                 .map(move |(right_low, left_high)| [[left_low, left_high], [right_low, right_high]])
         });
-        let ranges = candidates.find(|ranges| {
-            let data_type = ranges[0][0].get_type(self.types);
-            (data_type.is_integer()
+        candidates.find_map(|ranges| {
+            let types = Vec::from_iter(ranges.as_flattened().iter().map(|bound| bound.get_type(self.types)));
+            if types.iter().any(is_numeric_type) && types.iter().all(is_exact_number) {
+                let approximate = |bound| {
+                    build_named_call(
+                        "approximate_numeric",
+                        [remove_widening_cast(bound, self.types).clone()],
+                        APPROXIMATE_TYPE,
+                    )
+                };
+                return Some(ranges.map(|bounds| bounds.map(approximate)));
+            }
+            let has_cells = types[0].is_integer()
                 || matches!(
-                    data_type,
+                    types[0],
                     DataType::Decimal128(..)
                         | DataType::Date32
                         | DataType::Time64(_)
                         | DataType::Timestamp(..)
-                ))
-                && ranges.as_flattened().iter().all(|bound| bound.get_type(self.types) == data_type)
-        });
-        ranges.map(|ranges| ranges.map(|bounds| bounds.map(Expr::clone)))
+                );
+            (has_cells && types.iter().all(|other| *other == types[0]))
+                .then(|| ranges.map(|bounds| bounds.map(Expr::clone)))
+        })
     }
 
     /// Extends `inputs` with their cells, and returns the equality of those.
