@@ -140,7 +140,8 @@ def test_exports_of_different_types_form_one_table(cluster, export_directory):
 
 @pytest.mark.parametrize("row_count", [10, 20_000])
 def test_saved_result_keeps_each_scale(cluster, row_count):
-    source = f"SELECT value AS id, round(value / 7.0, value::integer % 50) AS x FROM numbers WHERE value < {row_count}"
+    outputs = "value AS id, round(value / 7.0, value::integer % 50) AS x"
+    source = f"SELECT {outputs} FROM numbers WHERE value < {row_count}"
     cluster.execute(source)
     query_id = cluster.fetch_value(f"SELECT query_id FROM system.queries WHERE sql = '{source}'")
     assert fetch_texts(cluster, f"query_result('{query_id}')") == fetch_texts(cluster, f"({source}) AS s")

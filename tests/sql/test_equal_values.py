@@ -62,10 +62,11 @@ def test_equal_values_stay_distinguishable(connection, postgres, sql):
     [
         "SELECT DISTINCT x FROM shuffled",
         "SELECT x FROM shuffled GROUP BY ROLLUP (x)",
-        "SELECT DISTINCT ON (x) x FROM shuffled",
+        "SELECT DISTINCT ON (x) x FROM (TABLE shuffled UNION ALL TABLE shuffled) AS unordered",
         "SELECT x FROM shuffled INTERSECT ALL SELECT x FROM shuffled WHERE id % 2 = 1",
         "SELECT min(x) AS x FROM shuffled UNION ALL SELECT max(x) FROM shuffled",
-        "SELECT min(x) OVER () AS x FROM shuffled UNION ALL SELECT max(x) OVER (ORDER BY id / 2) FROM shuffled",
+        "SELECT min(x) OVER () AS x FROM shuffled",
+        "SELECT max(x) OVER (ORDER BY id / 2) AS x FROM shuffled",
         "SELECT sum(DISTINCT x) AS x FROM shuffled",
         "SELECT mode() WITHIN GROUP (ORDER BY x) AS x FROM shuffled",
         "SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY x) AS x FROM shuffled",

@@ -1,16 +1,19 @@
-"""Sums of `numeric`s at their extremes, and in more groups than fit in memory. PostgreSQL is the reference."""
+"""Sums of `numeric`s with extreme terms, and with many groups. PostgreSQL is the reference."""
 
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 
 TABLES = [
-    """sales AS SELECT n AS id, (n * 7919 % 40000 / 100.0)::numeric(12,2) AS price, (n % 97 + 0.125)::numeric(8,3) AS weight,
-        (CASE WHEN n % 3 = 0 THEN n * 1.25 END)::numeric(12,2) AS tip FROM generate_series(1, 200) AS n""",
-    f"""extremes AS SELECT id, x::numeric(38,0) FROM (VALUES (1, {"9" * 38}), (2, {"9" * 38}), (3, -{"9" * 38}),
-        (4, 9223372036854775808), (5, -9223372036854775809), (6, -1)) AS v (id, x)""",
-    """specials AS SELECT id, x::numeric FROM (VALUES (1, '1.500'), (2, 'Infinity'), (3, '-Infinity'), (4, '2'), (5, '3.0'),
-        (6, 'NaN'), (7, NULL), (8, '1e-60'), (9, '1e60'), (10, '-1e60'), (11, '4')) AS v (id, x)""",
+    """sales AS SELECT n AS id, (n * 7919 % 40000 / 100.0)::numeric(12,2) AS price,
+        (n % 97 + 0.125)::numeric(8,3) AS weight,
+        (CASE WHEN n % 3 = 0 THEN n * 1.25 END)::numeric(12,2) AS tip
+        FROM generate_series(1, 200) AS n""",
+    f"""extremes AS SELECT id, x::numeric(38,0) FROM (VALUES (1, {"9" * 38}), (2, {"9" * 38}),
+        (3, -{"9" * 38}), (4, 9223372036854775808), (5, -9223372036854775809), (6, -1)) AS v (id, x)""",
+    """specials AS SELECT id, x::numeric FROM (VALUES (1, '1.500'), (2, 'Infinity'), (3, '-Infinity'),
+        (4, '2'), (5, '3.0'), (6, 'NaN'), (7, NULL), (8, '1e-60'), (9, '1e60'), (10, '-1e60'), (11, '4'))
+        AS v (id, x)""",
 ]
 AGGREGATES = ["sum", "avg", "min", "max", "var_pop", "stddev"]
 TERMS = [

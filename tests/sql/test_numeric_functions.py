@@ -52,7 +52,8 @@ EXPRESSIONS = [
     r"""to_char(48, '"a\\b\c"99\\')""",
     "extract(julian FROM timestamp '2026-03-01 00:00:01')",
     "extract(julian FROM timestamp '2026-03-01')",
-    """(SELECT string_agg(pg_catalog.extract(unit, timestamp '2026-03-01 10:11:12.5')::text, ' ' ORDER BY unit)
+    """(SELECT string_agg(pg_catalog.extract(unit, timestamp '2026-03-01 10:11:12.5')::text,
+        ' ' ORDER BY unit)
         FROM (VALUES ('year'), ('second'), ('millisecond')) AS v (unit))""",
     "(SELECT string_agg(round(15.789, n)::text, ' ' ORDER BY n) FROM generate_series(-2, 45) AS n)",
     *(

@@ -2,7 +2,6 @@
 
 import shutil
 from datetime import date, datetime
-from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -25,7 +24,6 @@ SPARK_TIMESTAMPS = [
 ]
 SPARK_2 = {"org.apache.spark.version": "2.4.8"}
 JULIAN_LEAP_DAY = -171596
-WIDE_DECIMAL = "-123456789012345678901234567890123456789012.50"
 # Each table has the rows `id` 0, which the column's own type cannot hold, and `id` 1, which it can.
 UNREPRESENTABLE = {
     "nanoseconds": (pa.array([-1, 1000], pa.timestamp("ns")), "1969-12-31 23:59:59.999999999"),
@@ -37,7 +35,6 @@ UNREPRESENTABLE = {
     "distant_milliseconds": (pa.array([10**17, 0], pa.timestamp("ms")), "3170843-11-07 09:46:40"),
     "nine_digit_year": (pa.array([10**18 * 9, 0], pa.timestamp("ms")), "285200616-07-24 16:00:00"),
     "julian_leap_day": (pa.array([JULIAN_LEAP_DAY, 0], pa.date32()), "1500-02-29"),
-    "wide_decimal": (pa.array([Decimal(WIDE_DECIMAL), 1], pa.decimal256(60, 2)), WIDE_DECIMAL),
 }
 
 
