@@ -285,6 +285,20 @@ def test_a_retry_that_waits_for_scratch_delays_no_other_query(tables, tmp_path):
         check_ordinary_query(cluster)
 
 
+def test_a_retry_that_waits_for_scratch_preempts_the_query_that_has_passed_it(tables, tmp_path):
+    arguments = ("batch", ENDLESS_WIDE_SQL, "attempt_count > 0", "-cpriority=low -csharing=off")
+    with (
+        ThreadPoolExecutor(1) as executor,
+        Cluster(ClusterConfig(tables, 1), tmp_path) as cluster,
+        ExitStack() as stack,
+    ):
+        with start_query(cluster, *arguments):
+            future = executor.submit(cluster.fetch_value, "SELECT max(length(body)) FROM pages")
+            wait_until(lambda: list_retries(cluster), "the page's query is retried", 120)
+            stack.enter_context(start_query(cluster, *arguments))
+        assert future.result(30) == 1000
+
+
 def test_a_task_holds_no_pool_memory_while_it_waits_for_static_scratch(tables, tmp_path):
     """The page needs nearly the whole pool, and static scratch that the endless joins hold."""
     endless_sql = """SELECT count(*) FROM depots a JOIN depots b ON a.id / 10000 = b.id / 10000

@@ -1,5 +1,8 @@
-"""Which queries run, and which fail, after workers crash."""
+"""Which queries run, and which fail, after workers crash, pause or drain."""
 
+import os
+import time
+from concurrent.futures import wait
 from contextlib import ExitStack
 
 import duckdb
@@ -8,6 +11,9 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, run_in_background
+
+ROUTE_SQL = """SELECT route_id, max(md5(tracking_number || dwell_seconds::text))
+    FROM scan_events JOIN parcels USING (parcel_id) GROUP BY 1 ORDER BY 1"""
 
 
 @pytest.fixture(scope="module")
@@ -29,6 +35,15 @@ def start_query(cluster, stack, sql, user_name):
 
 def fetch_attempt_count(cluster, query_id):
     return cluster.fetch_value(f"SELECT attempt_count FROM system.queries WHERE query_id = '{query_id}'")
+
+
+def wait_for_attempt(cluster, query_id, future, attempt_count):
+    """Wait until the query has started `attempt_count` times, or `future` is done."""
+    wait_until(
+        lambda: future.done() or fetch_attempt_count(cluster, query_id) >= attempt_count,
+        f"attempt {attempt_count} starts",
+        60,
+    )
 
 
 def test_retry_preempts_a_query_if_the_remaining_worker_is_full(data, tmp_path):
@@ -56,22 +71,85 @@ def test_query_that_crashes_workers_fails_none_of_two_long_neighbours(data, tmp_
         query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "bob")
         query_ids = [query_id, *(neighbour_id for neighbour_id, _ in neighbours)]
         wait_until(lambda: all(fetch_attempt_count(cluster, it) for it in query_ids), "all queries run")
-        attempt_count = 0
-
-        def has_next_attempt():
-            return future.done() or fetch_attempt_count(cluster, query_id) > attempt_count
-
-        while wait_until(has_next_attempt, "the next attempt starts", 60) and not future.done():
-            attempt_count = fetch_attempt_count(cluster, query_id)
-            worker = cluster.workers[attempt_count % len(cluster.workers)]
+        for attempt_count in range(1, 5):
+            wait_for_attempt(cluster, query_id, future, attempt_count)
+            # The fourth attempt runs only on the two workers that started last.
+            worker = cluster.workers[min(attempt_count, 3)]
             worker.kill()
             worker.start()
             cluster.wait_for_workers([worker])
-        assert "times and is not retried" in str(future.exception())
+        assert "failed 4 times and is not retried" in str(future.exception(60))
         queued_sql = "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'queued'"
         wait_until(lambda: cluster.fetch_value(queued_sql) == 0, "the neighbours restart or end", 60)
         assert cluster.fetch_value(queued_sql.replace("'queued'", "'running'")) == 2
         assert [future.exception() for _, future in neighbours if future.done()] == []
+
+
+def test_query_fails_at_its_fourth_crash_beside_a_later_query(data, tmp_path):
+    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, ExitStack() as stack:
+        [worker] = cluster.workers
+        query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "ann")
+        for attempt_count in range(1, 5):
+            wait_for_attempt(cluster, query_id, future, attempt_count)
+            if attempt_count == 4:
+                _, later = start_query(
+                    cluster, stack, "SELECT count(md5(repeat(value::text, 100))) FROM numbers", "bob"
+                )
+            worker.kill()
+            worker.start()
+        assert "failed 4 times" in str(future.exception(60))
+        assert later.result(60).fetchall() == [(600_000,)]
+
+
+def test_query_survives_a_long_outage_of_the_only_worker(data, tmp_path):
+    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, ExitStack() as stack:
+        [worker] = cluster.workers
+        query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "ann")
+        wait_for_attempt(cluster, query_id, future, 1)
+        worker.kill()
+        wait([future], timeout=35)
+        worker.start()
+        wait_for_attempt(cluster, query_id, future, 2)
+        assert not future.done(), future.exception()
+
+
+@pytest.mark.parametrize(("method", "max_count"), [("kill", 4), ("terminate", 18)])
+def test_query_finishes_although_a_worker_is_replaced_after_each_third_of_it(
+    generate_freight, tmp_path, method, max_count
+):
+    cores = [min(os.sched_getaffinity(0))]
+    config = ClusterConfig(generate_freight(0.002), 4, 1, cores=cores, worker_arguments=["--drain-timeout=1"])
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        expected_rows = cluster.fetch_rows(ROUTE_SQL)
+        step_cpu_ms = cluster.fetch_value("SELECT max(cpu_ms) FROM system.queries") / 3
+        query_id, future = start_query(cluster, stack, ROUTE_SQL, "ann")
+        for index in range(max_count):
+            cpu_ms = (index + 1) * step_cpu_ms
+            sql = f"SELECT cpu_ms > {cpu_ms} FROM system.queries WHERE query_id = '{query_id}'"
+            wait_until(lambda sql=sql: future.done() or cluster.fetch_value(sql), "the query computes", 120)
+            if future.done():
+                break
+            cluster.wait_for_workers([cluster.add_worker()])
+            getattr(cluster.workers[index].popen, method)()
+        assert method == "kill" or future.done()
+        assert future.result(120).fetchall() == expected_rows
+        assert fetch_attempt_count(cluster, query_id) > 1
+
+
+def test_short_pause_does_not_restart_a_long_shuffle(data, tmp_path):
+    (directory := tmp_path / "data/copies").mkdir(parents=True)
+    for index in range(5000):
+        (directory / f"{index}.parquet").hardlink_to(data / "numbers/0.parquet")
+    sql = "SELECT count(DISTINCT md5(repeat(random()::text, 200) || value)) FROM copies"
+    with Cluster(ClusterConfig(directory.parent, 3, 1), tmp_path) as cluster, ExitStack() as stack:
+        query_id, future = start_query(cluster, stack, sql, "ann")
+        wait_for_attempt(cluster, query_id, future, 1)
+        time.sleep(10)
+        cluster.workers[0].pause()
+        time.sleep(3.5)
+        cluster.workers[0].resume()
+        assert not wait([future], timeout=3).done
+        assert fetch_attempt_count(cluster, query_id) == 1
 
 
 def test_damaged_file_of_one_member_excludes_no_worker(tmp_path):

@@ -1,6 +1,5 @@
 """Known issues of the memory that workers divide among queries. Each test is expected to fail."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pyarrow as pa
@@ -8,7 +7,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.logs import list_retries
 from harness.process import wait_until
 from harness.session import run_in_background
 
@@ -31,32 +29,8 @@ def fetch_query_value(cluster, query_id, expression):
 def cluster(tmp_path):
     (data := tmp_path / "data").mkdir()
     pq.write_table(pa.table({"id": range(1_000_000)}), data / "items.parquet")
-    table = pa.table({"body": [f"{index:08}" * 125 for index in range(98_000)]})
-    options = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": len(table)}
-    pq.write_table(table, data / "pages.parquet", compression="gzip", **options)
     with Cluster(ClusterConfig(data, 1), tmp_path) as cluster:
         yield cluster
-
-
-@pytest.mark.xfail(raises=BugReproduced, strict=True, reason="a known issue")
-def test_query_with_a_large_page_does_not_wait_for_later_queries(cluster):
-    endless_sql = f"SELECT sum({build_case('a.id + b.id', 3000)}) FROM items a, items b"
-    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
-
-        def start_endless_query():
-            connection = stack.enter_context(cluster.connect(options="-cpriority=low -csharing=off"))
-            query_id, _ = stack.enter_context(run_in_background(connection, endless_sql))
-            wait_until(lambda: fetch_query_value(cluster, query_id, "attempt_count"), "it starts", 120)
-            return connection
-
-        earlier = start_endless_query()
-        future = executor.submit(cluster.fetch_value, "SELECT max(length(body)) FROM pages")
-        wait_until(lambda: list_retries(cluster), "the page's query is retried", 120)
-        start_endless_query()
-        earlier.cancel_safe()
-        if not wait([future], timeout=30).done:
-            raise BugReproduced
-        assert future.result() == 1000
 
 
 @pytest.mark.xfail(raises=BugReproduced, strict=True, reason="a known issue")

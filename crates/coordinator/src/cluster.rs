@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use plimsoll_link::{Channel, Link, Listener, encode_message};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL, WorkerMessage,
+    ClusterShape, ConnectionId, Greeting, LEASE_DURATION, Registration, TICK_INTERVAL, WorkerMessage,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Store;
@@ -22,12 +22,8 @@ use crate::bucket_sync::synchronize_bucket_map;
 use crate::execution::MergeablePlan;
 use crate::part_check::deliver_message;
 use crate::registry::Registry;
-use crate::scheduler::{
-    Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
-};
+use crate::scheduler::{Directive, Effect, QueueLimits, Scheduler, UnitId, WorkerInfo};
 use crate::spawn_essential_task;
-
-const SHAPE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct ClusterConfig {
     /// The address to which workers connect.
@@ -39,8 +35,8 @@ pub struct ClusterConfig {
 pub(crate) struct State {
     pub scheduler: Scheduler,
     pub registry: Registry,
-    /// The task of each query that the scheduler knows.
-    pub directives: HashMap<QueryId, mpsc::UnboundedSender<Directive>>,
+    /// The task of each query and group that the scheduler knows.
+    pub directives: HashMap<UnitId, mpsc::UnboundedSender<Directive>>,
     /// The latest plan of each of those queries that may share a pass.
     pub mergeable_plans: HashMap<QueryId, Arc<dyn MergeablePlan>>,
     /// Removing an entry closes its connection.
@@ -50,7 +46,7 @@ pub(crate) struct State {
 impl State {
     /// Queues every effect. A channel that is closed belongs to a task that has already reported its end.
     fn apply_effects(&mut self, now: Duration) {
-        for effect in self.scheduler.take_effects() {
+        for effect in self.scheduler.take_effects(now) {
             match effect {
                 Effect::Send(connections, message) => {
                     let frame = encode_message(&message);
@@ -60,11 +56,11 @@ impl State {
                 }
                 Effect::Close(connection) => _ = self.connections.remove(&connection),
                 Effect::Record(query_id, event) => self.registry.record_event(query_id, event, now),
-                Effect::Direct(query_id, directive) => {
-                    if let Directive::End(_, statistics) = &directive {
+                Effect::Direct(unit_id, directive) => {
+                    if let (UnitId::Query(query_id), Directive::End(_, statistics)) = (unit_id, &directive) {
                         self.registry.set_statistics(query_id, statistics.clone());
                     }
-                    if let Some(sender) = self.directives.get(&query_id) {
+                    if let Some(sender) = self.directives.get(&unit_id) {
                         _ = sender.send(directive);
                     }
                 }
@@ -134,14 +130,11 @@ impl Cluster {
 
     /// Returns the shape that a new query would be planned for. If no worker is usable, it waits as long as a query.
     pub async fn get_shape(&self) -> Result<ClusterShape> {
-        let deadline = Instant::now() + WORKER_WAIT_TIMEOUT;
+        let start_time = Instant::now();
         loop {
-            match self.shared.update_state(|State { scheduler, .. }, _| {
-                (scheduler.get_shape(), scheduler.has_worker_wait_expired())
-            }) {
-                (Some(shape), _) => return Ok(shape),
-                (None, true) if Instant::now() >= deadline => return Err(build_no_worker_error()),
-                (None, _) => tokio::time::sleep(SHAPE_POLL_INTERVAL).await,
+            match self.shared.update_state(|state, _| state.scheduler.get_shape(start_time.elapsed()))? {
+                Some(shape) => return Ok(shape),
+                None => tokio::time::sleep(TICK_INTERVAL).await,
             }
         }
     }
@@ -177,7 +170,7 @@ async fn serve_worker(
         channel.send(&greeting).await?;
         channel.receive::<Registration>().await
     };
-    let mut registration = timeout(TICK_INTERVAL * LEASE_TICK_COUNT, handshake).await.ok()?.ok()?;
+    let mut registration = timeout(LEASE_DURATION, handshake).await.ok()?.ok()?;
     if registration.peer.exchange_address.ip().is_unspecified() {
         registration.peer.exchange_address.set_ip(remote_address.ip());
     }

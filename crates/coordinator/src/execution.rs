@@ -15,13 +15,14 @@ use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MergeOptions;
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, SpanKind};
 use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
 use crate::scheduler::{
-    Completion, Directive, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL, Submission,
+    Completion, Directive, GroupId, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL,
+    Submission, UnitId,
 };
 use crate::{Cluster, QueryHandle};
 
@@ -76,14 +77,19 @@ enum Progress {
     SplitTimerExpired(ExecutionId, ScanId),
 }
 
-/// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
-struct Execution<'a> {
+/// Follows the scheduler's directives for one query or group.
+struct UnitTask<'a> {
     shared: &'a Arc<Shared>,
-    query_id: QueryId,
+    unit_id: UnitId,
     planned: Option<ExecutablePlan>,
     listings: HashMap<(ExecutionId, ScanId), SplitBatches>,
-    /// Whether a result may exist that has not been published.
-    needs_tombstone: bool,
+}
+
+/// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
+struct QueryTask<'a> {
+    unit: UnitTask<'a>,
+    query_id: QueryId,
+    is_published: bool,
     /// Where the query's parts are, until its publication starts and a manifest may name them.
     discardable_target: Option<ResultTarget>,
 }
@@ -91,11 +97,12 @@ struct Execution<'a> {
 impl Cluster {
     /// Queues the query, runs it with retries, and publishes its result. Dropping the future cancels it.
     ///
-    /// `replan` is called again, and must then use the same tables, if a plan no longer fits on the workers.
+    /// `replan` is called again if a plan no longer fits on the workers, and must then use the same files. Its second
+    /// argument is the index of the snapshot. That rises after a file has changed, and the tables must then be listed again.
     pub async fn run_query<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
         &self,
         handle: &QueryHandle,
-        replan: impl Fn(ClusterShape) -> Planning,
+        replan: impl Fn(ClusterShape, u32) -> Planning,
         submission: Submission,
     ) -> Result<QueryOutcome> {
         let query_id = handle.get_id();
@@ -103,29 +110,32 @@ impl Cluster {
         self.shared.update_state(|state, now| match handle.cancellation.get() {
             Some(error) => Err(error.clone()),
             None => {
-                state.directives.insert(query_id, sender);
+                state.directives.insert(UnitId::Query(query_id), sender);
                 state.scheduler.submit_query(query_id, submission.clone(), now);
                 Ok(())
             }
         })?;
-        let (shared, listings) = (&self.shared, HashMap::new());
-        let mut execution = Execution {
-            shared,
+        let shared = &self.shared;
+        let mut task = QueryTask {
+            unit: UnitTask {
+                shared,
+                unit_id: UnitId::Query(query_id),
+                planned: None,
+                listings: HashMap::new(),
+            },
             query_id,
-            planned: None,
-            listings,
-            needs_tombstone: false,
+            is_published: false,
             discardable_target: Some(submission.result.target),
         };
         let Completion { attempt_id, parts, plan, member_index, node_metrics } =
-            execution.execute_directives(directives, replan).await?;
+            task.unit.execute_directives(directives, replan).await?;
 
         handle.begin_span(SpanKind::Publication);
-        let planned = execution.planned.as_ref().expect("a completed query has a plan");
+        let planned = task.unit.planned.as_ref().expect("a completed query has a plan");
         let schema = planned.schema.clone();
         let plan_text =
-            execution.set_plan_text((planned.format_plan)(&plan, member_index, Some(&node_metrics)));
-        execution.discardable_target = None;
+            set_plan_text(shared, query_id, (planned.format_plan)(&plan, member_index, Some(&node_metrics)));
+        task.discardable_target = None;
         let manifest = shared
             .store
             .publish(
@@ -136,49 +146,51 @@ impl Cluster {
                 parts,
             )
             .await?;
-        execution.needs_tombstone = false;
+        task.is_published = true;
         Ok(QueryOutcome { manifest, plan_text })
     }
 }
 
 fn spawn_group_task(
     shared: Arc<Shared>,
-    query_id: QueryId,
+    group_id: GroupId,
     planned: Option<ExecutablePlan>,
     directives: mpsc::UnboundedReceiver<Directive>,
 ) {
     tokio::spawn(async move {
-        let mut execution = Execution {
-            shared: &shared,
-            query_id,
-            planned,
-            listings: HashMap::new(),
-            needs_tombstone: false,
-            discardable_target: None,
-        };
-        let replan = |_| std::future::ready(Err(error!(Internal, "a group is never planned again")));
-        _ = execution.execute_directives(directives, replan).await;
+        let mut task =
+            UnitTask { shared: &shared, unit_id: UnitId::Group(group_id), planned, listings: HashMap::new() };
+        let replan = |_, _| std::future::ready(Err(error!(Internal, "a group is never planned again")));
+        _ = task.execute_directives(directives, replan).await;
+        shared.update_state(|state, _| state.directives.remove(&task.unit_id));
     });
 }
 
-impl Execution<'_> {
-    /// Follows the scheduler's directives until it ends the query.
+fn set_plan_text(shared: &Shared, query_id: QueryId, text: String) -> Arc<str> {
+    let text = Arc::<str>::from(text);
+    shared.update_state(|state, _| state.registry.set_plan_text(query_id, text.clone()));
+    text
+}
+
+impl UnitTask<'_> {
+    /// Returns when the scheduler has ended the unit.
     async fn execute_directives<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
         &mut self,
         mut directives: mpsc::UnboundedReceiver<Directive>,
-        replan: impl Fn(ClusterShape) -> Planning,
+        replan: impl Fn(ClusterShape, u32) -> Planning,
     ) -> Result<Completion> {
         let mut operations = FuturesUnordered::<BoxFuture<Progress>>::new();
         // It holds at most one future.
         let mut planning = FuturesUnordered::<BoxFuture<Progress>>::new();
         loop {
             tokio::select! {
-                Some(progress) = operations.next() => self.report_progress(progress)?,
-                Some(progress) = planning.next() => self.report_progress(progress)?,
+                Some(progress) = operations.next() => self.report_progress(progress),
+                Some(progress) = planning.next() => self.report_progress(progress),
                 Some(directive) = directives.recv() => operations.push(match directive {
-                    Directive::Plan(shape) => {
+                    Directive::Plan { shape, snapshot_index } => {
                         planning.clear();
-                        planning.push(replan(shape).map(move |plan| Progress::Planned(shape, plan)).boxed());
+                        let plan = replan(shape, snapshot_index);
+                        planning.push(plan.map(move |plan| Progress::Planned(shape, plan)).boxed());
                         continue;
                     }
                     Directive::CancelPlanning => {
@@ -191,6 +203,7 @@ impl Execution<'_> {
                         .map(move |()| Progress::SplitTimerExpired(execution_id, scan))
                         .boxed(),
                     Directive::End(outcome, _) => return outcome,
+                    Directive::Dissolve => bail!(Cancelled, "the group has no members"),
                 }),
             }
         }
@@ -231,27 +244,35 @@ impl Execution<'_> {
         })
     }
 
-    fn report_progress(&mut self, progress: Progress) -> Result<()> {
-        match progress {
-            Progress::Planned(shape, planned) => {
-                let planned = planned?;
-                self.needs_tombstone = true;
-                let keys = planned.mergeable.iter().flat_map(|plan| plan.get_sharing_keys()).collect();
-                let is_accepted = self.shared.update_state(|state, now| {
-                    let is_accepted =
-                        state.scheduler.submit_plan(self.query_id, shape, planned.plan.clone(), keys, now);
-                    let mergeable = planned.mergeable.clone().filter(|_| is_accepted);
-                    state.mergeable_plans.extend(mergeable.map(|plan| (self.query_id, plan)));
-                    is_accepted
-                });
-                if is_accepted {
-                    self.set_plan_text((planned.format_plan)(&planned.plan, 0, None));
-                    self.planned = Some(planned);
-                }
+    fn submit_plan(&mut self, shape: ClusterShape, planned: Result<ExecutablePlan>) {
+        let UnitId::Query(query_id) = self.unit_id else { unreachable!("a group is never planned again") };
+        let planned = match planned {
+            Ok(planned) => planned,
+            Err(error) => {
+                return self
+                    .shared
+                    .update_state(|state, now| state.scheduler.fail_planning(query_id, shape, error, now));
             }
+        };
+        let keys = planned.mergeable.iter().flat_map(|plan| plan.get_sharing_keys()).collect();
+        let is_accepted = self.shared.update_state(|state, now| {
+            let is_accepted = state.scheduler.submit_plan(query_id, shape, planned.plan.clone(), keys, now);
+            let mergeable = planned.mergeable.clone().filter(|_| is_accepted);
+            state.mergeable_plans.extend(mergeable.map(|plan| (query_id, plan)));
+            is_accepted
+        });
+        if is_accepted {
+            set_plan_text(self.shared, query_id, (planned.format_plan)(&planned.plan, 0, None));
+            self.planned = Some(planned);
+        }
+    }
+
+    fn report_progress(&mut self, progress: Progress) {
+        match progress {
+            Progress::Planned(shape, planned) => self.submit_plan(shape, planned),
             Progress::Merged(request, merged) => {
                 let MergedPlan { unit_indexes, plan: planned } = merged.unwrap_or_else(|error| {
-                    tracing::warn!(query_id = %self.query_id, %error, "cannot merge queries");
+                    tracing::warn!(unit_id = ?self.unit_id, %error, "cannot merge queries");
                     MergedPlan { unit_indexes: vec![0], plan: None }
                 });
                 let choice =
@@ -259,7 +280,7 @@ impl Execution<'_> {
                 let (sender, directives) = mpsc::unbounded_channel();
                 let is_created = self.shared.update_state(|state, now| {
                     let is_created = state.scheduler.submit_merge(&request, choice, now);
-                    state.directives.extend(is_created.then_some((request.group_id, sender)));
+                    state.directives.extend(is_created.then_some((UnitId::Group(request.group_id), sender)));
                     is_created
                 });
                 if is_created {
@@ -277,34 +298,28 @@ impl Execution<'_> {
                     .update_state(|state, now| state.scheduler.handle_split_timer(execution_id, scan, now));
             }
         }
-        Ok(())
-    }
-
-    fn set_plan_text(&self, text: String) -> Arc<str> {
-        let text = Arc::<str>::from(text);
-        self.shared.update_state(|state, _| state.registry.set_plan_text(self.query_id, text.clone()));
-        text
     }
 }
 
-impl Drop for Execution<'_> {
+impl Drop for QueryTask<'_> {
     fn drop(&mut self) {
-        let query_id = self.query_id;
-        self.shared.update_state(|state, now| {
-            state.directives.remove(&query_id);
+        let (query_id, shared) = (self.query_id, self.unit.shared);
+        let needs_tombstone = self.unit.planned.is_some() && !self.is_published;
+        shared.update_state(|state, now| {
+            state.directives.remove(&self.unit.unit_id);
             state.mergeable_plans.remove(&query_id);
             state.scheduler.abort_query(query_id, error!(Cancelled, "the query was abandoned"), now);
         });
-        if let Some(target) = self.discardable_target.filter(|_| self.needs_tombstone) {
-            let store = self.shared.store.clone();
+        if let Some(target) = self.discardable_target.filter(|_| needs_tombstone) {
+            let store = shared.store.clone();
             tokio::spawn(async move {
                 if let Err(error) = store.discard_query(target, query_id).await {
                     tracing::warn!(%query_id, %error, "cannot delete the parts of a query");
                 }
             });
         }
-        if self.needs_tombstone {
-            let store = self.shared.store.clone();
+        if needs_tombstone {
+            let store = shared.store.clone();
             tokio::spawn(async move {
                 if let Err(error) = store.write_tombstone(query_id).await {
                     tracing::warn!(%query_id, %error, "cannot record that a query has no result");

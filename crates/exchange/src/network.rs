@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use plimsoll_link::{Connection, Link, Listener, SendQueue};
 use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 use plimsoll_protocol::execution::{Peer, WorkerId};
@@ -41,6 +42,8 @@ pub(crate) struct Network {
     pub(crate) endpoint: Arc<SharedEndpoint>,
     link: Link,
     peer_timeout: Duration,
+    /// See [`crate::Transport::set_min_peer_timeout`].
+    pub(crate) min_peer_timeout: Mutex<Duration>,
     dial_permits: Semaphore,
     reload_permits: Arc<Semaphore>,
     pub(crate) runtime: Handle,
@@ -64,6 +67,7 @@ impl Network {
                 endpoint: Arc::new(SharedEndpoint::new(worker_id, limits, dial)),
                 link,
                 peer_timeout,
+                min_peer_timeout: Mutex::default(),
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
                 reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
                 runtime: Handle::current(),
@@ -82,7 +86,8 @@ impl Network {
 
     fn compute_peer_timeout(&self) -> Duration {
         let peer_count = self.endpoint.update_state(|endpoint| endpoint.get_metrics().connection_count);
-        self.peer_timeout.min(MIN_PEER_TIMEOUT + TIMEOUT_PER_PEER * peer_count as u32)
+        let timeout = MIN_PEER_TIMEOUT + TIMEOUT_PER_PEER * peer_count as u32;
+        timeout.max(*self.min_peer_timeout.lock()).min(self.peer_timeout)
     }
 
     async fn run_timer(self: Arc<Self>) {

@@ -56,6 +56,11 @@ impl Transport {
         self.network.endpoint.update_state(|endpoint| endpoint.get_metrics())
     }
 
+    /// Lets a peer be silent for `timeout`, up to [`TransportConfig::peer_timeout`], however few peers there are.
+    pub fn set_min_peer_timeout(&self, timeout: Duration) {
+        *self.network.min_peer_timeout.lock() = timeout;
+    }
+
     /// Applies to the execution's open outboxes and inboxes.
     pub fn set_class(&self, execution_id: ExecutionId, class: QueryClass) {
         self.network.endpoint.update_state(|endpoint| endpoint.set_class(execution_id, class));

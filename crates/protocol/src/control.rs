@@ -36,6 +36,7 @@ use crate::speed::Speeds;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
 pub const LEASE_TICK_COUNT: u32 = 20;
+pub const LEASE_DURATION: Duration = TICK_INTERVAL.saturating_mul(LEASE_TICK_COUNT);
 
 /// Numbers the control connections of one process. A reconnection has a new number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -54,20 +55,10 @@ pub struct SlotRequest {
     pub spill_index_share: u32,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
-    pub suspicion: Suspicion,
-    /// The request is granted only while no other suspect has a slot.
-    pub is_isolated: bool,
+    /// If workers have repeatedly crashed under the query, the CPU time for which it must have its workers to itself. The
+    /// shortest goes first.
+    pub quarantine_cpu_time: Option<Duration>,
     pub precedence: Precedence,
-}
-
-/// What is known of whether a query crashes workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Suspicion {
-    Unknown,
-    /// Workers have repeatedly crashed under the query. A worker suspends all suspects but one.
-    Suspect,
-    /// It was a suspect, and has computed past those crashes.
-    Cleared,
 }
 
 /// Orders requests before their deadlines do.
@@ -116,6 +107,7 @@ pub struct Registration {
     pub has_input_cache: bool,
     /// Whether its last connection to this coordinator ended while the coordinator was still sending heartbeats.
     pub was_reset: bool,
+    pub uptime: Duration,
     pub cluster_time: Duration,
     pub status: WorkerStatus,
 }
@@ -133,15 +125,16 @@ pub struct WorkerStatus {
     pub is_draining: bool,
     /// The resources that do not answer, in ascending order.
     pub outages: Vec<Resource>,
-    /// See [`CoordinatorMessage::SetOccupying`].
+    /// Whether it has a quarantined query, or one of [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorMessage {
     Heartbeat {
-        tick: u64,
         cluster_time: Duration,
+        /// How long the coordinator's running executions would wait for a silent worker. Peers wait as long.
+        silence_timeout: Duration,
     },
     /// An earlier live worker has this node id too.
     RenewNodeId(NodeId),
@@ -151,16 +144,15 @@ pub enum CoordinatorMessage {
     Command(ExecutionId, StageCommand),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
-    /// Makes a running suspect [`Suspicion::Cleared`].
-    ClearSuspicion(ExecutionId),
+    /// Lets other executions run beside a quarantined one.
+    EndQuarantine(ExecutionId),
     Release(ExecutionId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WorkerMessage {
-    /// Repeats the `tick` of the coordinator's heartbeat.
+    /// Answers one of the coordinator's heartbeats.
     Heartbeat {
-        tick: u64,
         cluster_time: Duration,
         status: WorkerStatus,
     },
@@ -173,15 +165,6 @@ pub enum WorkerMessage {
     Recalled(ExecutionId),
     /// The running execution must be released.
     Preempted(ExecutionId),
-    /// The execution `other_id` has just been active beside the suspect, and could be the cause of a crash. If its
-    /// `suspicion` is [`Suspicion::Cleared`], the message withdraws the earlier ones about it.
-    IsolationBroken {
-        suspect_id: ExecutionId,
-        other_id: ExecutionId,
-        suspicion: Suspicion,
-    },
-    /// A suspended suspect has its turn. It may crash the worker before its next metrics show that it computes.
-    SuspectResumed(ExecutionId),
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 pub const RESOURCE_NAMES: [&str; 3] = ["CPU", "spill disk", "network link"];
+pub const SPILL_DISK_INDEX: usize = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Speed {

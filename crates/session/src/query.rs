@@ -229,7 +229,7 @@ impl Execution<'_> {
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
-        let replan = |shape: ClusterShape| async move {
+        let replan = |shape: ClusterShape, _snapshot_index: u32| async move {
             let planned_shape =
                 ClusterShape { worker_count: shape.worker_count.max(min_worker_count), ..shape };
             let (mut planned, budget) =

@@ -1,256 +1,291 @@
-//! An execution from its start to its completion.
+//! One plan on a set of workers, for one or more queries, from the request for its slots to its end.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_protocol::Result;
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStart};
+use plimsoll_protocol::Error;
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Precedence, SlotRequest, TICK_INTERVAL};
 use plimsoll_protocol::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent, UserId,
+    ExecutionId, ExecutionMetrics, Priority, QueryClass, QueryId, StageCommand, UserId, WorkerId,
 };
-use plimsoll_protocol::failure::Resource;
-use plimsoll_protocol::plan::{ScanId, StageId};
-use plimsoll_protocol::result::{ResultSpec, ResultTarget};
-use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::sharing::MemberSet;
+use plimsoll_store::{QueryStatistics, StageSpan};
 
-use super::query::{Completion, Execution, Phase, Placement, Query};
+use super::heartbeat::MIN_SILENCE_TIMEOUT;
+use super::merging::{GroupId, MergeState};
+use super::placement::Requirements;
+use super::plan::Plan;
+use super::priority::PriorityState;
+use super::retry::Attempt;
 use super::stages::{StageAction, StageDriver};
-use super::timeline::StageRecorder;
-use super::{Directive, Effect, Scheduler};
+use super::straggler::StragglerMonitor;
+use super::{Directive, Effect};
 
-impl Scheduler {
-    /// Answers [`Directive::ListSplits`]. An empty batch ends the list.
-    pub fn add_splits(
-        &mut self,
-        execution_id: ExecutionId,
-        scan: ScanId,
-        splits: Result<Vec<Split>>,
-        now: Duration,
-    ) {
-        match splits {
-            Ok(splits) => self.drive_stages(execution_id, now, |driver| driver.add_splits(scan, splits)),
-            Err(error) => {
-                let Some((query_id, Query { phase: Phase::Running(execution), .. })) =
-                    self.find_live_query(execution_id)
-                else {
-                    return;
-                };
-                let stage = execution.driver.get_scan_stage(scan);
-                self.fail_execution(query_id, None, Some(stage), error, now);
-                self.revisit_waiting(now);
-            }
-        }
+/// Names the owner of a plan, which lists its splits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum UnitId {
+    Query(QueryId),
+    Group(GroupId),
+}
+
+/// The queries that run together, and their plan. A query that runs alone is a unit of one.
+#[derive(Clone)]
+pub struct Unit {
+    pub id: UnitId,
+    /// By member index, until each leaves.
+    pub members: Vec<Option<QueryId>>,
+    pub plan: Arc<Plan>,
+    pub priority_state: PriorityState,
+    pub user_id: UserId,
+    pub merging: MergeState,
+}
+
+impl Unit {
+    pub fn iterate_members(&self) -> impl Iterator<Item = QueryId> {
+        self.members.iter().flatten().copied()
     }
 
-    /// Answers [`Directive::StartSplitTimer`].
-    pub fn handle_split_timer(&mut self, execution_id: ExecutionId, scan: ScanId, now: Duration) {
-        self.drive_stages(execution_id, now, |driver| driver.handle_split_timer(scan));
+    pub fn select_members(&self, selection: MemberSet) -> Vec<QueryId> {
+        self.members
+            .iter()
+            .enumerate()
+            .filter_map(|(index, id)| id.filter(|_| selection >> index & 1 == 1))
+            .collect()
     }
 
-    /// Returns where the last `stage` of a running query saves its parts.
-    pub fn find_result_attempt(
-        &mut self,
-        execution_id: ExecutionId,
-        stage: StageId,
-    ) -> Option<(ResultTarget, AttemptId)> {
-        let (unit_id, Query { phase: Phase::Running(execution), .. }) = self.find_live_query(execution_id)?
-        else {
-            return None;
-        };
-        let members = execution.driver.get_members(stage);
-        let query_id = *self.select_members(unit_id, members).first()?;
-        let query = &self.queries[&query_id];
-        Some((query.submission.result.target, AttemptId { query_id, attempt: query.placement_count }))
+    pub fn is_shared(&self) -> bool {
+        matches!(self.id, UnitId::Group(_))
     }
 
-    pub(super) fn tick_executions(&mut self, now: Duration) {
-        for execution_id in Vec::from_iter(self.query_ids.keys().copied()) {
-            self.drive_stages(execution_id, now, StageDriver::handle_tick);
-        }
+    pub fn get_priority(&self) -> Priority {
+        self.priority_state.get_priority().expect("a unit has left the queue")
     }
+}
 
-    /// Starts a query whose slots have all been granted.
-    pub(super) fn start_execution(&mut self, query_id: QueryId, now: Duration) {
-        let results = self.begin_attempts(query_id, now);
-        let query = self.queries.get_mut(&query_id).expect("a requesting query exists");
-        let (Some(placement), Some(plan), Some(priority)) =
-            (&query.placement, &query.plan, query.get_priority())
-        else {
-            unreachable!("a requesting query has a placement, a plan and a priority");
-        };
-        let Placement { execution_id, ref connections, .. } = *placement;
-        let start = ExecutionStart {
-            user_id: UserId::from_name(&query.submission.user_name),
-            user_priority: query.submission.user_priority,
-            execution_id,
-            plan: plan.encoded.clone(),
-            peers: connections
-                .iter()
-                .map(|connection| self.membership.get_peer(*connection).clone())
-                .collect(),
-            routing: self
-                .buckets
-                .build_routing_table(&plan.decoded, &self.membership.list_processes(connections)),
-            priority,
-            results,
-        };
-        let has_caches =
-            self.membership.find_minimum(connections, |worker| worker.has_input_cache.into()) == Some(1);
-        let caching_workers: Vec<_> =
-            start.peers.iter().filter(|_| has_caches).map(|peer| peer.worker_id).collect();
-        let execution = Execution {
-            driver: StageDriver::start(
-                plan.decoded.clone(),
-                start.routing.weights.clone(),
-                &caching_workers,
-                &self.split_reassignments,
-                StageRecorder::new(&start.peers, now),
-            ),
-            metrics: vec![ExecutionMetrics::default(); connections.len()],
+/// A worker's report that it cannot reach a peer. It is held for a tick, in which a crash of that peer would show.
+pub struct LinkFailure {
+    pub reporter: ConnectionId,
+    pub peer_id: WorkerId,
+    pub error: Error,
+    pub reported_at: Duration,
+}
+
+/// The state of an execution that has started.
+pub struct Run {
+    pub driver: StageDriver,
+    /// By partition.
+    pub metrics: Vec<ExecutionMetrics>,
+    pub cpu_time: Duration,
+    /// When it started, or was last known to use a CPU.
+    pub last_active_time: Duration,
+    pub stragglers: StragglerMonitor,
+    pub link_failure: Option<LinkFailure>,
+}
+
+impl Run {
+    pub fn new(driver: StageDriver, partition_count: usize, now: Duration) -> Self {
+        Self {
+            driver,
+            metrics: vec![ExecutionMetrics::default(); partition_count],
             cpu_time: Duration::ZERO,
             last_active_time: now,
-            active_duration: Duration::ZERO,
-            stragglers: Default::default(),
+            stragglers: StragglerMonitor::default(),
+            link_failure: None,
+        }
+    }
+
+    pub fn get_duration(&self, now: Duration) -> Duration {
+        now - self.driver.recorder.get_start_time()
+    }
+
+    /// Returns how long it would take to redo what a fault of the given `age` destroys. That age is known to a tick.
+    pub fn compute_work_at_risk(&self, age: Duration, now: Duration) -> Duration {
+        self.get_duration(now).saturating_sub(age + TICK_INTERVAL)
+    }
+
+    /// Whether it has used a CPU within the time for which a responsive worker's metrics may be late.
+    pub fn is_computing(&self, now: Duration) -> bool {
+        now < self.last_active_time + MIN_SILENCE_TIMEOUT
+    }
+
+    pub fn record_metrics(&mut self, partition: u32, current: ExecutionMetrics, now: Duration) {
+        let previous = std::mem::replace(&mut self.metrics[partition as usize], current);
+        if current.cpu_microseconds > previous.cpu_microseconds {
+            self.cpu_time += Duration::from_micros(current.cpu_microseconds - previous.cpu_microseconds);
+            self.last_active_time = now;
+        }
+    }
+
+    /// Adds to a member's `statistics` an equal share of this execution's.
+    pub fn add_share(&self, statistics: &mut QueryStatistics) {
+        let member_count = u64::from(statistics.shared_with_count) + 1;
+        let spilled_bytes: u64 = self.metrics.iter().map(|metrics| metrics.spilled_bytes).sum();
+        statistics.cpu_ms += (self.cpu_time.as_millis() as u64).div_ceil(member_count);
+        statistics.spilled_bytes += spilled_bytes.div_ceil(member_count);
+        statistics.peak_memory_bytes = self
+            .metrics
+            .iter()
+            .map(|metrics| metrics.peak_memory_bytes)
+            .fold(statistics.peak_memory_bytes, u64::max);
+    }
+
+    /// Returns the started stages of a member, with times since the execution's start.
+    pub fn list_stages(&self, member_index: usize) -> Vec<StageSpan> {
+        let stages = self.driver.recorder.stages.iter();
+        let own = stages.filter(|(stage, _)| self.driver.get_members(**stage) >> member_index & 1 == 1);
+        own.map(|(_, span)| span.clone()).collect()
+    }
+
+    /// Returns why two consecutive metrics have shown no use of a CPU, if other queries are the cause.
+    pub fn describe_wait(&self, now: Duration) -> Option<&'static str> {
+        if now < self.last_active_time + 2 * TICK_INTERVAL {
+            None
+        } else if self.metrics.iter().any(|metrics| metrics.tasks.has_queued) {
+            Some("waiting for threads that other queries use")
+        } else {
+            (self.metrics.iter().any(|metrics| metrics.is_suspended))
+                .then_some("waiting for worker memory that other queries use")
+        }
+    }
+}
+
+pub struct Execution {
+    pub id: ExecutionId,
+    pub unit: Unit,
+    /// These two are what the workers have been told.
+    pub requirements: Requirements,
+    pub precedence: Precedence,
+    pub requested_at: Duration,
+    /// By partition.
+    pub connections: Vec<ConnectionId>,
+    pub partitions: BTreeMap<ConnectionId, u32>,
+    is_granted: Vec<bool>,
+    granted_count: usize,
+    /// `None` until it starts.
+    pub run: Option<Box<Run>>,
+    /// The members that have left in order to be placed again.
+    pub former_members: Vec<QueryId>,
+}
+
+impl Execution {
+    pub fn new(
+        id: ExecutionId,
+        unit: Unit,
+        requirements: Requirements,
+        precedence: Precedence,
+        connections: Vec<ConnectionId>,
+        now: Duration,
+    ) -> Self {
+        Self {
+            id,
+            unit,
+            requirements,
+            precedence,
+            requested_at: now,
+            partitions: connections.iter().copied().zip(0..).collect(),
+            is_granted: vec![false; connections.len()],
+            connections,
+            granted_count: 0,
+            run: None,
+            former_members: Vec::new(),
+        }
+    }
+
+    /// Returns the effect that sends `message` to all of the execution's workers.
+    pub fn build_broadcast(&self, message: CoordinatorMessage) -> Effect {
+        Effect::Send(self.connections.clone(), message)
+    }
+
+    pub fn build_request(&self) -> SlotRequest {
+        SlotRequest {
+            execution_id: self.id,
+            priority: self.unit.get_priority(),
+            user_id: self.unit.user_id,
+            minimum_bytes: self.unit.plan.compute_minimum_bytes(),
+            scratch_bytes: self.requirements.scratch.task_bytes,
+            spill_index_share: self.requirements.scratch.spill_index_share,
+            estimated_memory_bytes: self.unit.plan.decoded.estimated_memory_bytes,
+            quarantine_cpu_time: self.requirements.quarantine_cpu_time,
+            precedence: self.precedence,
+        }
+    }
+
+    /// Returns the effect that gives the workers the execution's present priority.
+    pub fn build_priority_update(&self) -> Effect {
+        let priority = match self.run.as_ref().is_some_and(|run| run.stragglers.is_occupying()) {
+            true => Priority { class: QueryClass::Long, deadline: u64::MAX },
+            false => self.unit.get_priority(),
         };
-        self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Start(start)));
-        if let bytes @ 1.. = query.restart.scratch.condition_bytes {
-            let command = CoordinatorMessage::Command(execution_id, StageCommand::SetConditionScratch(bytes));
-            self.effects.push(Effect::Send(connections.clone(), command));
-        }
-        query.restart.crashes.is_attempt_suspect = placement.is_suspect;
-        let absent = query.members.iter().enumerate().filter(|(_, member)| member.is_none());
-        let absent_members = absent.map(|(index, _)| 1 << index).sum();
-        self.set_phase(query_id, Phase::Running(Box::new(execution)));
-        let query = &self.queries[&query_id];
-        if query.restart.crashes.is_attempt_suspect {
-            self.effects.extend(query.build_priority_update());
-        }
-        self.drive_stages(execution_id, now, |driver| driver.remove_members(absent_members));
+        self.build_broadcast(CoordinatorMessage::Command(self.id, StageCommand::SetPriority(priority)))
     }
 
-    /// Counts an attempt for each member of a unit, and returns where its result goes.
-    fn begin_attempts(&mut self, unit_id: QueryId, now: Duration) -> Vec<Option<(AttemptId, ResultSpec)>> {
-        let (members, mut results) =
-            (self.list_members(unit_id), vec![None; self.queries[&unit_id].members.len().max(1)]);
-        for &query_id in &members {
-            let member_index = self.find_unit(&self.queries[&query_id]).1;
-            let query = self.queries.get_mut(&query_id).expect("a member exists");
-            query.statistics = query.build_statistics(now);
-            query.statistics.attempt_count += 1;
-            query.statistics.shared_with_count = members.len() as u32 - 1;
-            query.restart.answered = query.restart.pending.take();
-            query.placement_count += u32::from(query_id != unit_id);
-            results[member_index] = Some((
-                AttemptId { query_id, attempt: query.placement_count },
-                query.submission.result.clone(),
-            ));
-            if query_id != unit_id {
-                self.record_phase(
-                    query_id,
-                    Phase::Grouped { group_id: unit_id, member_index, is_running: true },
-                );
+    pub fn set_granted(&mut self, partition: u32, value: bool) {
+        self.granted_count -= usize::from(std::mem::replace(&mut self.is_granted[partition as usize], value));
+        self.granted_count += usize::from(value);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.run.is_none() && self.granted_count == self.connections.len()
+    }
+
+    pub fn is_running_on(&self, connection: ConnectionId) -> bool {
+        self.run.is_some() && self.partitions.contains_key(&connection)
+    }
+
+    pub fn is_quarantined(&self) -> bool {
+        self.requirements.quarantine_cpu_time.is_some()
+    }
+
+    /// Returns `None` once the execution has started.
+    pub fn describe_wait(&self) -> Option<String> {
+        let worker_count = self.connections.len();
+        self.run.is_none().then(|| match worker_count - self.granted_count {
+            _ if self.unit.is_shared() => "waiting for the turn of a shared pass".into(),
+            _ if self.is_quarantined() => "waiting to retry alone, after three crashed workers".into(),
+            0 => "waiting to share a pass with other queries".into(),
+            waiting_count => {
+                format!("waiting for worker memory on {waiting_count} of {worker_count} workers")
             }
-        }
-        results
+        })
     }
 
-    pub(super) fn handle_event(
-        &mut self,
-        execution_id: ExecutionId,
-        from: ConnectionId,
-        event: StageEvent,
-        now: Duration,
-    ) {
-        let Some((query_id, _, partition)) = self.find_partition(execution_id, from) else { return };
-        match event {
-            StageEvent::Failed { error, stage } => {
-                let peer = match error.get_failure().map(|failure| failure.resource) {
-                    Some(Resource::Peer(peer)) => Some(peer),
-                    _ => None,
-                };
-                self.handle_failure(query_id, from, stage, error, peer, now);
-                self.revisit_waiting(now);
-            }
-            event => self.drive_stages(execution_id, now, |driver| driver.handle_event(partition, event)),
+    /// Describes the execution to `member_count` members that it is interrupted for.
+    pub fn describe_attempt(&self, member_count: usize, now: Duration) -> Attempt {
+        Attempt {
+            is_shared: self.unit.is_shared(),
+            member_count,
+            worker_count: self.connections.len(),
+            is_narrowed: self.requirements.halving_count > 0,
+            is_quarantined: self.is_quarantined(),
+            cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),
+            duration: self.run.as_ref().map_or(Duration::ZERO, |run| run.get_duration(now)),
         }
     }
 
-    pub(super) fn handle_metrics(
-        &mut self,
-        execution_id: ExecutionId,
-        from: ConnectionId,
-        metrics: ExecutionMetrics,
-        now: Duration,
-    ) {
-        let Some((_, query, partition)) = self.find_partition(execution_id, from) else { return };
-        query.record_metrics(partition, metrics, now);
-        if let (Some(state), Phase::Running(execution)) = (&mut query.priority_state, &query.phase)
-            && state.demote_on_overrun(execution.cpu_time).is_some()
+    /// Tells the workers that the execution has begun or ceased to [occupy](super::straggler).
+    pub fn detect_stragglers(&mut self, usable: &[ConnectionId], effects: &mut Vec<Effect>) {
+        if let Some(run) = &mut self.run
+            && let Some(changed) = run.stragglers.detect_change(&run.metrics, &self.connections, usable)
         {
-            let update = query.build_priority_update();
-            self.effects.extend(update);
+            let message = CoordinatorMessage::SetOccupying(self.id, run.stragglers.is_occupying());
+            effects.extend([Effect::Send(changed, message), self.build_priority_update()]);
         }
     }
 
-    /// Applies `update` to the execution's stages, unless it is not running.
-    fn drive_stages(
-        &mut self,
-        execution_id: ExecutionId,
-        now: Duration,
-        update: impl FnOnce(&mut StageDriver),
-    ) {
-        let Some((query_id, query)) = self.find_live_query(execution_id) else { return };
-        let (Phase::Running(execution), Some(placement)) = (&mut query.phase, &query.placement) else {
-            return;
-        };
-        let driver = &mut execution.driver;
-        driver.set_time(now);
-        let was_reading = driver.is_reading();
-        update(driver);
-        let has_finished_reading = was_reading && !driver.is_reading();
-        let is_wide = placement.connections.len() > 1;
-        let completed = Vec::from_iter(std::iter::from_fn(|| {
-            Some((driver.take_complete_member()?, driver.list_node_metrics()))
-        }));
-        if completed.is_empty() {
-            self.apply_stage_actions(query_id);
-            if has_finished_reading {
-                self.dispatch_queued(now);
-            }
-            return;
-        }
-        let plan = query.plan.as_ref().expect("a running query has a plan").decoded.clone();
-        self.failure_streak.take_if(|_| is_wide);
-        for ((member_index, parts), node_metrics) in completed {
-            let member = self.select_members(query_id, 1 << member_index)[0];
-            let attempt_id = AttemptId { query_id: member, attempt: self.queries[&member].placement_count };
-            self.end_query(
-                member,
-                Ok(Completion { attempt_id, parts, plan: plan.clone(), member_index, node_metrics }),
-                now,
-            );
-        }
-        self.dispatch_queued(now);
-    }
-
-    pub(super) fn apply_stage_actions(&mut self, query_id: QueryId) {
-        let Some(Query { phase: Phase::Running(execution), placement: Some(placement), .. }) =
-            self.queries.get_mut(&query_id)
-        else {
-            return;
-        };
-        let (driver, execution_id) = (&mut execution.driver, placement.execution_id);
-        let effects = Vec::from_iter(driver.take_actions().into_iter().map(|action| match action {
+    pub fn apply_stage_actions(&mut self, effects: &mut Vec<Effect>) {
+        let actions = self.run.iter_mut().flat_map(|run| run.driver.take_actions());
+        effects.extend(actions.map(|action| match action {
             StageAction::Send(partitions, command) => Effect::Send(
-                placement.connections[partitions.start as usize..partitions.end as usize].to_vec(),
-                CoordinatorMessage::Command(execution_id, command),
+                self.connections[partitions.start as usize..partitions.end as usize].to_vec(),
+                CoordinatorMessage::Command(self.id, command),
             ),
             StageAction::ListSplits(scan, predicate) => {
-                Effect::Direct(query_id, Directive::ListSplits(execution_id, scan, predicate))
+                Effect::Direct(self.unit.id, Directive::ListSplits(self.id, scan, predicate))
             }
             StageAction::StartSplitTimer(scan) => {
-                Effect::Direct(query_id, Directive::StartSplitTimer(execution_id, scan))
+                Effect::Direct(self.unit.id, Directive::StartSplitTimer(self.id, scan))
             }
         }));
-        self.effects.extend(effects);
     }
 }

@@ -1,39 +1,48 @@
-//! The reported faults, and the workers that they keep out of new executions.
+//! The reported faults of each worker's resources, and the workers that they exclude from new executions.
 //!
-//! A fault between two workers is blamed on the one that has failed to talk to more others, and on a tie on the one
+//! A fault between two workers is attributed to the one that has failed to talk to more others, and on a tie to the one
 //! that was reported. Faults whose exclusion has ended still count as evidence, because a query may need much
 //! longer than an exclusion to meet its fault again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plimsoll_protocol::execution::WorkerId;
+use plimsoll_protocol::execution::{QueryId, WorkerId};
+use plimsoll_protocol::failure::Resource;
 
-/// How long a fault or a slow resource first keeps a worker out of new executions.
-const FAULT_EXCLUSION: Duration = Duration::from_secs(8);
-const SLOW_EXCLUSION: Duration = Duration::from_secs(30);
+/// How long a fault first excludes a worker. Slowness, which takes longer to notice again, starts at the second step.
+const MIN_EXCLUSION: Duration = Duration::from_secs(8);
 /// If it recurs within `RECURRENCE_WINDOW` of the exclusion's end, the next lasts this many times as long.
 const EXCLUSION_FACTOR: u32 = 4;
 const RECURRENCE_WINDOW: Duration = Duration::from_secs(120);
 const MAX_EXCLUSION: Duration = Duration::from_secs(960);
 
-/// A reporter, and the peer that it could not talk to. Any other fault pairs a worker with itself.
-type Pair = [WorkerId; 2];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FaultKind {
+/// What has failed on a worker.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Component {
+    /// The process or its control connection.
+    Process,
     /// Queries can still finish on the worker.
-    Slowness,
-    /// An access to shared storage has failed, which may be the fault of that storage.
-    Storage,
-    Failure,
+    Speed,
+    Resource(Resource),
+}
+
+type FaultKey = (WorkerId, Component);
+
+/// Returns the reporter and the peer that it could not talk to. Any other fault pairs a worker with itself.
+fn get_pair((worker_id, component): FaultKey) -> [WorkerId; 2] {
+    [
+        worker_id,
+        if let Component::Resource(Resource::Peer(peer_id)) = component { peer_id } else { worker_id },
+    ]
 }
 
 struct Fault {
     reported_at: Duration,
     duration: Duration,
     is_active: bool,
-    kind: FaultKind,
+    /// The members of each execution that has reported it, unless it is certain to be the worker's own.
+    reports: Option<Vec<Vec<QueryId>>>,
 }
 
 impl Fault {
@@ -44,38 +53,69 @@ impl Fault {
 
 #[derive(Default)]
 pub struct FaultLog {
-    faults: BTreeMap<Pair, Fault>,
+    faults: BTreeMap<FaultKey, Fault>,
 }
 
 impl FaultLog {
-    pub fn record_fault(&mut self, pair: Pair, kind: FaultKind, now: Duration) {
-        let blamed = self.choose_blamed(pair, |_| true);
-        let is_recurrence =
-            |other: &Pair| other.contains(&blamed) && (other[0] == other[1]) == (pair[0] == pair[1]);
-        let min_duration = if kind == FaultKind::Slowness { SLOW_EXCLUSION } else { FAULT_EXCLUSION };
+    pub fn record_fault(&mut self, worker_id: WorkerId, component: Component, now: Duration) {
+        self.insert_fault((worker_id, component), None, now);
+    }
+
+    /// Records a failed access to shared storage, which is the worker's fault only if `query_ids` succeed without it.
+    pub fn record_report(
+        &mut self,
+        worker_id: WorkerId,
+        resource: Resource,
+        query_ids: Vec<QueryId>,
+        now: Duration,
+    ) {
+        let key = (worker_id, Component::Resource(resource));
+        let active = self.faults.get_mut(&key).filter(|fault| fault.is_active);
+        let mut reports = active.map_or(Some(Vec::new()), |fault| fault.reports.take());
+        if let Some(reports) = &mut reports {
+            reports.push(query_ids);
+        }
+        self.insert_fault(key, reports, now);
+    }
+
+    /// Confirms or withdraws the reports of `query_id`. Returns whether that has ended a fault.
+    pub fn resolve_reports(&mut self, query_id: QueryId, is_confirmed: bool) -> bool {
+        let fault_count = self.faults.len();
+        self.faults.retain(|_, fault| {
+            fault.reports.take_if(|reports| {
+                reports.extract_if(.., |query_ids| query_ids.contains(&query_id)).count() > 0 && is_confirmed
+            });
+            !fault.reports.as_ref().is_some_and(Vec::is_empty)
+        });
+        self.faults.len() < fault_count
+    }
+
+    fn insert_fault(&mut self, key: FaultKey, reports: Option<Vec<Vec<QueryId>>>, now: Duration) {
+        let pair = get_pair(key);
+        let faulty_id = self.attribute_fault(pair, |_| true);
+        let is_recurrence = |other: [WorkerId; 2]| {
+            other.contains(&faulty_id) && (other[0] == other[1]) == (pair[0] == pair[1])
+        };
+        let min_duration = MIN_EXCLUSION * if key.1 == Component::Speed { EXCLUSION_FACTOR } else { 1 };
         let duration = (self.faults.iter())
-            .filter(|(other, fault)| is_recurrence(other) && fault.is_recent(now))
+            .filter(|(other, fault)| is_recurrence(get_pair(**other)) && fault.is_recent(now))
             .map(|(_, fault)| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
             .fold(min_duration, Duration::max)
             .min(MAX_EXCLUSION);
-        self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true, kind });
+        self.faults.insert(key, Fault { reported_at: now, duration, is_active: true, reports });
     }
 
     /// Excludes the process that replaces one of a crash loop, until it has run twice as long as its predecessor.
     pub fn record_crash_loop(&mut self, worker_id: WorkerId, previous_uptime: Duration, now: Duration) {
-        let duration = (FAULT_EXCLUSION + 2 * previous_uptime).min(MAX_EXCLUSION);
-        let fault = Fault { reported_at: now, duration, is_active: true, kind: FaultKind::Failure };
-        self.faults.insert([worker_id; 2], fault);
+        let duration = (MIN_EXCLUSION + 2 * previous_uptime).min(MAX_EXCLUSION);
+        let fault = Fault { reported_at: now, duration, is_active: true, reports: None };
+        self.faults.insert((worker_id, Component::Process), fault);
     }
 
     /// Whether the loss of `worker_id` after `uptime` continues the crash loop of its predecessors.
     pub fn is_early_loss(&self, worker_id: WorkerId, uptime: Duration, now: Duration) -> bool {
         uptime < RECURRENCE_WINDOW
-            || self.faults.get(&[worker_id; 2]).is_some_and(|fault| fault.is_recent(now))
-    }
-
-    pub fn withdraw_storage_fault(&mut self, worker_id: WorkerId) {
-        self.faults.retain(|pair, fault| *pair != [worker_id; 2] || fault.kind != FaultKind::Storage);
+            || self.faults.get(&(worker_id, Component::Process)).is_some_and(|fault| fault.is_recent(now))
     }
 
     /// Forgets the faults of unknown workers, and those that are neither recent nor later than `retention_time`.
@@ -83,41 +123,40 @@ impl FaultLog {
         &mut self,
         now: Duration,
         retention_time: Duration,
-        is_known: impl Fn(&WorkerId) -> bool,
+        is_known: impl Fn(WorkerId) -> bool,
     ) {
-        self.faults.retain(|pair, fault| {
+        self.faults.retain(|key, fault| {
             fault.is_active = now < fault.reported_at + fault.duration;
-            (fault.is_recent(now) || fault.reported_at >= retention_time) && pair.iter().all(&is_known)
+            (fault.is_recent(now) || fault.reported_at >= retention_time)
+                && get_pair(*key).into_iter().all(&is_known)
         });
     }
 
-    /// Returns enough of the `healthy_count` healthy workers that no active fault lies within the rest.
-    ///
-    /// At least half stay, because a fault that so many workers share is not theirs. The newest fault therefore
-    /// goes first, and slowness last.
+    /// Returns at most `max_count` healthy workers, and if possible enough that no active fault lies within the rest.
+    /// The newest fault goes first, and slowness last.
     pub fn list_excluded(
         &self,
-        healthy_count: usize,
+        max_count: usize,
         is_healthy: impl Fn(WorkerId) -> bool,
     ) -> BTreeSet<WorkerId> {
         let mut active = Vec::from_iter(self.faults.iter().filter(|(_, fault)| fault.is_active));
-        active.sort_by_key(|(_, fault)| (fault.kind != FaultKind::Slowness, fault.reported_at));
+        active.sort_by_key(|((_, component), fault)| (*component != Component::Speed, fault.reported_at));
         let mut excluded = BTreeSet::new();
-        for (&pair, _) in active.into_iter().rev() {
+        for pair in active.into_iter().rev().map(|(key, _)| get_pair(*key)) {
             let is_usable = |worker_id| is_healthy(worker_id) && !excluded.contains(&worker_id);
-            if excluded.len() < healthy_count / 2 && pair.into_iter().all(is_usable) {
-                excluded.insert(self.choose_blamed(pair, is_usable));
+            if excluded.len() < max_count && pair.into_iter().all(is_usable) {
+                excluded.insert(self.attribute_fault(pair, is_usable));
             }
         }
         excluded
     }
 
     /// Only the other reports between two workers that are `is_usable` count.
-    fn choose_blamed(&self, pair: Pair, is_usable: impl Fn(WorkerId) -> bool) -> WorkerId {
+    fn attribute_fault(&self, pair: [WorkerId; 2], is_usable: impl Fn(WorkerId) -> bool) -> WorkerId {
         let count_reports = |worker_id: &WorkerId| {
-            let reports =
-                self.faults.keys().filter(|other| other[0] != other[1] && other.contains(worker_id));
-            reports.filter(|other| **other != pair && other.iter().copied().all(&is_usable)).count()
+            let pairs = self.faults.keys().copied().map(get_pair);
+            let reports = pairs.filter(|other| other[0] != other[1] && other.contains(worker_id));
+            reports.filter(|other| *other != pair && other.iter().copied().all(&is_usable)).count()
         };
         std::cmp::max_by_key(pair[0], pair[1], count_reports)
     }

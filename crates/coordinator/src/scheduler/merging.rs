@@ -1,20 +1,25 @@
 //! Decides when queries are offered to the planner for merging, and applies its answer.
 //!
-//! A *unit* is a long query or a group. One that has all its slots, or has barely started, *leads* a merge with the
+//! Only long queries and groups are merged. A [unit](Unit) that has all its slots, or has barely started, *leads* a merge with the
 //! compatible units that wait or have barely started. The planner chooses which of them run together next. They
 //! may go before the leader only if one was submitted before its deadline, so every wait is bounded.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ClusterShape, TICK_INTERVAL};
-use plimsoll_protocol::execution::{QueryClass, QueryId};
+use plimsoll_protocol::clock::ClusterClock;
+use plimsoll_protocol::control::{ClusterShape, Precedence, TICK_INTERVAL};
+use plimsoll_protocol::execution::{ExecutionId, QueryClass, QueryId, UserId};
 use plimsoll_protocol::plan::QueryPlan;
-use plimsoll_protocol::sharing::{MAX_MEMBER_COUNT, MergeOptions};
+use plimsoll_protocol::sharing::MergeOptions;
 
-use super::query::{Phase, Query};
-use super::{Directive, Effect, Scheduler};
+use super::admission::Admission;
+use super::execution::{Execution, Unit, UnitId};
+use super::plan::Plan;
+use super::priority::PriorityState;
+use super::query::{Phase, Query, Submission};
+use super::workload::Workload;
+use super::{Directive, Effect};
 
 /// Restarts for merges together cost a query at most this fraction of its execution's estimated duration.
 const RESTART_DIVISOR: u32 = 5;
@@ -30,13 +35,17 @@ pub enum SharingMode {
     Forced(usize),
 }
 
+/// Numbers the merges of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct GroupId(u64);
+
 #[derive(Clone, Debug)]
 pub struct MergeRequest {
     /// The id that a new group will have.
-    pub group_id: QueryId,
+    pub group_id: GroupId,
     pub shape: ClusterShape,
     /// Each unit with its queries, the leader first.
-    pub units: Vec<(QueryId, Vec<QueryId>)>,
+    pub units: Vec<(UnitId, Vec<QueryId>)>,
     pub options: MergeOptions,
 }
 
@@ -48,230 +57,345 @@ pub struct MergeChoice {
     pub plan: Option<Arc<QueryPlan>>,
 }
 
-pub(super) struct MergeState {
-    pub max_member_count: usize,
-    /// The time for which the query has run in executions that were restarted for a merge.
-    pub lost_duration: Duration,
+#[derive(Clone, Default)]
+pub struct MergeState {
+    /// Whether the unit cannot use the workers that a group would, or a merge that it led has timed out.
+    pub is_excluded: bool,
+    /// The time for which its members have run in executions that were stopped for a merge.
+    lost_duration: Duration,
     /// Whether a merge has chosen the unit to run next. It then lets no others go first.
-    pub is_chosen: bool,
-    /// The [`Scheduler::arrival_count`] up to which the unit has been offered all others.
-    pub examined_arrival_count: u64,
+    is_chosen: bool,
+    /// The [`Merger::arrival_count`] up to which the unit has been offered all others.
+    examined_arrival_count: u64,
     /// The merge that the unit leads, and when it was requested.
     pending: Option<(MergeRequest, Duration)>,
 }
 
-impl Default for MergeState {
-    fn default() -> Self {
-        let (lost_duration, is_chosen, examined_arrival_count, pending) = Default::default();
-        Self { max_member_count: MAX_MEMBER_COUNT, lost_duration, is_chosen, examined_arrival_count, pending }
+impl MergeState {
+    pub fn expire_request(&mut self, now: Duration) {
+        let expired = (self.pending).take_if(|(request, requested_at)| {
+            !request.options.is_forced && now >= *requested_at + MERGE_TIMEOUT
+        });
+        self.is_excluded |= expired.is_some();
     }
 }
 
-impl Query {
-    fn may_share(&self) -> bool {
-        self.merging.max_member_count > 1
-            && self.submission.sharing != SharingMode::Off
-            && self.plan.as_ref().is_some_and(|plan| !plan.sharing_keys.is_empty())
-            && self.priority_state.as_ref().is_some_and(|state| state.class == QueryClass::Long)
+/// What decides with which others a unit may share a pass.
+#[derive(Clone, Copy)]
+struct SharingProfile<'a> {
+    submission: &'a Submission,
+    plan: &'a Plan,
+    max_member_count: usize,
+}
+
+impl<'a> SharingProfile<'a> {
+    /// Returns `None` if the unit may share with none.
+    fn new(
+        submission: &'a Submission,
+        plan: &'a Plan,
+        class: QueryClass,
+        max_member_count: usize,
+    ) -> Option<Self> {
+        (max_member_count > 1
+            && submission.sharing != SharingMode::Off
+            && !plan.sharing_keys.is_empty()
+            && class == QueryClass::Long)
+            .then_some(Self { submission, plan, max_member_count })
+    }
+
+    fn from_query(query: &'a Query) -> Option<Self> {
+        let class = query.priority_state.as_ref()?.class;
+        Self::new(&query.submission, query.plan.as_ref()?, class, query.get_requirements().max_member_count)
+    }
+
+    fn from_execution(workload: &'a Workload, execution: &'a Execution) -> Option<Self> {
+        let unit = Some(&execution.unit).filter(|unit| !unit.merging.is_excluded)?;
+        let submission = &workload.iterate_members(unit).next()?.submission;
+        Self::new(submission, &unit.plan, unit.priority_state.class, execution.requirements.max_member_count)
     }
 
     /// A query of a lower priority would slow the pass of a higher one.
-    fn is_compatible(&self, other: &Self) -> bool {
-        let mut plans = self.plan.iter().zip(&other.plan);
-        other.may_share()
-            && self.submission.user_priority == other.submission.user_priority
-            && self.submission.sharing == other.submission.sharing
-            && plans.any(|(own, other)| !own.sharing_keys.is_disjoint(&other.sharing_keys))
-    }
-
-    /// Returns what all restarts for merges would have cost after one more.
-    pub(super) fn compute_lost_duration(&self, now: Duration) -> Duration {
-        let Phase::Running(execution) = &self.phase else { return self.merging.lost_duration };
-        // Workers report their CPU time once a tick.
-        let thread_count = self.priority_state.as_ref().map_or(1, |state| state.thread_count);
-        let used_duration =
-            execution.cpu_time / thread_count + (now - execution.last_active_time).min(TICK_INTERVAL);
-        self.merging.lost_duration + used_duration.min(now - execution.driver.recorder.get_start_time())
-    }
-
-    /// A restart saves one new member about a pass, and delays all others, and as many queries behind them.
-    fn has_barely_started(&self, now: Duration) -> bool {
-        let duration = self.priority_state.as_ref().map_or(Duration::ZERO, |state| state.duration);
-        let lost_duration = self.compute_lost_duration(now);
-        matches!(&self.phase, Phase::Running(execution) if execution.driver.is_reading())
-            && lost_duration < duration / RESTART_DIVISOR
-            && (lost_duration - self.merging.lost_duration) * 2 * (self.members.len() as u32) < duration
-    }
-
-    /// Whether the execution is expected to keep the bottleneck of its kind of query busy on all workers.
-    fn is_saturating(&self) -> bool {
-        matches!((&self.phase, &self.plan), (Phase::Running(execution), Some(plan))
-            if execution.driver.is_reading() && !execution.stragglers.is_occupying() && plan.width == plan.shape.worker_count as usize)
+    fn is_compatible(self, other: Option<Self>) -> bool {
+        other.is_some_and(|other| {
+            self.submission.user_priority == other.submission.user_priority
+                && self.submission.sharing == other.submission.sharing
+                && !self.plan.sharing_keys.is_disjoint(&other.plan.sharing_keys)
+        })
     }
 }
 
-impl Scheduler {
-    /// Starts the most urgent unit that has all its slots and nothing to wait for, and returns whether there was one.
-    /// The units that it passes over wait for a compatible execution or for a merge.
-    pub(super) fn start_next_granted(&mut self, now: Duration) -> bool {
-        for unit_id in self.find_queries(|unit| {
-            unit.has_all_grants() || unit.may_share() && self.may_stop_for_merge(unit, now)
-        }) {
-            let is_waiting = self.queries[&unit_id].may_share()
-                && (self.is_held(unit_id) || self.request_merge(unit_id, now));
-            if !is_waiting && self.queries[&unit_id].has_all_grants() {
-                self.start_execution(unit_id, now);
-                return true;
-            }
-        }
-        false
+/// Returns what all restarts for merges would have cost after one more.
+fn compute_lost_duration(Execution { unit, run, .. }: &Execution, now: Duration) -> Duration {
+    let Some(run) = run else { return unit.merging.lost_duration };
+    // Workers report their CPU time once a tick.
+    let used_duration =
+        run.cpu_time / unit.priority_state.thread_count + (now - run.last_active_time).min(TICK_INTERVAL);
+    unit.merging.lost_duration + used_duration.min(run.get_duration(now))
+}
+
+/// Whether the unit must neither wait for a shared pass nor be stopped for one.
+fn is_overdue(workload: &Workload, unit: &Unit) -> bool {
+    workload.get_precedence(unit) == Precedence::OverdueRestart
+}
+
+/// A restart saves one new member about a pass, and delays all others, and as many queries behind them.
+fn has_barely_started(workload: &Workload, execution: &Execution, now: Duration) -> bool {
+    let (unit, lost_duration) = (&execution.unit, compute_lost_duration(execution, now));
+    let duration = unit.priority_state.duration;
+    execution.run.as_ref().is_some_and(|run| run.driver.is_reading())
+        && lost_duration < duration / RESTART_DIVISOR
+        && (lost_duration - unit.merging.lost_duration)
+            * 2
+            * (unit.members.len() as u32)
+            * u32::from(unit.is_shared())
+            < duration
+        && !is_overdue(workload, unit)
+}
+
+/// Whether the execution keeps the bottleneck of its kind of query busy on all workers, or is about to.
+fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
+    run.as_ref().map_or(unit.merging.is_chosen, |run| {
+        run.driver.is_reading()
+            && !run.stragglers.is_occupying()
+            && unit.plan.width == unit.plan.shape.worker_count as usize
+    })
+}
+
+/// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged.
+fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) -> bool {
+    let unit = &execution.unit;
+    let may_wait = execution.run.is_none() && !is_overdue(workload, unit);
+    workload.executions.values().any(|other| {
+        let mut offered = other.unit.merging.pending.iter().flat_map(|(request, _)| &request.units);
+        offered.any(|(id, _)| *id == unit.id)
+            || may_wait
+                && is_saturating(other)
+                && profile.is_compatible(SharingProfile::from_execution(workload, other))
+                && other.unit.get_priority() < unit.get_priority()
+    })
+}
+
+#[derive(Default)]
+pub struct Merger {
+    /// How often a query has become available for merging.
+    arrival_count: u64,
+    merge_count: u64,
+}
+
+impl Merger {
+    pub fn record_arrival(&mut self) {
+        self.arrival_count += 1;
     }
 
-    fn may_stop_for_merge(&self, unit: &Query, now: Duration) -> bool {
-        unit.has_barely_started(now) && !self.is_restart_overdue(unit)
-    }
-
-    /// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged.
-    fn is_held(&self, unit_id: QueryId) -> bool {
-        let unit = &self.queries[&unit_id];
-        let may_wait = !unit.is_running() && !self.is_restart_overdue(unit);
-        self.queries.values().any(|other| {
-            let mut offered = other.merging.pending.iter().flat_map(|(request, _)| &request.units);
-            offered.any(|(id, _)| *id == unit_id)
-                || may_wait
-                    && (other.is_saturating()
-                        || other.merging.is_chosen && matches!(other.phase, Phase::Requesting { .. }))
-                    && unit.is_compatible(other)
-                    && other.get_priority() < unit.get_priority()
-        })
-    }
-
-    /// Returns whether the leader must wait.
-    fn request_merge(&mut self, leader_id: QueryId, now: Duration) -> bool {
-        let leader = &self.queries[&leader_id];
-        if leader.merging.examined_arrival_count == self.arrival_count {
-            return false;
-        }
-        let forced_count = if let SharingMode::Forced(count) = leader.submission.sharing { count } else { 0 };
-        let may_yield = !leader.is_running() && !leader.merging.is_chosen && !self.is_restart_overdue(leader);
-        // A leader that must run next would hold up a more urgent unit, which leads a merge of its own.
-        let placed = self.find_queries(|unit| {
-            (matches!(unit.phase, Phase::Requesting { .. }) || self.may_stop_for_merge(unit, now))
-                && leader.is_compatible(unit)
-                && (may_yield || unit.get_priority() >= leader.get_priority())
+    /// Returns the most urgent execution that has all its slots and nothing to wait for. Those that it passes over wait
+    /// for a compatible execution, or for a merge on `shape` that it requests.
+    pub fn find_startable(
+        &mut self,
+        workload: &mut Workload,
+        admission: &Admission,
+        clock: &ClusterClock,
+        shape: ClusterShape,
+        now: Duration,
+    ) -> Option<ExecutionId> {
+        let leader_ids = workload.find_executions(|execution| {
+            execution.is_ready()
+                || has_barely_started(workload, execution, now)
+                    && SharingProfile::from_execution(workload, execution).is_some()
         });
-        let queued = self.queue.list_takeable(|id| leader.is_compatible(&self.queries[&id]));
-        let (mut units, mut member_count, mut max_count) = (Vec::new(), 0, MAX_MEMBER_COUNT);
-        for unit_id in
-            [leader_id].into_iter().chain(placed.into_iter().filter(|id| *id != leader_id)).chain(queued)
-        {
-            let (members, limit) =
-                (self.list_members(unit_id), max_count.min(self.queries[&unit_id].merging.max_member_count));
-            if member_count + members.len() <= limit || unit_id == leader_id {
-                (member_count, max_count) = (member_count + members.len(), limit);
-                units.push((unit_id, members));
+        for leader_id in leader_ids {
+            let leader = &workload.executions[&leader_id];
+            let Some(profile) = SharingProfile::from_execution(workload, leader) else {
+                return Some(leader_id);
+            };
+            if is_held(workload, leader, profile) {
+                continue;
             }
-        }
-        let deadline = leader.submitted_at + MERGE_TIMEOUT;
-        let is_expected = |query: &Query| {
-            query.submission.sharing == leader.submission.sharing
-                && query.submitted_at < deadline
-                && matches!(query.phase, Phase::Planning { .. })
-        };
-        if member_count < forced_count
-            && !leader.is_group()
-            && (now < deadline || self.queries.values().any(is_expected))
-        {
-            return true;
-        }
-        let is_due = |(unit_id, members): &(QueryId, Vec<QueryId>)| {
-            let mut times = members.iter().map(|id| self.clock.convert_time(self.queries[id].submitted_at));
-            *unit_id == leader_id
-                || may_yield
-                    && times
-                        .any(|time| leader.priority_state.iter().any(|state| state.may_be_overtaken(time)))
-        };
-        units.sort_by_cached_key(|unit| !is_due(unit));
-        let options = MergeOptions { is_forced: forced_count > 0, due_count: units.partition_point(is_due) };
-        let shape = self.get_shape().filter(|_| units.len() > 1);
-        let leader = self.queries.get_mut(&leader_id).expect("a leader exists");
-        leader.merging.examined_arrival_count = self.arrival_count;
-        let Some(shape) = shape else { return false };
-        self.merge_count += 1;
-        let group_id = QueryId(
-            BuildHasherDefault::<DefaultHasher>::new().hash_one((leader_id, self.merge_count)).into(),
-        );
-        let request = MergeRequest { group_id, shape, units, options };
-        leader.merging.pending = Some((request.clone(), now));
-        self.effects.push(Effect::Direct(leader_id, Directive::Merge(request)));
-        true
-    }
-
-    pub(super) fn expire_merges(&mut self, now: Duration) {
-        for query in self.queries.values_mut() {
-            if query
-                .merging
-                .pending
-                .take_if(|(request, requested_at)| {
-                    !request.options.is_forced && now >= *requested_at + MERGE_TIMEOUT
-                })
-                .is_some()
-            {
-                query.merging.max_member_count = 1;
-            }
-        }
-    }
-
-    /// Answers [`Directive::Merge`]. Returns whether a group was created, which then gets directives like a query.
-    pub fn submit_merge(&mut self, request: &MergeRequest, choice: MergeChoice, now: Duration) -> bool {
-        let leader_id = request.units[0].0;
-        let is_ready = |unit: &Query| {
-            matches!(unit.phase, Phase::Queued { .. } | Phase::Requesting { .. } | Phase::Running(_))
-        };
-        let Some(leader) = self.queries.get_mut(&leader_id) else { return false };
-        let is_current =
-            leader.merging.pending.take_if(|(pending, _)| pending.group_id == request.group_id).is_some()
-                && is_ready(leader);
-        let mut is_created = false;
-        if let Some(priority) = leader.get_priority().filter(|_| is_current) {
-            let has_yielded = !choice.unit_indexes.contains(&0);
-            let deadline = priority.deadline - u64::from(has_yielded);
-            if has_yielded {
-                leader.merging.examined_arrival_count = 0;
-            } else if choice.plan.is_none() {
-                // Further arrivals must not keep it from starting.
-                leader.merging.examined_arrival_count = self.arrival_count;
-            }
-            let mut taken = Vec::new();
-            for (unit_id, members) in choice.unit_indexes.iter().map(|&index| &request.units[index]) {
-                let is_taken =
-                    self.queries.get(unit_id).is_some_and(|unit| is_ready(unit) && unit.may_share())
-                        && self.take_from_queue(*unit_id, now);
-                taken.push((is_taken.then_some(*unit_id), &members[..]));
-            }
-            match (choice.plan, &taken[..]) {
-                (Some(plan), _) => is_created = self.create_group(request, &taken, plan, deadline, now),
-                (None, &[(Some(unit_id), _)]) if has_yielded && !self.queries[&unit_id].is_running() => {
-                    let state = self.queries.get_mut(&unit_id).and_then(|unit| unit.priority_state.as_mut());
-                    state.expect("a unit has a priority").limit_deadline(deadline);
-                    self.place_query(unit_id, now);
+            if leader.unit.merging.examined_arrival_count != self.arrival_count {
+                let Some((units, options)) =
+                    list_offered_units(workload, admission, clock, leader, profile, now)
+                else {
+                    continue;
+                };
+                let Unit { id: unit_id, ref mut merging, .. } = workload.get_execution_mut(leader_id).unit;
+                merging.examined_arrival_count = self.arrival_count;
+                if units.len() > 1 {
+                    self.merge_count += 1;
+                    let request = MergeRequest { group_id: GroupId(self.merge_count), shape, units, options };
+                    merging.pending = Some((request.clone(), now));
+                    workload.effects.push(Effect::Direct(unit_id, Directive::Merge(request)));
+                    continue;
                 }
-                _ => {}
+            }
+            if workload.executions[&leader_id].is_ready() {
+                return Some(leader_id);
             }
         }
-        self.dispatch_queued(now);
-        is_created
+        None
     }
 
-    /// Returns whether the unit is now outside the queue.
-    fn take_from_queue(&mut self, unit_id: QueryId, now: Duration) -> bool {
-        let unit = self.queries.get_mut(&unit_id).expect("a chosen unit exists");
+    /// Returns the unit that must now ask for slots: a new group, or one that goes before the leader.
+    pub fn apply_choice(
+        &self,
+        workload: &mut Workload,
+        admission: &mut Admission,
+        clock: &ClusterClock,
+        request: &MergeRequest,
+        choice: MergeChoice,
+        now: Duration,
+    ) -> Option<Unit> {
+        let leader_id = workload.find_unit(request.units[0].0)?.id;
+        let leader = &mut workload.get_execution_mut(leader_id).unit;
+        leader.merging.pending.take_if(|(pending, _)| pending.group_id == request.group_id)?;
+        let has_yielded = !choice.unit_indexes.contains(&0);
+        let deadline = leader.get_priority().deadline - u64::from(has_yielded);
+        if has_yielded {
+            leader.merging.examined_arrival_count = 0;
+        } else if choice.plan.is_none() {
+            // Further arrivals must not keep it from starting.
+            (leader.merging.examined_arrival_count, leader.merging.is_chosen) = (self.arrival_count, true);
+            return None;
+        }
+        let chosen = Vec::from_iter(choice.unit_indexes.iter().map(|&index| {
+            let (unit_id, query_ids) = &request.units[index];
+            (take_unit(workload, admission, clock, *unit_id, now), &query_ids[..])
+        }));
+        let mut unit =
+            match choice.plan {
+                Some(plan) => build_group(workload, clock, request, &chosen, plan, now)?,
+                None => chosen.into_iter().next()?.0.filter(|unit| {
+                    workload.find_unit(unit.id).is_none_or(|execution| execution.run.is_none())
+                })?,
+            };
         unit.merging.is_chosen = true;
-        let (Phase::Queued { .. }, Some(state)) = (&unit.phase, &mut unit.priority_state) else {
-            return true;
-        };
-        let is_taken = self.queue.take_query(&unit.submission.user_name, unit_id, now);
-        state.origin = is_taken.then(|| self.clock.convert_time(unit.submitted_at));
-        is_taken
+        unit.priority_state.limit_deadline(deadline);
+        Some(unit)
     }
+}
+
+/// Returns the leader and the units that could join it, or `None` while it waits for the members of a forced group.
+#[expect(clippy::type_complexity, reason = "these are the fields of a `MergeRequest`")]
+fn list_offered_units(
+    workload: &Workload,
+    admission: &Admission,
+    clock: &ClusterClock,
+    leader: &Execution,
+    profile: SharingProfile,
+    now: Duration,
+) -> Option<(Vec<(UnitId, Vec<QueryId>)>, MergeOptions)> {
+    let may_yield =
+        leader.run.is_none() && !leader.unit.merging.is_chosen && !is_overdue(workload, &leader.unit);
+    // A leader that must run next would hold up a more urgent unit, which leads a merge of its own.
+    let placed_ids = workload.find_executions(|other| {
+        other.id != leader.id
+            && (other.run.is_none() || has_barely_started(workload, other, now))
+            && profile.is_compatible(SharingProfile::from_execution(workload, other))
+            && (may_yield || other.unit.get_priority() >= leader.unit.get_priority())
+    });
+    let placed = placed_ids.iter().map(|id| &workload.executions[id]).map(
+        |Execution { unit, requirements, .. }| {
+            (unit.id, Vec::from_iter(unit.iterate_members()), requirements.max_member_count)
+        },
+    );
+    let queued_ids = admission
+        .list_mergeable(|id| profile.is_compatible(SharingProfile::from_query(&workload.queries[&id])));
+    let queued = (queued_ids.into_iter())
+        .map(|id| (UnitId::Query(id), vec![id], workload.queries[&id].get_requirements().max_member_count));
+    let mut units = vec![(leader.unit.id, Vec::from_iter(leader.unit.iterate_members()))];
+    let (mut member_count, mut max_count) = (units[0].1.len(), profile.max_member_count);
+    for (unit_id, query_ids, limit) in placed.chain(queued) {
+        if member_count + query_ids.len() <= max_count.min(limit) {
+            (member_count, max_count) = (member_count + query_ids.len(), max_count.min(limit));
+            units.push((unit_id, query_ids));
+        }
+    }
+    let sharing = profile.submission.sharing;
+    if let (SharingMode::Forced(forced_count), UnitId::Query(leader_id)) = (sharing, leader.unit.id) {
+        let deadline = workload.queries[&leader_id].submitted_at + MERGE_TIMEOUT;
+        let is_expected = |query: &Query| {
+            query.submission.sharing == sharing
+                && query.submitted_at < deadline
+                && matches!(query.phase, Phase::Planning(_))
+        };
+        if member_count < forced_count && (now < deadline || workload.queries.values().any(is_expected)) {
+            return None;
+        }
+    }
+    let is_due = |(unit_id, query_ids): &(UnitId, Vec<QueryId>)| {
+        let mut times = query_ids.iter().map(|id| clock.convert_time(workload.queries[id].submitted_at));
+        *unit_id == leader.unit.id
+            || may_yield && times.any(|time| leader.unit.priority_state.may_be_overtaken(time))
+    };
+    units.sort_by_cached_key(|unit| !is_due(unit));
+    let options = MergeOptions {
+        is_forced: matches!(sharing, SharingMode::Forced(1..)),
+        due_count: units.partition_point(is_due),
+    };
+    Some((units, options))
+}
+
+/// Returns a copy of a chosen unit, and takes it from the queue if it is there. Returns `None` if it can no longer be merged.
+fn take_unit(
+    workload: &mut Workload,
+    admission: &mut Admission,
+    clock: &ClusterClock,
+    unit_id: UnitId,
+    now: Duration,
+) -> Option<Unit> {
+    if let Some(execution) = workload.find_unit(unit_id) {
+        return SharingProfile::from_execution(workload, execution).map(|_| execution.unit.clone());
+    }
+    let UnitId::Query(query_id) = unit_id else { return None };
+    let query =
+        workload.queries.get_mut(&query_id).filter(|query| matches!(query.phase, Phase::Queued(_)))?;
+    admission.admit_for_merge(query_id, query, now).then(|| {
+        query.reset_origin(clock.convert_time(query.submitted_at));
+        query.build_unit(query_id)
+    })
+}
+
+/// Returns `None` if all `chosen` units are gone. Each has the queries that it had when `plan` was requested.
+fn build_group(
+    workload: &mut Workload,
+    clock: &ClusterClock,
+    request: &MergeRequest,
+    chosen: &[(Option<Unit>, &[QueryId])],
+    plan: Arc<QueryPlan>,
+    now: Duration,
+) -> Option<Unit> {
+    let units = chosen.iter().filter_map(|(unit, _)| unit.as_ref());
+    let submission = &workload.iterate_members(units.clone().next()?).next()?.submission;
+    let plan = Plan::new(
+        plan,
+        request.shape,
+        units.clone().flat_map(|unit| &unit.plan.sharing_keys).copied().collect(),
+    );
+    let thread_count = request.shape.worker_count * request.shape.thread_count;
+    let members = chosen.iter().flat_map(|(unit, query_ids)| {
+        query_ids.iter().map(move |id| unit.as_ref()?.iterate_members().find(|member| member == id))
+    });
+    let mut group = Unit {
+        id: UnitId::Group(request.group_id),
+        members: members.collect(),
+        priority_state: PriorityState::new_long(
+            plan.get_estimated_cpu_time(),
+            thread_count,
+            submission.user_priority,
+        ),
+        plan: Arc::new(plan),
+        user_id: UserId::from_name(&submission.user_name),
+        merging: MergeState::default(),
+    };
+    group.priority_state.reset_origin(clock.convert_time(now));
+    for unit in units {
+        group.priority_state.limit_deadline(unit.get_priority().deadline);
+        let (Some(execution), merging) = (workload.find_unit(unit.id), &mut group.merging) else { continue };
+        merging.lost_duration = merging.lost_duration.max(compute_lost_duration(execution, now));
+        merging.examined_arrival_count =
+            merging.examined_arrival_count.max(unit.merging.examined_arrival_count);
+        if execution.run.is_some() {
+            unit.iterate_members()
+                .for_each(|query_id| workload.get_query_mut(query_id).statistics.attempt_count -= 1);
+        }
+    }
+    Some(group)
 }

@@ -1,39 +1,48 @@
 //! The coordinator's decisions: membership, admission, stage driving and retry. It does no I/O.
 //!
-//! The caller passes in messages and the time, calls [`Scheduler::handle_tick`] once a tick, and carries out
-//! the [`Effect`]s in order. Times are durations since the Unix epoch, and never decrease.
+//! The caller passes in messages and the time, and calls [`Scheduler::handle_tick`] once a tick. After each event it calls
+//! [`Scheduler::take_effects`], and carries those out in order. Times are durations since the Unix epoch, and never decrease.
 //!
 //! ```text
-//! AwaitingWorkers ─▶ Planning ─▶ Queued ─▶ Requesting ─▶ Running ─▶ end
-//!        ▲                                     │            │
-//!        └───── the usable workers change ─────┴── restart ─┘
+//! query:      Planning ─▶ Queued ─▶ Assigned ─▶ end
+//!                 ▲                     │
+//!                 └─ Blocked ◀── retry ─┘
+//! execution:                  requesting ─▶ running ─▶ released
 //! ```
 //!
-//! A query that is queued, requesting or running may also be [merged](merging) into a [group](groups).
+//! An event only updates the parts below, each of which owns its state. [`recovery`] turns faults into interruptions, and
+//! [`reconciliation`] then moves on whatever can move.
 //!
-//! Only a running query holds anything on the workers. A query that goes back keeps its priority, skips the queue,
-//! and is planned again if the usable workers require it. Invariants:
+//! | Part | Owns | Decides |
+//! |---|---|---|
+//! | [`Membership`] | What workers have reported | |
+//! | [`WorkerHealth`] | Faults by resource | Which workers are reliable |
+//! | [`Placer`] | The usable workers | Where an execution runs |
+//! | [`Admission`] | The fair queue | When a query asks for slots |
+//! | [`Merger`] | | Which queries run together |
+//! | [`retry`] | Each query's history | Whether, when and where it runs again |
+//! | [`Workload`] | Queries and executions | |
 //!
-//! - Only the latest execution's messages count, and only from the connections on which it was requested.
-//! - Every request is followed by a release, or by the loss of its connection.
-//! - Each query gets exactly one [`Directive::End`].
+//! Only the messages of an execution that has members count, and only from the connections on which it was requested.
 
 mod admission;
 mod affinity;
 mod buckets;
-mod bursts;
-mod crashes;
 mod execution;
 mod faults;
-mod groups;
+mod health;
+mod heartbeat;
 mod membership;
 mod merging;
-mod plan_reuse;
+mod placement;
+mod plan;
 mod priority;
 mod progress;
 mod query;
 mod queue;
-mod restart;
+mod reconciliation;
+mod recovery;
+mod retry;
 mod roots;
 mod scan_bounds;
 mod speed;
@@ -41,48 +50,54 @@ mod splits;
 mod stages;
 mod straggler;
 mod timeline;
+mod workload;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
-use bursts::BurstLimit;
+use admission::Admission;
+pub use execution::UnitId;
+use health::WorkerHealth;
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
-pub use merging::{MergeChoice, MergeRequest, SharingMode};
-pub use plan_reuse::limit_plan_width;
+use merging::Merger;
+pub use merging::{GroupId, MergeChoice, MergeRequest, SharingMode};
+use placement::{Placer, Requirements};
+use plan::Plan;
+pub use plan::limit_plan_width;
 use plimsoll_protocol::clock::ClusterClock;
-use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage, WorkerStatus,
-};
-use plimsoll_protocol::execution::{ExecutionId, QueryId};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, WorkerMessage};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::ScanId;
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::plan::{QueryPlan, ScanId, StageId};
+use plimsoll_protocol::result::ResultTarget;
+use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::{Error, Result};
 pub use plimsoll_store::QueryStatistics;
-use priority::ClientActivity;
+use plimsoll_store::StageSpan;
 pub use query::{Completion, Submission};
-use query::{Phase, Placement, Query};
-use queue::FairQueue;
+use query::{Phase, Query};
 pub use queue::QueueLimits;
-use restart::RestartKind;
 pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
+use stages::StageDriver;
 pub use timeline::TimelineEvent;
+use workload::Workload;
 
 #[derive(Debug)]
 pub enum Effect {
     Send(Vec<ConnectionId>, CoordinatorMessage),
     Close(ConnectionId),
-    Direct(QueryId, Directive),
+    Direct(UnitId, Directive),
     Record(QueryId, TimelineEvent),
 }
 
-/// Work that the scheduler needs done for one query.
+/// Work that the scheduler needs done for one query or group.
 #[derive(Debug)]
 pub enum Directive {
-    /// Plan the query, and call [`Scheduler::submit_plan`].
-    Plan(ClusterShape),
+    /// Plan the query, and call [`Scheduler::submit_plan`] or [`Scheduler::fail_planning`]. The tables must be the same as
+    /// in its previous plan, unless `snapshot_index` has risen.
+    Plan { shape: ClusterShape, snapshot_index: u32 },
     /// The answer to the last [`Directive::Plan`] is no longer needed.
     CancelPlanning,
     /// Choose the queries that run together next, and call [`Scheduler::submit_merge`].
@@ -93,297 +108,359 @@ pub enum Directive {
     StartSplitTimer(ExecutionId, ScanId),
     /// The scheduler has released and forgotten the query.
     End(Result<Completion>, QueryStatistics),
+    /// The group has no members left.
+    Dissolve,
 }
 
 pub struct Scheduler {
     membership: Membership,
     pub(crate) buckets: buckets::BucketTracker,
-    queue: FairQueue,
-    queries: BTreeMap<QueryId, Query>,
-    /// How long no worker has been usable, counted in ticks.
-    workerless_duration: Duration,
-    /// The error of each pair of workers that has failed to talk since the last tick. By the tick, a crash has
-    /// also closed the worker's connection, and so has been charged to all its queries.
-    new_link_failures: BTreeMap<[ConnectionId; 2], Error>,
+    health: WorkerHealth,
+    placer: Placer,
+    admission: Admission,
+    merger: Merger,
+    workload: Workload,
     split_reassignments: affinity::SplitReassignments,
-    /// The query of each execution that has not been released.
-    query_ids: BTreeMap<ExecutionId, QueryId>,
-    /// By interrupted group, the slots that no other query may take while its former members are planned again.
-    retained_placements: BTreeMap<QueryId, Placement>,
-    /// The first and the last restart since a query last completed on several workers, or a worker itself failed.
-    failure_streak: Option<Range<Duration>>,
     clock: ClusterClock,
-    client_activity: ClientActivity,
-    burst_limit: BurstLimit,
-    /// How often a query has become available for merging.
-    arrival_count: u64,
-    merge_count: u64,
-    effects: Vec<Effect>,
+    /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
+    is_placement_stale: bool,
+    /// An idle coordinator sends heartbeats only at every second tick.
+    has_skipped_heartbeat: bool,
 }
 
 impl Scheduler {
     pub fn new(limits: QueueLimits) -> Self {
-        let (membership, queue) = (Membership::default(), FairQueue::new(limits));
         Self {
-            membership,
+            membership: Membership::default(),
             buckets: Default::default(),
-            queue,
-            queries: BTreeMap::new(),
-            workerless_duration: Duration::ZERO,
-            new_link_failures: BTreeMap::new(),
+            health: WorkerHealth::default(),
+            placer: Placer::default(),
+            admission: Admission::new(limits),
+            merger: Merger::default(),
+            workload: Workload::default(),
             split_reassignments: Default::default(),
-            query_ids: BTreeMap::new(),
-            retained_placements: BTreeMap::new(),
-            failure_streak: None,
             clock: ClusterClock::default(),
-            client_activity: ClientActivity::default(),
-            burst_limit: BurstLimit::default(),
-            arrival_count: 0,
-            merge_count: 0,
-            effects: Vec::new(),
+            is_placement_stale: false,
+            has_skipped_heartbeat: false,
         }
     }
 
-    pub fn take_effects(&mut self) -> Vec<Effect> {
-        self.release_retained_placements();
-        std::mem::take(&mut self.effects)
+    pub fn take_effects(&mut self, now: Duration) -> Vec<Effect> {
+        if self.workload.has_changed || self.is_placement_stale {
+            self.reconcile_workload(now);
+        }
+        std::mem::take(&mut self.workload.effects)
     }
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
-        let (mut workers, bucket_counts) = (self.membership.list_workers(), self.buckets.map.count_buckets());
+        let mut workers =
+            self.membership.list_workers(&self.health.list_reliable(&self.membership, |_| true));
+        let bucket_counts = self.buckets.map.count_buckets();
         for worker in workers.iter_mut().filter(|worker| worker.state != WorkerState::Lost) {
             worker.bucket_count = bucket_counts.get(&worker.node_id).map_or(0, |&count| count as u64);
         }
         workers
     }
 
-    /// Returns the shape that a new query would be planned for, or `None` if no worker is usable.
-    pub fn get_shape(&self) -> Option<ClusterShape> {
-        self.membership.get_shape(&self.membership.list_usable())
-    }
-
-    /// Whether no worker has been usable for so long that waiting queries fail.
-    pub fn has_worker_wait_expired(&self) -> bool {
-        self.workerless_duration >= self.get_worker_wait_timeout()
+    /// Returns the shape that a new query would be planned for. If no worker is usable, it returns `None` while a query that
+    /// has waited for `wait_duration` would go on waiting.
+    pub fn get_shape(&self, wait_duration: Duration) -> Result<Option<ClusterShape>> {
+        match self.placer.get_usable().shape {
+            None if self.has_worker_wait_expired(&Requirements::default(), wait_duration) => {
+                Err(recovery::build_no_worker_error())
+            }
+            shape => Ok(shape),
+        }
     }
 
     pub fn get_statistics(&self, query_id: QueryId, now: Duration) -> Option<QueryStatistics> {
-        let query = self.queries.get(&query_id)?;
-        let mut statistics =
-            QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) };
-        if let Phase::Grouped { group_id, member_index, .. } = &query.phase {
-            self.queries[group_id].add_share(*member_index, &mut statistics);
+        let query = self.workload.queries.get(&query_id)?;
+        let phase = if let Phase::Queued(_) = query.phase {
+            Phase::Queued(self.admission.get_wait(query))
+        } else {
+            query.phase
+        };
+        let mut statistics = QueryStatistics {
+            wait_reason: self.workload.describe_phase(phase),
+            ..query.build_statistics(now)
+        };
+        if let Some((run, member_index)) = self.workload.find_run(query) {
+            run.add_share(&mut statistics);
+            statistics.progress = run.driver.get_progress(member_index);
         }
         Some(statistics)
     }
 
+    /// Returns why a running query uses no CPU, if other queries are the cause.
+    pub fn describe_execution_wait(&self, query_id: QueryId, now: Duration) -> Option<String> {
+        let (run, _) = self.workload.find_run(self.workload.queries.get(&query_id)?)?;
+        run.describe_wait(now).map(String::from)
+    }
+
+    /// Returns the started stages of a running query, with times since the start of its execution.
+    pub fn list_stages(&self, query_id: QueryId) -> Option<Vec<StageSpan>> {
+        let (run, member_index) = self.workload.find_run(self.workload.queries.get(&query_id)?)?;
+        Some(run.list_stages(member_index))
+    }
+
+    /// Returns where the last `stage` of a running query saves its parts.
+    pub fn find_result_attempt(
+        &self,
+        execution_id: ExecutionId,
+        stage: StageId,
+    ) -> Option<(ResultTarget, AttemptId)> {
+        let execution = self.workload.executions.get(&execution_id)?;
+        let query_id =
+            *execution.unit.select_members(execution.run.as_ref()?.driver.get_members(stage)).first()?;
+        let query = &self.workload.queries[&query_id];
+        Some((query.submission.result.target, AttemptId { query_id, attempt: query.start_count }))
+    }
+
     pub fn submit_query(&mut self, query_id: QueryId, submission: Submission, now: Duration) {
-        self.queries.insert(query_id, Query::new(submission, now));
-        self.place_query(query_id, now);
+        self.workload.add_query(query_id, Query::new(submission, now));
     }
 
     /// Ends a query with `error`, unless it has already ended.
     pub fn abort_query(&mut self, query_id: QueryId, error: Error, now: Duration) {
         self.end_query(query_id, Err(error), now);
-        self.dispatch_queued(now);
     }
 
     /// Ends each query that is not running with `error`.
     pub fn abort_waiting_queries(&mut self, error: &Error, now: Duration) {
-        for query_id in self.find_queries(Query::is_waiting) {
+        for query_id in self.workload.find_queries(|query| !self.workload.is_running(query)) {
             self.end_query(query_id, Err(error.clone()), now);
         }
-        self.dispatch_queued(now);
     }
 
-    pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
-        if let Some(previous) = self.membership.find_connection(registration.peer.worker_id) {
-            self.remove_worker(previous, "it reconnected", now);
+    /// Answers [`Directive::Plan`] for `shape`. Queries are merged only if they have one of their `sharing_keys` in common.
+    ///
+    /// Returns false if the plan is no longer awaited. The query then keeps its previous one.
+    pub fn submit_plan(
+        &mut self,
+        query_id: QueryId,
+        shape: ClusterShape,
+        plan: Arc<QueryPlan>,
+        sharing_keys: BTreeSet<u64>,
+        now: Duration,
+    ) -> bool {
+        let query = self.workload.queries.get_mut(&query_id);
+        let Some(query) = query.filter(|query| query.phase == Phase::Planning(shape)) else { return false };
+        let plan = query.plan.insert(Arc::new(Plan::new(plan, shape, sharing_keys))).clone();
+        self.merger.record_arrival();
+        let phase = match query.priority_state {
+            Some(_) => Ok(Phase::Unplaced),
+            None => self
+                .admission
+                .enqueue_query(query_id, query, &plan, shape.worker_count * shape.thread_count)
+                .map(Phase::Queued),
+        };
+        match phase {
+            Ok(phase) => self.workload.set_phase(query_id, phase),
+            Err(error) => self.end_query(query_id, Err(error), now),
         }
-        tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
-        self.clock.observe_time(registration.cluster_time, now);
-        let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
-        self.membership.add_worker(connection, registration, now);
-        if self.refund_crash(worker_id) && was_reset {
-            self.membership.record_fault(connection, connection, now);
-        }
-        self.revisit_waiting(now);
+        true
     }
 
-    /// Closes the connection, and restarts the queries that used it.
-    pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
-        let kind =
-            if self.membership.is_draining(connection) { RestartKind::Drain } else { RestartKind::Fault };
-        let Some((peer, was_healthy)) = self.membership.remove_worker(connection, now) else { return };
-        let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
-        tracing::info!("{error}");
-        self.effects.push(Effect::Close(connection));
-        self.failure_streak = None;
-        if was_healthy {
-            self.charge_crash(connection, peer.worker_id, &error, now);
+    /// Answers [`Directive::Merge`]. Returns whether a group was created, which then gets directives like a query.
+    pub fn submit_merge(&mut self, request: &MergeRequest, choice: MergeChoice, now: Duration) -> bool {
+        self.workload.has_changed = true;
+        if let Some(unit) = self.merger.apply_choice(
+            &mut self.workload,
+            &mut self.admission,
+            &self.clock,
+            request,
+            choice,
+            now,
+        ) {
+            self.place_unit(unit, now);
         }
-        self.restart_queries(&[connection], kind, &error, now);
-        self.revisit_waiting(now);
+        self.workload.find_unit(UnitId::Group(request.group_id)).is_some()
+    }
+
+    /// Answers [`Directive::ListSplits`]. An empty batch ends the list.
+    pub fn add_splits(
+        &mut self,
+        execution_id: ExecutionId,
+        scan: ScanId,
+        splits: Result<Vec<Split>>,
+        now: Duration,
+    ) {
+        match splits {
+            Ok(splits) => self.drive_stages(execution_id, now, |driver| driver.add_splits(scan, splits)),
+            Err(error) => {
+                let run =
+                    self.workload.executions.get(&execution_id).and_then(|execution| execution.run.as_ref());
+                self.handle_failure(
+                    execution_id,
+                    None,
+                    run.map(|run| run.driver.get_scan_stage(scan)),
+                    error,
+                    now,
+                );
+            }
+        }
+    }
+
+    /// Answers [`Directive::StartSplitTimer`].
+    pub fn handle_split_timer(&mut self, execution_id: ExecutionId, scan: ScanId, now: Duration) {
+        self.drive_stages(execution_id, now, |driver| driver.handle_split_timer(scan));
     }
 
     pub fn handle_message(&mut self, connection: ConnectionId, message: WorkerMessage, now: Duration) {
-        if !self.membership.has_member(connection) {
-            return;
-        }
+        let Some(member) = self.membership.find_member(connection) else { return };
         match message {
-            WorkerMessage::Heartbeat { tick, cluster_time, status } => {
+            WorkerMessage::Heartbeat { cluster_time, status } => {
                 self.clock.observe_time(cluster_time, now);
-                self.handle_status(connection, Some(tick), status, now);
+                self.is_placement_stale |= member.record_status(status) || member.heartbeats.is_silent();
+                self.health.delays.record_answer(member.heartbeats.record_answer());
             }
             WorkerMessage::Receiving => {
-                if self.membership.record_progress(connection) {
-                    self.revisit_waiting(now);
-                }
+                self.is_placement_stale |= member.heartbeats.is_silent();
+                member.heartbeats.record_progress();
             }
-            WorkerMessage::Status(status) => self.handle_status(connection, None, status, now),
+            WorkerMessage::Status(status) => self.is_placement_stale |= member.record_status(status),
             WorkerMessage::Speeds(speeds) => {
-                if let Some(resource) = self.membership.record_speeds(connection, speeds, now) {
-                    tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
-                    self.avoid_worker(
-                        connection,
-                        RestartKind::Slowness,
-                        &format!("has a slow {resource}"),
-                        now,
-                    );
-                    self.revisit_waiting(now);
+                if let Some(outlier) = self.health.record_speeds(member, speeds, now) {
+                    self.handle_outlier(connection, outlier, now);
                 }
             }
-            WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
-            WorkerMessage::Recalled(id) => self.set_granted(id, connection, false, now),
+            WorkerMessage::Granted(id) => self.set_granted(id, connection, true),
+            WorkerMessage::Recalled(id) => {
+                self.workload.surrender_slots(id);
+                self.set_granted(id, connection, false);
+            }
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
-            WorkerMessage::IsolationBroken { suspect_id, other_id, suspicion } => {
-                self.record_broken_isolation(suspect_id, other_id, suspicion, now)
-            }
-            WorkerMessage::SuspectResumed(id) => {
-                if let Some((_, Query { phase: Phase::Running(execution), .. })) = self.find_live_query(id) {
-                    execution.last_active_time = now;
-                }
-            }
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
         }
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        let (expired, unresponsive) = self.membership.advance_tick(now, self.find_fault_retention_time(now));
-        for connection in expired {
-            self.remove_worker(connection, "its lease expired", now);
-        }
-        if !unresponsive.is_empty() && !self.membership.is_coordinator_suspected() {
-            self.failure_streak = None;
-            for connection in unresponsive {
-                self.membership.record_fault(connection, connection, now);
-                self.avoid_worker(connection, RestartKind::Fault, "does not respond", now);
-            }
-        }
-        for connection in self.membership.detect_slow_links(now) {
-            self.avoid_worker(connection, RestartKind::Slowness, "has a slow control link", now);
-        }
-        for (workers, error) in std::mem::take(&mut self.new_link_failures) {
-            self.restart_queries(&workers, RestartKind::Fault, &error, now);
-        }
-        if let Some(tick) = self.membership.begin_heartbeat(!self.queries.is_empty()) {
-            let heartbeat =
-                CoordinatorMessage::Heartbeat { tick, cluster_time: self.clock.convert_time(now) };
-            self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
-        }
-        self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
-        self.burst_limit.expire_exemptions(now);
+        self.is_placement_stale = true;
+        self.detect_faults(now);
+        self.send_heartbeats(now);
         for duplicate in
             self.buckets.advance_tick(self.membership.list_processes(&self.membership.list_connections()))
         {
             let message = CoordinatorMessage::RenewNodeId(duplicate.claim.node_id);
-            self.effects.push(Effect::Send(vec![duplicate.connection], message));
+            self.workload.effects.push(Effect::Send(vec![duplicate.connection], message));
         }
-        self.tick_executions(now);
-        self.detect_stragglers();
-        self.expire_unplaceable(now);
-        self.refund_outlived_crashes(now);
-        self.reuse_previous_plans(now);
-        self.expire_restarts(now);
-        self.expire_merges(now);
-        self.refresh_queued_phases();
-        self.revisit_waiting(now);
+        self.admission.advance_tick(&self.workload);
+        for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
+            self.drive_stages(execution_id, now, StageDriver::handle_tick);
+        }
+        for execution in self.workload.executions.values_mut() {
+            execution.unit.merging.expire_request(now);
+            execution.detect_stragglers(&self.placer.get_usable().connections, &mut self.workload.effects);
+        }
+        self.advance_recoveries(now);
     }
 
-    fn handle_status(
-        &mut self,
-        connection: ConnectionId,
-        tick: Option<u64>,
-        status: WorkerStatus,
-        now: Duration,
-    ) {
-        if self.membership.record_status(connection, tick, status) {
-            self.revisit_waiting(now);
+    fn send_heartbeats(&mut self, now: Duration) {
+        self.has_skipped_heartbeat = self.workload.queries.is_empty() && !self.has_skipped_heartbeat;
+        if self.has_skipped_heartbeat {
+            return;
+        }
+        let runs = self.workload.executions.values().filter_map(|execution| execution.run.as_ref());
+        let work_duration =
+            runs.map(|run| run.compute_work_at_risk(Duration::ZERO, now)).max().unwrap_or_default();
+        let heartbeat = CoordinatorMessage::Heartbeat {
+            cluster_time: self.clock.convert_time(now),
+            silence_timeout: self.health.delays.compute_silence_timeout(work_duration),
+        };
+        self.workload.effects.push(Effect::Send(self.membership.begin_heartbeat(), heartbeat));
+    }
+
+    /// Handles a grant, or a recall. A recall that crosses the execution's start is ignored.
+    fn set_granted(&mut self, execution_id: ExecutionId, from: ConnectionId, value: bool) {
+        let found = self.workload.find_partition(execution_id, from);
+        let Some((execution, partition)) = found.filter(|(execution, _)| execution.run.is_none()) else {
+            return;
+        };
+        execution.set_granted(partition, value);
+        self.workload.has_changed |= execution.is_ready();
+        if !value {
+            self.workload.effects.push(Effect::Send(vec![from], CoordinatorMessage::Yield(execution_id)));
         }
     }
 
-    /// Moves queries away from a worker for which a fault has just been recorded. The caller then calls
-    /// [`Self::revisit_waiting`].
-    fn avoid_worker(&mut self, connection: ConnectionId, kind: RestartKind, symptom: &str, now: Duration) {
-        let error = error!(
-            ConnectionFailure,
-            "worker {} {symptom}",
-            self.membership.get_peer(connection).exchange_address
-        );
-        self.restart_queries(&[connection], kind, &error, now);
-    }
-
-    /// Returns the query of an execution that is requesting or running.
-    fn find_live_query(&mut self, execution_id: ExecutionId) -> Option<(QueryId, &mut Query)> {
-        let query_id = *self.query_ids.get(&execution_id)?;
-        let query = self.queries.get_mut(&query_id).expect("a query releases its execution when it ends");
-        query.get_live_placement().is_some().then_some((query_id, query))
-    }
-
-    /// Like [`Self::find_live_query`], and also returns the partition that `connection` has.
-    fn find_partition(
+    fn handle_event(
         &mut self,
         execution_id: ExecutionId,
-        connection: ConnectionId,
-    ) -> Option<(QueryId, &mut Query, u32)> {
-        let (query_id, query) = self.find_live_query(execution_id)?;
-        let partition = *query.placement.as_ref()?.partitions.get(&connection)?;
-        Some((query_id, query, partition))
+        from: ConnectionId,
+        event: StageEvent,
+        now: Duration,
+    ) {
+        let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        match event {
+            StageEvent::Failed { error, stage } => {
+                self.handle_failure(execution_id, Some(from), stage, error, now)
+            }
+            event => self.drive_stages(execution_id, now, |driver| driver.handle_event(partition, event)),
+        }
     }
 
-    /// Returns the matching queries, most urgent first.
-    fn find_queries(&self, predicate: impl Fn(&Query) -> bool) -> Vec<QueryId> {
-        let mut matches: Vec<_> = self.queries.iter().filter(|(_, query)| predicate(query)).collect();
-        matches.sort_by_key(|(_, query)| {
-            (query.get_priority().is_none(), query.get_priority(), query.submitted_at)
-        });
-        matches.into_iter().map(|(query_id, _)| *query_id).collect()
+    fn handle_metrics(
+        &mut self,
+        execution_id: ExecutionId,
+        from: ConnectionId,
+        metrics: ExecutionMetrics,
+        now: Duration,
+    ) {
+        let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        let Some(run) = &mut execution.run else { return };
+        run.record_metrics(partition, metrics, now);
+        if execution.unit.priority_state.demote_on_overrun(run.cpu_time).is_some() {
+            let update = execution.build_priority_update();
+            self.workload.effects.push(update);
+        }
     }
 
-    /// The members of a group go on alone. The caller then calls [`Self::dispatch_queued`].
+    /// Applies `update` to the execution's stages, unless it is not running.
+    fn drive_stages(
+        &mut self,
+        execution_id: ExecutionId,
+        now: Duration,
+        update: impl FnOnce(&mut StageDriver),
+    ) {
+        let Some(execution) = self.workload.executions.get_mut(&execution_id) else { return };
+        let Some(driver) = execution.run.as_mut().map(|run| &mut run.driver) else { return };
+        driver.set_time(now);
+        let was_reading = driver.is_reading();
+        update(driver);
+        self.workload.has_changed |= was_reading && !driver.is_reading();
+        let completions = Vec::from_iter(std::iter::from_fn(|| {
+            let (member_index, parts) = driver.take_complete_member()?;
+            let query_id =
+                execution.unit.members[member_index].expect("a member that has left does not complete");
+            Some(Completion {
+                attempt_id: AttemptId { query_id, attempt: self.workload.queries[&query_id].start_count },
+                parts,
+                plan: execution.unit.plan.decoded.clone(),
+                member_index,
+                node_metrics: driver.list_node_metrics(),
+            })
+        }));
+        if completions.is_empty() {
+            execution.apply_stage_actions(&mut self.workload.effects);
+        }
+        for completion in completions {
+            self.end_query(completion.attempt_id.query_id, Ok(completion), now);
+        }
+    }
+
+    /// Does nothing if the query has ended.
     fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
-        let Some(query) = self.queries.get(&query_id) else { return };
-        if query.is_group() {
-            return self.separate_members(self.list_members(query_id), now);
+        let Some(query) = self.workload.queries.get(&query_id) else { return };
+        if outcome.as_ref().is_ok_and(|completion| completion.plan.stages.iter().any(|stage| stage.width > 1))
+        {
+            self.health.record_link_success();
         }
-        self.withdraw_storage_faults(query_id, outcome.as_ref().err());
-        self.report_attempt_end(query_id);
-        self.leave_group(query_id);
-        let mut statistics = self.queries[&query_id].build_statistics(now);
-        if outcome.is_ok() {
-            statistics.progress = 1.0;
-            self.burst_limit.record_completion(&self.queries[&query_id], now);
+        if query.get_history().has_fault() {
+            let is_confirmed = outcome.is_ok() && !query.get_history().is_storage_at_fault();
+            self.is_placement_stale |= self.health.faults.resolve_reports(query_id, is_confirmed);
         }
-        self.remove_query(query_id, outcome, statistics);
-    }
-
-    fn remove_query(&mut self, query_id: QueryId, outcome: Result<Completion>, statistics: QueryStatistics) {
-        let mut query = self.queries.remove(&query_id).expect("an ending query exists");
-        self.release_slots(query.placement.take());
-        if query.priority_state.is_some() && !query.is_group() {
-            self.queue.remove(&query.submission.user_name, query_id);
-        }
-        self.effects.push(Effect::Direct(query_id, Directive::End(outcome, statistics)));
+        self.admission.remove_query(query_id, query);
+        self.workload.end_query(query_id, outcome, now);
     }
 }

@@ -12,7 +12,7 @@ use plimsoll_protocol::plan::QueryPlan;
 
 use super::Submission;
 
-pub const SHORT_DURATION: Duration = Duration::from_millis(40);
+const SHORT_DURATION: Duration = Duration::from_millis(40);
 const MEDIUM_DURATION: Duration = Duration::from_secs(1);
 /// A medium query becomes long once it has used this much.
 const MAX_MEDIUM_DURATION: Duration = Duration::from_secs(2);
@@ -36,14 +36,13 @@ const IDLE_TIME_FACTOR: u32 = 4;
 const MEDIUM_CHARGE_FACTOR: u32 = 16;
 const UNCHARGED_DURATION: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct PriorityState {
     pub class: QueryClass,
-    /// Whether the first class was [`QueryClass::Short`].
-    pub is_estimated_short: bool,
     /// The cluster time from which the deadline counts. It is set when the query leaves the queue.
     pub origin: Option<Duration>,
     max_deadline: u64,
-    user_priority: UserPriority,
+    pub user_priority: UserPriority,
     pub thread_count: u32,
     pub duration: Duration,
     /// The duration at which the query is ranked again.
@@ -62,7 +61,7 @@ impl PriorityState {
         let min_priority = if is_interactive { UserPriority::Normal } else { UserPriority::High };
         if duration < SHORT_DURATION {
             let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_OVERRUN_CPU_TIME / thread_count);
-            Self { class: QueryClass::Short, is_estimated_short: true, duration_limit, ..long_state }
+            Self { class: QueryClass::Short, duration_limit, ..long_state }
         } else if duration < MEDIUM_DURATION && user_priority >= min_priority {
             Self { class: QueryClass::Medium, duration_limit: MAX_MEDIUM_DURATION, ..long_state }
         } else {
@@ -76,7 +75,6 @@ impl PriorityState {
         let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_LONG_OVERRUN_DURATION);
         Self {
             class: QueryClass::Long,
-            is_estimated_short: false,
             origin: None,
             max_deadline: u64::MAX,
             user_priority,

@@ -2,7 +2,8 @@
 //!
 //! Users take turns within each class. A query's age counts from its submission, or from its user's last turn if
 //! that is later, and the next query is the one whose age most exceeds its *delay*. So every wait is bounded, and
-//! a burst delays only its own user.
+//! a burst delays only its own user. If that user may start only one more query, a short one on columns that none of the running
+//! ones reads goes first, so the burst does not delay that user's other work either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -30,6 +31,8 @@ struct Entry {
     rank: Duration,
     delay: Duration,
     query_id: QueryId,
+    /// A hash of the columns that the query reads.
+    fingerprint: u64,
 }
 
 #[derive(Default)]
@@ -38,22 +41,27 @@ struct ClassQueue {
     last_turn_time: Duration,
 }
 
-impl ClassQueue {
-    /// Returns the first eligible entry, and the time from which its age counts.
-    fn find_first(&self, is_eligible: impl Fn(QueryId) -> bool) -> Option<(Entry, Duration)> {
-        let entry = self.entries.iter().find(|entry| is_eligible(entry.query_id))?;
-        Some((*entry, self.last_turn_time.max(entry.rank - entry.delay)))
-    }
-}
-
 #[derive(Default)]
 struct User {
     queues: [ClassQueue; QueryClass::ALL.len()],
-    /// The queries that have left the queue and have not ended.
-    running_count: usize,
+    /// The fingerprint of each query that has left the queue and has not ended.
+    running: BTreeMap<QueryId, u64>,
 }
 
 impl User {
+    /// Returns the next entry of `class`, and the time from which its age counts.
+    fn find_next(&self, class: QueryClass, max_running_count: usize) -> Option<(Entry, Duration)> {
+        let ClassQueue { entries, last_turn_time } = &self.queues[class as usize];
+        let mut entry = entries.first().filter(|_| self.running.len() < max_running_count)?;
+        if class == QueryClass::Short && self.running.len() + 1 == max_running_count {
+            entry = entries
+                .iter()
+                .find(|other| self.running.values().all(|running| *running != other.fingerprint))
+                .unwrap_or(entry);
+        }
+        Some((*entry, (entry.rank - entry.delay).max(*last_turn_time)))
+    }
+
     fn count_waiting(&self) -> usize {
         self.queues.iter().map(|queue| queue.entries.len()).sum()
     }
@@ -76,7 +84,7 @@ impl FairQueue {
     /// Returns the limit on running queries if `user_name` has reached it.
     pub fn find_reached_limit(&self, user_name: &str) -> Option<usize> {
         let limit = self.limits.max_running_queries_per_user.get();
-        self.users.get(user_name).filter(|user| user.running_count >= limit).map(|_| limit)
+        self.users.get(user_name).filter(|user| user.running.len() >= limit).map(|_| limit)
     }
 
     pub fn push(
@@ -86,6 +94,7 @@ impl FairQueue {
         submitted_at: Duration,
         delay: Duration,
         query_id: QueryId,
+        fingerprint: u64,
     ) -> Result<()> {
         let limit = self.limits.max_queued_queries.get();
         if self.get_length() >= limit {
@@ -99,38 +108,41 @@ impl FairQueue {
                 "the admission queue of user \"{user_name}\" is full (max-queued-queries-per-user = {limit})"
             );
         }
-        user.queues[class as usize].entries.insert(Entry { rank: submitted_at + delay, delay, query_id });
+        user.queues[class as usize].entries.insert(Entry {
+            rank: submitted_at + delay,
+            delay,
+            query_id,
+            fingerprint,
+        });
         Ok(())
     }
 
-    /// Takes the next eligible query of `class` if `is_due` accepts its deadline, and returns it with the time from which its
+    /// Takes the next query of `class` whose user and deadline `is_due` accepts, and returns it with the time from which its
     /// age counts. It counts as running until [`Self::remove`].
     pub fn pop(
         &mut self,
         class: QueryClass,
         now: Duration,
-        is_eligible: impl Fn(QueryId) -> bool,
-        is_due: impl FnOnce(Duration) -> bool,
+        is_due: impl Fn(&str, Duration) -> bool,
     ) -> Option<(QueryId, Duration)> {
         let limit = self.limits.max_running_queries_per_user.get();
-        let users = self.users.values_mut().filter(|user| user.running_count < limit);
-        let candidates =
-            users.filter_map(|user| Some((user.queues[class as usize].find_first(&is_eligible)?, user)));
-        let ((entry, origin), user) = candidates.min_by_key(|((entry, origin), _)| *origin + entry.delay)?;
-        is_due(origin + entry.delay).then(|| {
-            let queue = &mut user.queues[class as usize];
-            queue.entries.remove(&entry);
-            queue.last_turn_time = now;
-            user.running_count += 1;
-            (entry.query_id, origin)
-        })
+        let candidates = self.users.iter_mut().filter_map(|(user_name, user)| {
+            let (entry, origin) = user.find_next(class, limit)?;
+            is_due(user_name, origin + entry.delay).then_some((entry, origin, user))
+        });
+        let (entry, origin, user) = candidates.min_by_key(|(entry, origin, _)| *origin + entry.delay)?;
+        let queue = &mut user.queues[class as usize];
+        queue.entries.remove(&entry);
+        queue.last_turn_time = now;
+        user.running.insert(entry.query_id, entry.fingerprint);
+        Some((entry.query_id, origin))
     }
 
     /// Returns the long queries that could leave the queue together, with users taking turns.
     pub fn list_takeable(&self, is_eligible: impl Fn(QueryId) -> bool) -> Vec<QueryId> {
         let mut takeable = Vec::new();
         for user in self.users.values() {
-            let free_count = self.limits.max_running_queries_per_user.get() - user.running_count;
+            let free_count = self.limits.max_running_queries_per_user.get() - user.running.len();
             let entries = user.queues[QueryClass::Long as usize].entries.iter();
             let entries = entries.filter(|entry| is_eligible(entry.query_id)).take(free_count);
             takeable.extend(entries.enumerate());
@@ -145,9 +157,13 @@ impl FairQueue {
         if is_allowed {
             let user = self.users.get_mut(user_name).expect("a pushed query has a user");
             let queue = &mut user.queues[QueryClass::Long as usize];
-            queue.entries.retain(|entry| entry.query_id != id);
             queue.last_turn_time = now;
-            user.running_count += 1;
+            user.running.extend(
+                queue
+                    .entries
+                    .extract_if(.., |entry| entry.query_id == id)
+                    .map(|entry| (id, entry.fingerprint)),
+            );
         }
         is_allowed
     }
@@ -155,10 +171,10 @@ impl FairQueue {
     /// Forgets a query that was pushed, whether or not it has been popped.
     pub fn remove(&mut self, user_name: &str, id: QueryId) {
         let user = self.users.get_mut(user_name).expect("a pushed query has a user");
-        let waiting_count = user.count_waiting();
-        user.queues.iter_mut().for_each(|queue| queue.entries.retain(|entry| entry.query_id != id));
-        user.running_count -= usize::from(user.count_waiting() == waiting_count);
-        if user.running_count == 0 && user.count_waiting() == 0 {
+        if user.running.remove(&id).is_none() {
+            user.queues.iter_mut().for_each(|queue| queue.entries.retain(|entry| entry.query_id != id));
+        }
+        if user.running.is_empty() && user.count_waiting() == 0 {
             self.users.remove(user_name);
         }
     }

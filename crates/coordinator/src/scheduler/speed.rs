@@ -5,8 +5,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
-use plimsoll_protocol::speed::{RESOURCE_NAMES, Speeds};
+use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
+
+use super::retry::MAX_DETECTION_DURATION;
 
 /// Smaller differences are noise, or are evened out by the splits that workers pull.
 const SLOW_RATIO: f64 = 0.6;
@@ -23,31 +26,60 @@ const NOMINAL_RATES: Rates = [0.0, (16 << 20) as f64, 0.0];
 /// By resource. 0 stands for an unknown rate.
 pub type Rates = [f64; RESOURCE_NAMES.len()];
 
+/// A resource of one worker that is far slower than the median.
+#[derive(Clone, Copy)]
+pub struct Outlier {
+    pub resource_index: usize,
+    ratio: f64,
+    /// The time of the first slow sample since the worker was last fast.
+    pub started_at: Duration,
+}
+
+impl Outlier {
+    /// Returns how long the slowness must last before an execution gives up `work_duration` to avoid it. The milder
+    /// it is, the longer that takes, so that passing noise restarts nothing.
+    pub fn compute_timeout(self, work_duration: Duration) -> Duration {
+        let timeout = work_duration.max(MAX_DETECTION_DURATION.mul_f64(self.ratio / OUTLIER_RATIO));
+        // A slow spill disk is a fault, and has its deadline.
+        if self.resource_index == SPILL_DISK_INDEX { timeout.min(MAX_DETECTION_DURATION) } else { timeout }
+    }
+}
+
 pub struct SpeedMonitor {
     pub weight: Weight,
     /// By resource, the last rate and its time.
     rates: [Option<(f64, Duration)>; RESOURCE_NAMES.len()],
-    /// For each sample, the lowest ratio of a saturated resource to its median, and that resource.
-    samples: VecDeque<(f64, &'static str)>,
+    /// For each sample, the lowest ratio of a saturated resource to its median, and that resource's index.
+    samples: VecDeque<(f64, usize)>,
+    slowness_start_time: Option<Duration>,
 }
 
 impl Default for SpeedMonitor {
     fn default() -> Self {
-        Self { weight: FULL_WEIGHT, rates: Default::default(), samples: VecDeque::new() }
+        Self {
+            weight: FULL_WEIGHT,
+            rates: Default::default(),
+            samples: VecDeque::new(),
+            slowness_start_time: None,
+        }
     }
 }
 
 impl SpeedMonitor {
-    /// Updates the weight. If the worker has become an outlier, returns the name of its slow resource.
-    pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<&'static str> {
-        let (mut sample, mut lowest_ratio) = ((1.0, ""), 1.0f64);
+    /// Updates the weight. While the worker is an outlier, every few samples return that.
+    pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<Outlier> {
+        // A worker that was idle, for example while it was excluded, may have been fast meanwhile.
+        if self.rates.iter().flatten().all(|(_, time)| now > *time + LEASE_DURATION) {
+            self.slowness_start_time = None;
+        }
+        let (mut sample, mut lowest_ratio) = ((1.0, 0), 1.0f64);
         for (index, speed) in speeds.into_iter().enumerate() {
             let Some(speed) = speed else { continue };
             self.rates[index] = Some((speed.rate, now));
             let ratio = speed.rate / medians[index];
             lowest_ratio = lowest_ratio.min(ratio);
             if speed.is_saturated && ratio < sample.0 {
-                sample = (ratio, RESOURCE_NAMES[index]);
+                sample = (ratio, index);
             }
         }
         self.samples.push_front(sample);
@@ -55,12 +87,21 @@ impl SpeedMonitor {
         let mut slow_samples =
             Vec::from_iter(self.samples.iter().copied().filter(|(ratio, _)| *ratio < SLOW_RATIO));
         slow_samples.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        if sample.0 < SLOW_RATIO {
+            self.slowness_start_time.get_or_insert(now);
+        } else if self.samples.len() - slow_samples.len() >= SLOW_SAMPLE_COUNT {
+            self.slowness_start_time = None;
+        }
         let convert_ratio = |ratio: f64| ((ratio * f64::from(FULL_WEIGHT)) as Weight).max(1);
         match slow_samples.get(SLOW_SAMPLE_COUNT - 1) {
-            Some(&(ratio, resource)) if ratio < OUTLIER_RATIO => {
+            Some(&(ratio, resource_index)) if ratio < OUTLIER_RATIO => {
                 self.samples.clear();
                 self.weight = 1;
-                return Some(resource);
+                return self.slowness_start_time.map(|started_at| Outlier {
+                    resource_index,
+                    ratio,
+                    started_at,
+                });
             }
             Some(&(ratio, _)) => self.weight = convert_ratio(ratio),
             None if lowest_ratio >= SLOW_RATIO => self.weight = (self.weight * 2).min(FULL_WEIGHT),

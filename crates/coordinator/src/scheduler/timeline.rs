@@ -4,12 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use plimsoll_protocol::execution::{Peer, QueryId, Traffic};
+use plimsoll_protocol::execution::{Peer, Traffic};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_store::{SpanKind, StageSpan};
-
-use super::query::Phase;
-use super::{Effect, Scheduler};
 
 #[derive(Debug)]
 pub enum TimelineEvent {
@@ -17,64 +14,12 @@ pub enum TimelineEvent {
     AttemptEnded(Vec<StageSpan>),
 }
 
-impl Scheduler {
-    /// Returns the started stages of a running query, with times since the start of its execution.
-    pub fn list_stages(&self, query_id: QueryId) -> Option<Vec<StageSpan>> {
-        let (unit, member_index) = self.find_unit(self.queries.get(&query_id)?);
-        let Phase::Running(execution) = &unit.phase else { return None };
-        let stages = execution.driver.recorder.stages.iter();
-        let own = stages.filter(|(stage, _)| execution.driver.get_members(**stage) >> member_index & 1 == 1);
-        Some(own.map(|(_, span)| span.clone()).collect())
-    }
-
-    pub(super) fn set_phase(&mut self, query_id: QueryId, phase: Phase) {
-        self.report_attempt_end(query_id);
-        self.leave_group(query_id);
-        self.record_phase(query_id, phase);
-    }
-
-    /// Like [`Self::set_phase`], for a query that is not running, and stays in its group if it has one.
-    pub(super) fn record_phase(&mut self, query_id: QueryId, phase: Phase) {
-        self.queries.get_mut(&query_id).expect("a query with a phase exists").phase = phase;
-        let query = &self.queries[&query_id];
-        let (kind, reason) = match query.phase {
-            Phase::Planning { .. } => (SpanKind::Planning, None),
-            Phase::Running(_) | Phase::Grouped { is_running: true, .. } => {
-                (SpanKind::Attempt, query.statistics.retry_reason.clone())
-            }
-            _ => (SpanKind::Queueing, self.describe_wait(query)),
-        };
-        self.effects.push(Effect::Record(query_id, TimelineEvent::SpanBegan { kind, reason }));
-    }
-
-    /// Does nothing unless the query is running.
-    pub(super) fn report_attempt_end(&mut self, query_id: QueryId) {
-        let event = self.list_stages(query_id).map(TimelineEvent::AttemptEnded);
-        self.effects.extend(event.map(|event| Effect::Record(query_id, event)));
-    }
-
-    /// Sets the phase of a query that is in the queue, unless its reason for waiting is unchanged.
-    pub(super) fn set_queued_phase(&mut self, query_id: QueryId) {
-        let query = &self.queries[&query_id];
-        let is_limited = self.queue.find_reached_limit(&query.submission.user_name).is_some();
-        if !matches!(query.phase, Phase::Queued { is_at_user_limit } if is_at_user_limit == is_limited) {
-            self.set_phase(query_id, Phase::Queued { is_at_user_limit: is_limited });
-        }
-    }
-
-    pub(super) fn refresh_queued_phases(&mut self) {
-        for query_id in self.find_queries(|query| matches!(query.phase, Phase::Queued { .. })) {
-            self.set_queued_phase(query_id);
-        }
-    }
-}
-
 /// The stages that one execution has started.
 pub struct StageRecorder {
     started_at: Duration,
     /// By partition.
     addresses: Vec<SocketAddr>,
-    stages: BTreeMap<StageId, StageSpan>,
+    pub stages: BTreeMap<StageId, StageSpan>,
 }
 
 impl StageRecorder {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Scheduler};
+use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Scheduler, UnitId};
 use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
@@ -51,9 +51,9 @@ pub struct Coordinator {
     store: Store,
     /// The queries without a response.
     pub live: BTreeSet<QueryId>,
-    directives: VecDeque<(QueryId, Directive)>,
+    directives: VecDeque<(UnitId, Directive)>,
     /// By query or group, and then by scan.
-    splits: BTreeMap<QueryId, Vec<Vec<Split>>>,
+    splits: BTreeMap<UnitId, Vec<Vec<Split>>>,
     listings: BTreeMap<(ExecutionId, ScanId), VecDeque<Split>>,
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
@@ -122,9 +122,11 @@ impl Coordinator {
 
     pub fn advance(&mut self, environment: &mut Environment, records: &mut Records) {
         let now = self.read_clock(environment.now);
+        self.apply_effects(environment, records);
         if now >= self.next_tick_time {
             self.next_tick_time = now + TICK_INTERVAL;
             self.scheduler.handle_tick(now);
+            self.apply_effects(environment, records);
         }
         for id in environment.accepted[self.index].clone() {
             while let Some(received) = environment.receive_upstream(id) {
@@ -133,16 +135,17 @@ impl Coordinator {
                     Upstream::Message(message) => self.scheduler.handle_message(id, message, now),
                     Upstream::Close => self.scheduler.remove_worker(id, "closed", now),
                 }
+                self.apply_effects(environment, records);
             }
         }
-        for (query_id, directive) in std::mem::take(&mut self.directives) {
+        for (unit_id, directive) in std::mem::take(&mut self.directives) {
             let is_delayed = self.is_planning_delayed
-                && !self.undelayed_query_ids.contains(&query_id)
-                && matches!(directive, Directive::Plan(_));
+                && matches!((unit_id, &directive), (UnitId::Query(id), Directive::Plan { .. }) if !self.undelayed_query_ids.contains(&id));
             match environment.random.random_bool(0.5) && !is_delayed {
-                true => self.follow_directive(query_id, directive, environment, records),
-                false => self.directives.push_back((query_id, directive)),
+                true => self.follow_directive(unit_id, directive, environment, records),
+                false => self.directives.push_back((unit_id, directive)),
             }
+            self.apply_effects(environment, records);
         }
         for (query_id, mut commit) in std::mem::take(&mut self.commits) {
             let Some(outcome) = commit.as_mut().now_or_never() else {
@@ -153,11 +156,10 @@ impl Coordinator {
             let manifest = outcome.and_then(|outcome| outcome.ok_or_else(|| error!(Cancelled, "tombstone")));
             self.respond(query_id, manifest.map(drop), records);
         }
-        self.apply_effects(environment, records);
     }
 
     fn apply_effects(&mut self, environment: &mut Environment, records: &mut Records) {
-        for effect in self.scheduler.take_effects() {
+        for effect in self.scheduler.take_effects(self.read_clock(environment.now)) {
             match effect {
                 Effect::Send(ids, message) => {
                     if let CoordinatorMessage::Start(start) = &message {
@@ -179,9 +181,8 @@ impl Coordinator {
                     environment.get_connection(id).downstream.push_back(None);
                     environment.accepted[self.index].retain(|accepted| *accepted != id);
                 }
-                Effect::Direct(query_id, Directive::End(outcome, statistics)) => {
-                    // A group has no record.
-                    let Some(record) = records.get_mut(&query_id) else { continue };
+                Effect::Direct(UnitId::Query(query_id), Directive::End(outcome, statistics)) => {
+                    let record = records.get_mut(&query_id).unwrap();
                     assert_eq!(record.ended_at.replace(environment.now), None, "a query ended twice");
                     record.statistics = statistics;
                     match outcome {
@@ -189,24 +190,25 @@ impl Coordinator {
                         Err(error) => self.respond(query_id, Err(error), records),
                     }
                 }
-                Effect::Direct(query_id, directive) => self.directives.push_back((query_id, directive)),
-                Effect::Record(..) => {}
+                Effect::Direct(_, Directive::Dissolve) | Effect::Record(..) => {}
+                Effect::Direct(unit_id, directive) => self.directives.push_back((unit_id, directive)),
             }
         }
     }
 
     fn follow_directive(
         &mut self,
-        query_id: QueryId,
+        unit_id: UnitId,
         directive: Directive,
         environment: &mut Environment,
         records: &Records,
     ) {
         let now = self.read_clock(environment.now);
         match directive {
-            Directive::Plan(shape) => {
+            Directive::Plan { shape, .. } => {
+                let UnitId::Query(query_id) = unit_id else { panic!("a group is planned again") };
                 let statement = records[&query_id].statement;
-                let plan = self.plan_statements(query_id, &[statement], shape.worker_count);
+                let plan = self.plan_statements(unit_id, &[statement], shape.worker_count);
                 self.scheduler.submit_plan(
                     query_id,
                     shape,
@@ -227,15 +229,20 @@ impl Coordinator {
                 }
                 let members = unit_indexes.iter().flat_map(|&index| &request.units[index].1);
                 let statements = Vec::from_iter(members.map(|member| records[member].statement));
-                let plan = (unit_indexes.len() > 1)
-                    .then(|| self.plan_statements(request.group_id, &statements, request.shape.worker_count));
+                let plan = (unit_indexes.len() > 1).then(|| {
+                    self.plan_statements(
+                        UnitId::Group(request.group_id),
+                        &statements,
+                        request.shape.worker_count,
+                    )
+                });
                 self.scheduler.submit_merge(&request, MergeChoice { unit_indexes, plan }, now);
             }
             Directive::ListSplits(execution_id, scan, _) => {
                 let splits = self
                     .listings
                     .entry((execution_id, scan))
-                    .or_insert_with(|| self.splits[&query_id][scan].clone().into());
+                    .or_insert_with(|| self.splits[&unit_id][scan].clone().into());
                 let batch =
                     splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
                 self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
@@ -243,13 +250,13 @@ impl Coordinator {
             Directive::StartSplitTimer(execution_id, scan) => {
                 self.scheduler.handle_split_timer(execution_id, scan, now)
             }
-            Directive::End(..) => unreachable!("an end is handled at once"),
+            Directive::End(..) | Directive::Dissolve => unreachable!("an end is handled at once"),
         }
     }
 
     fn plan_statements(
         &mut self,
-        unit_id: QueryId,
+        unit_id: UnitId,
         statements: &[Statement],
         worker_count: u32,
     ) -> Arc<QueryPlan> {

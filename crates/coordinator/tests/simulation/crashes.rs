@@ -8,7 +8,7 @@ use plimsoll_protocol::execution::QueryId;
 use crate::environment::Fault;
 use crate::plans::Statement;
 use crate::recovery::{build_long_statement, delay_planning};
-use crate::scenarios::{check_all_succeeded, get_error_message, start_world, submit_queries};
+use crate::scenarios::{HOUR, check_all_succeeded, get_error_message, start_world, submit_queries};
 use crate::world::{World, parse_limits};
 
 /// Crashes a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
@@ -18,7 +18,7 @@ fn crash_until_failed(
     query_id: QueryId,
     is_due: impl Fn(Duration, Duration) -> bool,
 ) -> usize {
-    let mut crashed_attempt_count = 0;
+    let (mut crashed_attempt_count, mut crash_count) = (0, 0);
     while world.records[&query_id].response.is_none() {
         let starts = &world.records[&query_id].starts;
         if let Some((start_time, workers)) = starts.last().filter(|_| starts.len() > crashed_attempt_count) {
@@ -27,7 +27,7 @@ fn crash_until_failed(
             let cpu_time =
                 Duration::from_micros(own.map(|execution| execution.metrics.cpu_microseconds).sum());
             if is_due(world.environment.now - *start_time, cpu_time) {
-                crashed_attempt_count = starts.len();
+                (crashed_attempt_count, crash_count) = (starts.len(), crash_count + 1);
                 world.inject_fault(Fault::CrashWorker(workers[0]), Duration::from_secs(1));
             }
         }
@@ -36,7 +36,7 @@ fn crash_until_failed(
     world.run_for(Duration::from_secs(1));
     let record = world.records.remove(&query_id).unwrap();
     assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("times and is not retried"));
-    crashed_attempt_count
+    crash_count
 }
 
 #[test]
@@ -152,4 +152,75 @@ fn a_suspect_that_uses_one_thread_is_cleared_as_soon_as_any_other() {
         world.run_for(Duration::from_secs(30));
         assert_eq!(world.records[&query_id].response, Some(Ok(())), "seed {seed}");
     }
+}
+
+#[test]
+fn a_query_fails_at_its_fourth_crash_beside_queries_that_keep_arriving() {
+    for (coordinator_count, worker_count) in [(1, 1), (1, 8), (2, 1), (2, 8)] {
+        let mut world = start_world(coordinator_count, worker_count);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+        for attempt_count in 1..=4 {
+            while world.records[&query_id].starts.len() < attempt_count {
+                world.step();
+            }
+            world.submit_query(coordinator_count - 1, "bob", build_long_statement(20));
+            world.run_for(Duration::from_secs(1));
+            let worker = world.records[&query_id].starts[attempt_count - 1].1[0];
+            world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+        }
+        world.check_final_state();
+        let record = world.records.remove(&query_id).unwrap();
+        assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
+fn a_query_that_crashes_all_its_workers_at_once_fails_at_its_fourth_attempt() {
+    let mut world = start_world(1, 8);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+    while world.records[&query_id].response.is_none() {
+        for worker in 0..8 {
+            if world.workers[worker].as_ref().is_some_and(|worker| !worker.executions.is_empty()) {
+                world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+            }
+        }
+        world.step();
+    }
+    let record = &world.records[&query_id];
+    assert!(get_error_message(record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
+    assert_eq!(record.starts.len(), 4);
+}
+
+#[test]
+fn crashes_of_each_worker_in_turn_fail_no_query() {
+    for worker_count in [4, 8, 12] {
+        let mut world = start_world(1, worker_count);
+        // Each worker then crashes in the order in which it has started.
+        for worker in 0..worker_count {
+            world.inject_fault(Fault::DrainWorker(worker), Duration::from_secs(1));
+            world.run_for(Duration::from_secs(2));
+        }
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(60))[0];
+        for worker in 0..worker_count {
+            world.run_for(Duration::from_secs(20));
+            world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+        }
+        world.check_final_state();
+        check_all_succeeded(&world);
+        assert!(world.records[&query_id].starts.len() >= 4);
+    }
+}
+
+#[test]
+fn a_rack_that_crashes_within_a_second_fails_no_query() {
+    let mut world = start_world(1, 60);
+    submit_queries(&mut world, 3, "ann", build_long_statement(20));
+    world.run_for(Duration::from_secs(3));
+    for worker in 20..60 {
+        world.inject_fault(Fault::CrashWorker(worker), HOUR);
+        world.run_for(Duration::from_millis(30));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Registration, WorkerMessage};
 use plimsoll_protocol::execution::{QueryId, StageCommand, WorkerId};
+use plimsoll_protocol::failure::Resource;
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -28,6 +29,10 @@ pub enum Fault {
         worker: usize,
         resource: usize,
     },
+    /// Another process leaves the worker a fifth of its CPU.
+    ShareCpu(usize),
+    /// A worker's accesses to the resource hang.
+    HangStorage(usize, Resource),
     FillDisk(usize),
     CutPeers(usize, usize),
     /// Cuts a worker off from all others. Only it notices, when it sends its rows to one of them after computing.
@@ -62,6 +67,7 @@ impl Fault {
             | Self::PauseWorker(worker)
             | Self::StallDisk(worker)
             | Self::FillDisk(worker)
+            | Self::HangStorage(worker, _)
             | Self::FailStorage { worker, .. }
             | Self::CutPeers(worker, _)
             | Self::CutSender(worker)

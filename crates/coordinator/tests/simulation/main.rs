@@ -8,6 +8,8 @@ mod coordinator;
 mod crashes;
 mod environment;
 mod executor;
+mod noise;
+mod outages;
 mod plans;
 mod recovery;
 mod scenarios;
@@ -44,6 +46,7 @@ fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
         computing_duration: Duration::ZERO,
         width: random.random_range(1..10),
         table: may_share.then_some(seed as u8 % 2),
+        resource: None,
     }
 }
 

@@ -6,6 +6,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
@@ -48,6 +49,8 @@ pub struct Statement {
     pub width: u32,
     /// Statements with an equal table also read its splits, and can share that scan.
     pub table: Option<u8>,
+    /// Every partition accesses it before it does anything else.
+    pub resource: Option<Resource>,
 }
 
 /// Returns the plan whose members are `statements`, and the splits of each of its scans.

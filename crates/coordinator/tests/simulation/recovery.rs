@@ -130,7 +130,7 @@ fn a_restart_that_cannot_start_in_time_fails() {
     world.inject_fault(Fault::CrashWorker(1), Duration::from_secs(1));
     world.check_final_state();
     let message = get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure);
-    assert!(message.ends_with("the retry has not started within 40s: planning"), "{message}");
+    assert!(message.ends_with("the retry has not started within 55s of the fault: planning"), "{message}");
 }
 
 #[test]
@@ -185,19 +185,36 @@ fn slow_workers_move_a_query_three_times_and_never_fail_it() {
 }
 
 #[test]
+fn a_long_query_finishes_during_a_rolling_restart_in_any_order() {
+    for (worker_count, stride) in [(4, 1), (24, 1), (24, 23), (24, 7), (100, 37)] {
+        let mut world = start_world(1, worker_count);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(10))[0];
+        for worker in (0..20).map(|index| index * stride % worker_count) {
+            restart_worker(&mut world, worker);
+        }
+        check_all_succeeded(&world);
+        assert!(world.records[&query_id].starts.len() > 3);
+    }
+}
+
+#[test]
 fn a_rolling_restart_of_many_workers_fails_no_query() {
-    let mut world = start_world(1, 24);
+    let mut world = start_world(1, 4);
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
-    for worker in 0..24 {
-        world.run_for(Duration::from_secs(2));
-        world.inject_fault(Fault::DrainWorker(worker), Duration::from_secs(3));
-        world.run_for(Duration::from_secs(2));
-        // Its `--drain-timeout` has passed.
-        world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+    for worker in (0..4).cycle().take(100) {
+        restart_worker(&mut world, worker);
     }
     world.check_final_state();
     check_all_succeeded(&world);
     assert!(world.records[&query_id].starts.len() > 20);
+}
+
+fn restart_worker(world: &mut World, worker: usize) {
+    world.run_for(Duration::from_secs(2));
+    world.inject_fault(Fault::DrainWorker(worker), Duration::from_secs(3));
+    world.run_for(Duration::from_secs(2));
+    // Its `--drain-timeout` has passed.
+    world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
 }
 
 #[test]
@@ -376,7 +393,7 @@ fn members_that_one_worker_denies_access_restart_before_queued_queries() {
 }
 
 #[test]
-fn stalls_are_charged_only_to_a_query_that_was_not_computing() {
+fn hung_spill_disks_are_faults_but_no_spill_errors_of_a_query() {
     let mut world = start_world(1, 4);
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
     for _ in 0..6 {
@@ -389,11 +406,11 @@ fn stalls_are_charged_only_to_a_query_that_was_not_computing() {
     check_all_succeeded(&world);
 
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
-    for _ in 0..4 {
+    for _ in 0..16 {
         (0..4).for_each(|worker| world.inject_fault(Fault::StallDisk(worker), Duration::from_secs(18)));
         world.run_for(Duration::from_secs(19));
     }
-    assert!(get_error_message(&world.records[&query_id], ErrorKind::SpillFailure).contains("failed 4 times"));
+    assert!(get_error_message(&world.records[&query_id], ErrorKind::SpillFailure).contains("16 times"));
 }
 
 #[test]

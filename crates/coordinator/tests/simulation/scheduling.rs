@@ -196,8 +196,8 @@ fn short_queries_that_wait_for_memory_do_not_keep_a_small_one_in_the_queue() {
 }
 
 #[test]
-fn a_user_has_four_short_queries_in_progress_for_each_thread() {
-    let mut world = start_world(1, 1);
+fn a_burst_of_short_queries_leaves_a_slot_for_another_user() {
+    let mut world = start_world(2, 1);
     let short = Statement { estimated_cpu_ms: 1, ..WIDE };
     let burst = submit_queries(
         &mut world,
@@ -208,7 +208,8 @@ fn a_user_has_four_short_queries_in_progress_for_each_thread() {
     world.run_for(Duration::from_millis(500));
     let other = submit_queries(&mut world, 1, "bob", short);
     world.run_for(Duration::from_secs(1));
-    assert_eq!((count_started(&world, &burst), count_started(&world, &other)), (8, 1));
+    assert!(burst.iter().all(|query_id| world.records[query_id].ended_at.is_none()));
+    assert_eq!(count_started(&world, &other), 1);
     world.check_final_state();
     check_all_succeeded(&world);
 }
@@ -222,20 +223,4 @@ fn a_users_medium_queries_do_not_hold_that_users_short_one() {
     let short = submit_queries(&mut world, 1, "high", Statement { estimated_cpu_ms: 1, ..WIDE });
     world.run_for(Duration::from_millis(500));
     assert_eq!(count_started(&world, &short), 1);
-}
-
-#[test]
-fn short_queries_are_not_held_after_one_like_them_has_proved_to_be_short() {
-    for (computing_ms, expected_count) in [(0, 30), (1000, 8)] {
-        let mut world = start_world(1, 1);
-        let short = Statement { estimated_cpu_ms: 1, ..WIDE };
-        // It outlasts a tick, at which the worker reports its CPU time.
-        let statement = Statement { computing_duration: Duration::from_millis(computing_ms), ..short };
-        submit_queries(&mut world, 1, "ann", statement);
-        world.run_until_answered();
-        world.inject_fault(Fault::StallDisk(0), Duration::from_secs(2));
-        let burst = submit_queries(&mut world, 30, "ann", short);
-        world.run_for(Duration::from_millis(900));
-        assert_eq!(count_started(&world, &burst), expected_count);
-    }
 }

@@ -21,6 +21,7 @@ pub const MAX_PEER_COUNT: u64 = 1000;
 /// How long the transport and the stall detector take to notice a fault.
 const CUT_DETECTION_DURATION: Duration = Duration::from_millis(2700);
 const STALL_DETECTION_DURATION: Duration = Duration::from_secs(10);
+const HANG_DETECTION_DURATION: Duration = Duration::from_secs(15);
 /// For a disk or a link, in bytes per second.
 const FULL_RATE: f64 = 1e9;
 const SLOWDOWN_FACTOR: u32 = 200;
@@ -28,6 +29,7 @@ const SLOWDOWN_FACTOR: u32 = 200;
 pub struct Worker {
     index: usize,
     worker_id: WorkerId,
+    started_at: Duration,
     pool_bytes: u64,
     state: ControlState,
     /// By coordinator.
@@ -48,6 +50,7 @@ impl Worker {
         Self {
             index,
             worker_id,
+            started_at: environment.now,
             pool_bytes,
             state: ControlState::new(pool_bytes),
             connections: vec![None; environment.accepted.len()],
@@ -110,14 +113,19 @@ impl Worker {
     }
 
     fn measure_status(&self, environment: &Environment) -> WorkerStatus {
+        let outages = environment.faults.keys().filter_map(|&fault| {
+            let (worker, resource, duration) = match fault {
+                Fault::StallDisk(worker) => (worker, Resource::SpillDisk, STALL_DETECTION_DURATION),
+                Fault::HangStorage(worker, resource) => (worker, resource, HANG_DETECTION_DURATION),
+                _ => return None,
+            };
+            (worker == self.index && environment.has_lasted(fault, duration)).then_some(resource)
+        });
         WorkerStatus {
             node: NodeClaim { node_id: NodeId(self.index as u64), claimed_at: 0 },
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
-            outages: Vec::from_iter(
-                environment
-                    .has_lasted(Fault::StallDisk(self.index), STALL_DETECTION_DURATION)
-                    .then_some(Resource::SpillDisk),
-            ),
+            reserved_bytes: self.executions.values().map(|execution| execution.minimum_bytes).sum(),
+            outages: outages.collect(),
             ..WorkerStatus::default()
         }
     }
@@ -130,6 +138,7 @@ impl Worker {
                 exchange_address: ([127, 0, 0, 1], self.index as u16).into(),
             },
             pid: 0,
+            uptime: environment.now - self.started_at,
             cluster_time: self.state.clock.convert_time(environment.now),
             thread_count: 2,
             memory_cap_bytes: 2 * self.pool_bytes,
@@ -180,6 +189,8 @@ impl Worker {
         let slowdowns = [0, 1, 2].map(|resource| {
             if environment.has_fault(Fault::SlowResource { worker: self.index, resource }) {
                 SLOWDOWN_FACTOR
+            } else if resource == 0 && environment.has_fault(Fault::ShareCpu(self.index)) {
+                5
             } else {
                 1
             }
@@ -208,6 +219,24 @@ impl Worker {
             let statement = environment.statements[&execution.list_members()[0]];
             execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(self.pool_bytes);
             if execution.is_suspended && execution.metrics.cpu_microseconds == 0 {
+                continue;
+            }
+            if let Some(resource) = statement.resource
+                && let Some((start_time, _)) =
+                    environment.faults.get(&Fault::HangStorage(self.index, resource))
+            {
+                let age = environment.now - *start_time;
+                // The status that lists the outage precedes the failure.
+                if age > HANG_DETECTION_DURATION + TICK_INTERVAL {
+                    let error = error!(Io, "the storage does not respond").with_failure_after(
+                        resource,
+                        Cause::Unresponsive,
+                        age,
+                    );
+                    let event =
+                        WorkerMessage::Event(*execution_id, StageEvent::Failed { error, stage: None });
+                    environment.send_upstream(execution.connection, event);
+                }
                 continue;
             }
             if execution.partition == 0

@@ -69,6 +69,7 @@ async fn run_ticks(worker: Arc<Worker>) {
         ticks.tick().await;
         let status = worker.measure_status();
         worker.update_state(|state| state.handle_tick(status));
+        worker.update_peer_timeout();
         worker.report_metrics();
         worker.report_speeds(&mut meter);
     }

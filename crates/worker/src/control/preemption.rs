@@ -1,15 +1,15 @@
-//! Chooses the running executions that must stop for another. Their queries are queued again, and are not charged.
+//! Chooses the running executions that must stop for another. Their queries are queued again.
 //!
 //! - An overdue restart preempts the executions whose minimums do not fit beside its own, the latest first. A
 //!   preempted query is no longer a restart, so it preempts no other.
+//! - A quarantined query preempts every execution that is not quarantined.
 //! - A starved execution or small request preempts *underestimated* executions: those that have overrun the priority
 //!   with which they were admitted. A preempted query is admitted again with a lower one.
 
-use plimsoll_memory::compute_scratch_capacity;
-use plimsoll_protocol::control::{Precedence, SlotRequest};
-use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass};
+use plimsoll_protocol::control::Precedence;
+use plimsoll_protocol::execution::{ExecutionId, FULL_SPILL_INDEX_SHARE, Priority, QueryClass};
 
-use super::slots::{Slot, Slots};
+use super::slots::{Slot, Slots, include_scratch};
 use crate::scheduler::MAX_SHORT_CPU_TIME;
 
 /// The consecutive ticks for which a slot must be starved before it preempts.
@@ -33,29 +33,30 @@ impl Slots {
         self.list_slots().filter(|slot| slot.is_running() && !slot.is_preempted)
     }
 
-    /// Returns the executions that do not fit beside the overdue restarts.
+    /// Returns the executions that do not fit beside the overdue restarts and the quarantined queries.
     pub(super) fn list_displaced(&self) -> Vec<ExecutionId> {
-        // An isolated request may be waiting for another suspect, and not for memory.
-        let mut overdue =
-            Vec::from_iter(self.list_slots().filter(|slot| {
-                slot.get_precedence() == Precedence::OverdueRestart && !slot.request.is_isolated
-            }));
-        if overdue.is_empty() {
+        let mut overdue = Vec::from_iter(
+            self.list_slots().filter(|slot| slot.get_precedence() == Precedence::OverdueRestart),
+        );
+        let has_quarantine = self.list_slots().any(Slot::is_quarantined);
+        if overdue.is_empty() && !has_quarantine {
             return Vec::new();
         }
         overdue.sort_by_key(|slot| slot.get_rank());
-        let (mut capacity, limit_bytes) = (self.capacity, self.get_limit_bytes());
-        let scratch_only_bytes =
-            (compute_scratch_capacity(self.pool_bytes as usize) as u64).saturating_sub(limit_bytes);
-        for Slot { request, .. } in overdue {
-            let bytes = request.minimum_bytes + request.scratch_bytes.saturating_sub(scratch_only_bytes);
-            if !capacity.try_take(&SlotRequest { minimum_bytes: bytes.min(limit_bytes), ..*request }) {
-                break;
-            }
-        }
+        let mut capacity = self.capacity;
+        let fitting = overdue
+            .iter()
+            .take_while(|slot| capacity.try_take(&include_scratch(&slot.request, self.pool_bytes)));
+        let needed_share = fitting.map(|slot| slot.request.spill_index_share).max().unwrap_or(0);
+        let mut index_share = needed_share;
         let mut running = Vec::from_iter(self.iterate_preemptible());
         running.sort_by_key(|slot| (slot.request.precedence == Precedence::Normal, slot.start_index));
-        running.retain(|slot| !capacity.try_take(&slot.request));
+        running.retain(|slot| {
+            index_share += slot.get_spill_index_share();
+            let fills_index =
+                needed_share.min(slot.get_spill_index_share()) > 0 && index_share > FULL_SPILL_INDEX_SHARE;
+            fills_index || has_quarantine && !slot.is_quarantined() || !capacity.try_take(&slot.request)
+        });
         running.into_iter().map(|slot| slot.request.execution_id).collect()
     }
 

@@ -6,8 +6,9 @@
 //! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
-//! A request with scratch also waits until that fits beside the other minimums. It claims nothing meanwhile, so it
-//! delays no other request. Nor does one that waits for its share of the spill index, apart from later ones that do too.
+//! A request with scratch also waits until that fits beside the other minimums. It claims nothing meanwhile, so
+//! later requests pass it, as they pass one that waits for its share of the spill index. Once it has waited for a lease and only
+//! those are in its way, it is *promoted*: it counts as an overdue restart, and keeps its room until it ends.
 //!
 //! A restart goes first and needs only the former, since it must start within a fixed time. Once it is overdue, it
 //! [preempts](super::preemption) running executions.
@@ -15,17 +16,18 @@
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
-//! Of the running suspects, all but one are suspended, so that a crash identifies its query.
+//! A quarantined query takes the whole worker, so that a crash identifies it.
 //!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
 //! coordinator sent it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use plimsoll_memory::compute_scratch_capacity;
 use plimsoll_protocol::control::{
-    ConnectionId, Precedence, SlotRequest, Suspicion, WorkerMessage, compute_admission_bytes,
+    ConnectionId, LEASE_TICK_COUNT, Precedence, SlotRequest, WorkerMessage, compute_admission_bytes,
 };
 use plimsoll_protocol::execution::{
     ExecutionId, ExecutionMetrics, FULL_SPILL_INDEX_SHARE, Priority, QueryClass, StageCommand,
@@ -55,12 +57,14 @@ pub struct Slot {
     pub priority: Priority,
     pub is_occupying: bool,
     pub metrics: ExecutionMetrics,
-    /// The number of executions that started on this worker before this one.
+    /// The number of executions that started on this worker before this one did, or else before its request.
     pub start_index: u64,
     /// The coordinator has been asked to release the execution.
     pub is_preempted: bool,
     /// The consecutive ticks at which a small request had no grant, or an execution no thread or scratch.
     pub starved_tick_count: u32,
+    tick_count: u32,
+    is_promoted: bool,
     is_suspended: bool,
     state: GrantState,
 }
@@ -70,17 +74,26 @@ impl Slot {
         self.state == GrantState::Running
     }
 
-    pub fn is_running_suspect(&self) -> bool {
-        self.request.suspicion == Suspicion::Suspect && self.is_running()
+    pub fn is_quarantined(&self) -> bool {
+        self.request.quarantine_cpu_time.is_some()
     }
 
     pub fn get_precedence(&self) -> Precedence {
-        if self.is_running() { Precedence::Normal } else { self.request.precedence }
+        match self.state {
+            GrantState::Running => Precedence::Normal,
+            _ if self.is_promoted => Precedence::OverdueRestart,
+            _ => self.request.precedence,
+        }
     }
 
-    /// Returns the order of grants, which is equal on all workers.
-    pub fn get_rank(&self) -> (Precedence, u64, ExecutionId) {
-        (self.get_precedence(), self.priority.deadline, self.request.execution_id)
+    /// Returns the order of grants, which is equal on all workers once they have promoted the same requests.
+    pub fn get_rank(&self) -> (Precedence, Duration, u64, ExecutionId) {
+        let quarantine_cpu_time = self.request.quarantine_cpu_time.unwrap_or(Duration::MAX);
+        (self.get_precedence(), quarantine_cpu_time, self.priority.deadline, self.request.execution_id)
+    }
+
+    pub fn get_spill_index_share(&self) -> u32 {
+        self.metrics.spill_index_share.max(self.request.spill_index_share)
     }
 }
 
@@ -91,6 +104,7 @@ pub struct Capacity {
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
     max_small_bytes: u64,
+    is_unused: bool,
 }
 
 impl Capacity {
@@ -102,12 +116,28 @@ impl Capacity {
 
     /// Subtracts `request` if it fits, from the reserve first.
     pub fn try_take(&mut self, request: &SlotRequest) -> bool {
+        if request.quarantine_cpu_time.is_some() {
+            return self.is_unused.then(|| self.take_all()).is_some();
+        }
         let bytes = request.minimum_bytes.max(self.min_charge_bytes);
         let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
         self.shared_bytes = shared_bytes;
         self.short_reserve_bytes -= reserve_bytes;
+        self.is_unused = false;
         true
+    }
+
+    fn take_all(&mut self) {
+        (self.shared_bytes, self.short_reserve_bytes, self.is_unused) = (0, 0, false);
+    }
+
+    /// Keeps later requests from taking what `request` is waiting for.
+    fn hold_for(&mut self, request: &SlotRequest) {
+        (self.shared_bytes, self.is_unused) = (0, false);
+        if request.quarantine_cpu_time.is_some() {
+            self.take_all();
+        }
     }
 }
 
@@ -116,6 +146,15 @@ impl Capacity {
 struct Claims {
     bytes: u64,
     is_any_reading: bool,
+}
+
+/// Returns `request` with a minimum that also keeps room for its scratch, on a worker with `pool_bytes`.
+pub fn include_scratch(request: &SlotRequest, pool_bytes: u64) -> SlotRequest {
+    let limit_bytes = compute_admission_bytes(pool_bytes);
+    let scratch_only_bytes =
+        (compute_scratch_capacity(pool_bytes as usize) as u64).saturating_sub(limit_bytes);
+    let bytes = request.minimum_bytes + request.scratch_bytes.saturating_sub(scratch_only_bytes);
+    SlotRequest { minimum_bytes: bytes.min(limit_bytes), ..*request }
 }
 
 pub struct Slots {
@@ -134,6 +173,7 @@ impl Slots {
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
             max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
+            is_unused: true,
         };
         Self { pool_bytes, capacity, start_count: 0, slots: BTreeMap::new() }
     }
@@ -155,9 +195,11 @@ impl Slots {
             priority: request.priority,
             is_occupying: false,
             metrics: ExecutionMetrics::default(),
-            start_index: 0,
+            start_index: self.start_count,
             is_preempted: false,
             starved_tick_count: 0,
+            tick_count: 0,
+            is_promoted: false,
             is_suspended: false,
             state,
         };
@@ -188,14 +230,37 @@ impl Slots {
         self.slots.remove(&execution_id);
     }
 
-    /// Updates [`Slot::starved_tick_count`], and preempts for the slots that are starved.
+    /// Updates [`Slot::starved_tick_count`], promotes requests, and preempts for the slots that are starved.
     pub fn advance_tick(&mut self) -> Vec<Effect> {
         for slot in self.slots.values_mut() {
             let is_starved = slot.metrics.tasks.is_starved
                 || slot.state == GrantState::Waiting && self.capacity.is_small(&slot.request);
             slot.starved_tick_count = if is_starved { slot.starved_tick_count + 1 } else { 0 };
+            slot.tick_count += 1;
+        }
+        let passed = self.slots.values().filter(|slot| self.is_due_for_promotion(slot));
+        for execution_id in Vec::from_iter(passed.map(|slot| slot.request.execution_id)) {
+            self.update_slot(execution_id, |slot| slot.is_promoted = true);
         }
         self.preempt_executions(&self.list_starving_others())
+    }
+
+    fn is_due_for_promotion(&self, slot: &Slot) -> bool {
+        let SlotRequest { minimum_bytes, scratch_bytes, spill_index_share, .. } = slot.request;
+        let earlier =
+            self.list_slots().filter(|other| other.is_running() && other.start_index < slot.start_index);
+        !slot.is_running()
+            && slot.tick_count >= LEASE_TICK_COUNT
+            && (scratch_bytes > 0 || spill_index_share > 0)
+            && earlier
+                .clone()
+                .map(|other| other.request.minimum_bytes.max(self.capacity.min_charge_bytes))
+                .sum::<u64>()
+                + minimum_bytes
+                + scratch_bytes
+                <= compute_scratch_capacity(self.pool_bytes as usize) as u64
+            && earlier.map(Slot::get_spill_index_share).sum::<u32>() + spill_index_share
+                <= FULL_SPILL_INDEX_SHARE
     }
 
     fn preempt_executions(&mut self, execution_ids: &[ExecutionId]) -> Vec<Effect> {
@@ -215,27 +280,29 @@ impl Slots {
         for slot in self.slots.values().filter(|slot| slot.state != GrantState::Waiting) {
             assert!(free.try_take(&slot.request), "the granted minimums exceed the capacity");
             if slot.is_running() && !slot.is_preempted {
-                planned.try_take(&slot.request);
+                let request = if slot.is_promoted {
+                    include_scratch(&slot.request, self.pool_bytes)
+                } else {
+                    slot.request
+                };
+                if !planned.try_take(&request) {
+                    planned.hold_for(&request);
+                }
             }
         }
-        let suspects = self.slots.values().filter(|slot| slot.request.suspicion == Suspicion::Suspect);
-        let mut is_isolation_granted = suspects.clone().any(|slot| slot.state != GrantState::Waiting);
-        let active_suspect_id = (suspects.filter(|slot| slot.is_running()).map(|slot| slot.request))
-            .min_by_key(|request| (!request.is_isolated, request.priority.deadline, request.execution_id))
-            .map(|request| request.execution_id);
-        let mut is_isolation_planned = active_suspect_id.is_some();
+        let running = self.slots.values().filter(|slot| slot.is_running());
+        let small = running.clone().filter(|slot| self.capacity.is_small(&slot.request));
+        let mut small_user_ids = BTreeSet::from_iter(small.map(|slot| slot.request.user_id));
         // That of the running executions, and of the requests that precede the present one.
-        let mut index_share: u32 = (self.slots.values().filter(|slot| slot.is_running()))
-            .map(|slot| slot.metrics.spill_index_share.max(slot.request.spill_index_share))
-            .sum();
+        let mut index_share: u32 = running.map(Slot::get_spill_index_share).sum();
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| slot.get_rank());
 
         let mut class_claims = [[Claims::default(); 2]; QueryClass::ALL.len()];
         for slot in slots {
-            let SlotRequest { execution_id, estimated_memory_bytes, is_isolated, .. } = slot.request;
+            let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
             let (used_bytes, is_reading) = (slot.metrics.memory_bytes, !slot.metrics.has_read_input);
-            let is_inactive_suspect = slot.is_running_suspect() && active_suspect_id != Some(execution_id);
+            let is_passable = slot.get_precedence() != Precedence::OverdueRestart && !slot.is_quarantined();
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
             let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
             // A request suspends nothing, because it may be waiting for the minimum of a later execution.
@@ -249,12 +316,12 @@ impl Slots {
                 || slot.get_precedence() != Precedence::Normal
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
                 || claims.bytes + needed_bytes <= self.pool_bytes;
-            fits &= !is_inactive_suspect;
             let required_bytes = slot.request.minimum_bytes + slot.request.scratch_bytes;
             let scratch_capacity_bytes = compute_scratch_capacity(self.pool_bytes as usize) as u64;
             // Scratch that a larger worker refused may never fit here. Such an attempt starts, and fails if it needs it.
             let awaits_scratch = slot.request.scratch_bytes > 0
                 && required_bytes <= scratch_capacity_bytes
+                && is_passable
                 && !slot.is_running();
             if let taken_bytes @ 1.. = self.capacity.shared_bytes - planned.shared_bytes
                 && awaits_scratch
@@ -268,7 +335,7 @@ impl Slots {
                     index_share > FULL_SPILL_INDEX_SHARE && slot.get_precedence() == Precedence::Normal;
                 fits &= !awaits_index;
             }
-            if !is_silent(slot.connection) && !awaits_scratch && !awaits_index && !is_inactive_suspect {
+            if !is_silent(slot.connection) && !awaits_scratch && !awaits_index {
                 for claims in
                     [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
                 {
@@ -282,20 +349,26 @@ impl Slots {
                 }
                 continue;
             }
-            fits &= !(is_isolated && std::mem::replace(&mut is_isolation_planned, true));
-            if fits && !planned.try_take(&slot.request) {
-                // No later request may take the shared capacity that this one is waiting for.
-                (fits, planned.shared_bytes) = (false, 0);
+            let request =
+                if is_passable { slot.request } else { include_scratch(&slot.request, self.pool_bytes) };
+            // A user's further small requests leave room for another user's.
+            let needs_spare_room =
+                self.capacity.is_small(&request) && !small_user_ids.insert(request.user_id);
+            let has_room =
+                |mut capacity: Capacity| !needs_spare_room || (0..2).all(|_| capacity.try_take(&request));
+            fits &= has_room(planned);
+            if fits && !planned.try_take(&request) {
+                fits = false;
+                planned.hold_for(&request);
             }
             if !fits && slot.state == GrantState::Granted {
                 slot.state = GrantState::Recalled;
                 effects.push(Effect::Send(slot.connection, WorkerMessage::Recalled(execution_id)));
             } else if fits
                 && slot.state == GrantState::Waiting
-                && !(is_isolated && is_isolation_granted)
+                && has_room(free)
                 && free.try_take(&slot.request)
             {
-                is_isolation_granted |= is_isolated;
                 slot.state = GrantState::Granted;
                 effects.push(Effect::Send(slot.connection, WorkerMessage::Granted(execution_id)));
             }

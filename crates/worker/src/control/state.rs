@@ -8,8 +8,7 @@ use std::time::Duration;
 use plimsoll_protocol::bucket_map::NodeId;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, Suspicion, WorkerMessage,
-    WorkerStatus,
+    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
 };
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
@@ -41,6 +40,7 @@ pub enum Effect {
 struct Lease {
     silent_tick_count: u32,
     heartbeat_age: u32,
+    silence_timeout: Duration,
 }
 
 pub struct ControlState {
@@ -75,6 +75,11 @@ impl ControlState {
         self.slots.list_slots().next().is_none()
     }
 
+    /// Returns the longest time for which a coordinator would wait for a silent worker.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.leases.values().map(|lease| lease.silence_timeout).max().unwrap_or_default()
+    }
+
     pub fn add_connection(&mut self, connection: ConnectionId) {
         self.leases.insert(connection, Lease::default());
     }
@@ -101,11 +106,11 @@ impl ControlState {
         let Some(lease) = self.leases.get_mut(&connection) else { return };
         lease.silent_tick_count = 0;
         match message {
-            CoordinatorMessage::Heartbeat { tick, cluster_time } => {
-                lease.heartbeat_age = 0;
+            CoordinatorMessage::Heartbeat { cluster_time, silence_timeout } => {
+                (lease.heartbeat_age, lease.silence_timeout) = (0, silence_timeout);
                 self.clock.observe_time(cluster_time, now);
                 let (cluster_time, status) = (self.clock.convert_time(now), self.status.clone());
-                let heartbeat = WorkerMessage::Heartbeat { tick, cluster_time, status };
+                let heartbeat = WorkerMessage::Heartbeat { cluster_time, status };
                 return self.effects.push(Effect::Send(connection, heartbeat));
             }
             CoordinatorMessage::Command(id, command @ StageCommand::SetPriority(priority)) => {
@@ -118,64 +123,35 @@ impl ControlState {
             CoordinatorMessage::SetOccupying(id, value) => {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
             }
-            CoordinatorMessage::ClearSuspicion(id) => {
-                self.slots.update_slot(id, |slot| {
-                    (slot.request.suspicion, slot.request.is_isolated) = (Suspicion::Cleared, false);
-                });
-                // The next suspect's turn is reported first, so that no crash finds the others without a report.
-                self.update_slots();
-                return self.report_broken_isolation(|_, other_id| other_id == id);
+            CoordinatorMessage::EndQuarantine(id) => {
+                self.slots.update_slot(id, |slot| slot.request.quarantine_cpu_time = None)
             }
             CoordinatorMessage::RenewNodeId(node_id) => self.effects.push(Effect::RenewNodeId(node_id)),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
             CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
-                Some(minimum_bytes) => {
-                    self.report_broken_isolation(|suspect_id, other_id| {
-                        [suspect_id, other_id].contains(&start.execution_id)
-                    });
-                    self.effects.push(Effect::Start { connection, start, minimum_bytes });
-                }
+                Some(minimum_bytes) => self.effects.push(Effect::Start { connection, start, minimum_bytes }),
                 None => self.remove_connection(connection),
             },
         }
         self.update_slots();
     }
 
-    /// Reports each pair of a running suspect and another running execution whose ids satisfy `is_active`.
-    fn report_broken_isolation(&mut self, is_active: impl Fn(ExecutionId, ExecutionId) -> bool) {
-        for suspect in self.slots.list_slots().filter(|slot| slot.is_running_suspect()) {
-            let suspect_id = suspect.request.execution_id;
-            for other in self.slots.list_slots().filter(|slot| slot.is_running()) {
-                let (other_id, suspicion) = (other.request.execution_id, other.request.suspicion);
-                if other_id != suspect_id && is_active(suspect_id, other_id) {
-                    let message = WorkerMessage::IsolationBroken { suspect_id, other_id, suspicion };
-                    self.effects.push(Effect::Send(suspect.connection, message));
-                }
-            }
-        }
-    }
-
     /// Updates the execution's claim, and passes the metrics on to its coordinator.
     pub fn handle_metrics(&mut self, execution_id: ExecutionId, metrics: ExecutionMetrics) {
-        let mut has_computed = false;
         self.slots.update_slot(execution_id, |slot| {
-            has_computed = metrics.cpu_microseconds > slot.metrics.cpu_microseconds;
             slot.metrics = metrics;
             self.effects.push(Effect::Send(slot.connection, WorkerMessage::Metrics(execution_id, metrics)));
         });
-        if has_computed {
-            self.report_broken_isolation(|_, other_id| other_id == execution_id);
-        }
         self.update_slots();
     }
 
     pub fn handle_tick(&mut self, status: WorkerStatus) {
-        for (connection, Lease { silent_tick_count, heartbeat_age }) in self.leases.clone() {
+        for (connection, lease @ Lease { silent_tick_count, heartbeat_age, .. }) in self.leases.clone() {
             self.leases.insert(
                 connection,
-                Lease { silent_tick_count: silent_tick_count + 1, heartbeat_age: heartbeat_age + 1 },
+                Lease { silent_tick_count: silent_tick_count + 1, heartbeat_age: heartbeat_age + 1, ..lease },
             );
             if silent_tick_count == LEASE_TICK_COUNT {
                 self.remove_connection(connection);
@@ -202,7 +178,7 @@ impl ControlState {
 
     /// Sets the status that heartbeats carry, and reports it at once if a flag has changed.
     pub fn set_status(&mut self, mut status: WorkerStatus) {
-        status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying);
+        status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying || slot.is_quarantined());
         let previous = std::mem::replace(&mut self.status, status);
         let get_flags = |status: &WorkerStatus| (status.is_draining, status.is_occupied);
         if get_flags(&previous) != get_flags(&self.status) || previous.outages != self.status.outages {
@@ -220,18 +196,6 @@ impl ControlState {
     fn update_slots(&mut self) {
         self.set_status(self.status.clone());
         let is_silent = |connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT;
-        for effect in self.slots.decide_grants(is_silent) {
-            if let Effect::Command(id, StageCommand::SetSuspended(false)) = effect {
-                self.report_broken_isolation(|_, other_id| other_id == id);
-                let resumed = self
-                    .slots
-                    .list_slots()
-                    .find(|slot| slot.request.execution_id == id && slot.is_running_suspect());
-                self.effects.extend(
-                    resumed.map(|slot| Effect::Send(slot.connection, WorkerMessage::SuspectResumed(id))),
-                );
-            }
-            self.effects.push(effect);
-        }
+        self.effects.extend(self.slots.decide_grants(is_silent));
     }
 }

@@ -165,6 +165,7 @@ impl Worker {
             max_peer_count: self.budget.max_peer_count as u64,
             has_input_cache: self.config.input_cache_size.as_u64() > 0,
             was_reset,
+            uptime: self.start_time.elapsed(),
             status,
         }
     }
@@ -222,6 +223,10 @@ impl Worker {
         control.connections.insert(connection, (frames, guard));
         control.state.add_connection(connection);
         connection
+    }
+
+    pub fn update_peer_timeout(&self) {
+        self.transport.set_min_peer_timeout(self.control.lock().state.get_silence_timeout());
     }
 
     pub fn report_metrics(&self) {

@@ -1,0 +1,502 @@
+//! Turns the failures of workers into [interruptions](Interruption) of queries, and applies the retry policy's decisions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_DURATION, Registration, TICK_INTERVAL};
+use plimsoll_protocol::execution::{ExecutionId, QueryId, ScratchDemand, WorkerId};
+use plimsoll_protocol::failure::{Cause, Failure, Resource};
+use plimsoll_protocol::plan::StageId;
+use plimsoll_protocol::sharing::MemberSet;
+use plimsoll_protocol::speed::RESOURCE_NAMES;
+use plimsoll_protocol::{Error, error};
+
+use super::Scheduler;
+use super::execution::{Execution, LinkFailure, Run, Unit};
+use super::faults::Component;
+use super::health::Diagnosis;
+use super::heartbeat::MIN_SILENCE_TIMEOUT;
+use super::placement::{Capacity, Requirements, is_avoidable};
+use super::priority::PriorityState;
+use super::query::{Obstacle, Phase, Query};
+use super::retry::{
+    Attempt, Decision, FAULT_TIMEOUT, History, Interruption, MAX_DETECTION_DURATION, Restart, Symptom,
+};
+use super::speed::Outlier;
+
+pub fn build_no_worker_error() -> Error {
+    error!(
+        InsufficientResources,
+        "no worker has been available for at least {LEASE_DURATION:?}; see system.workers"
+    )
+}
+
+impl Scheduler {
+    pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
+        let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
+        if let Some(previous) = self.membership.find_connection(worker_id) {
+            self.disconnect_worker(previous, "it reconnected", false, now);
+        }
+        tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
+        self.clock.observe_time(registration.cluster_time, now);
+        self.is_placement_stale = true;
+        if let Some(predecessor_uptime) = self.membership.add_worker(connection, registration, now) {
+            self.health.record_replacement(&self.membership[connection], predecessor_uptime, now);
+        }
+        if self.clear_crashes(|_, crashed_id| crashed_id == worker_id) && was_reset {
+            self.health.faults.record_fault(worker_id, Component::Process, now);
+        }
+    }
+
+    /// Handles the end of a connection. That counts as a crash until its worker registers again.
+    pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
+        if let Some(is_crash) = self.membership.find_member(connection).map(|member| member.is_healthy()) {
+            self.disconnect_worker(connection, reason, is_crash, now);
+        }
+    }
+
+    fn disconnect_worker(&mut self, connection: ConnectionId, reason: &str, is_crash: bool, now: Duration) {
+        let member = &self.membership[connection];
+        let error = error!(
+            ConnectionFailure,
+            "worker {} was lost: {reason}", member.registration.peer.exchange_address
+        );
+        tracing::info!("{error}");
+        let symptom =
+            if member.registration.status.is_draining { Symptom::Drain } else { Symptom::Unreachable };
+        let loss = Interruption {
+            age: member.heartbeats.get_silence_duration(),
+            ..Interruption::new(symptom, error, now)
+        };
+        let (worker_id, crash_count) = (member.get_id(), self.health.count_crashes(member, now));
+        if is_crash {
+            self.clear_explained_crashes(connection, now);
+        }
+        for execution_id in self.workload.find_executions(|execution| execution.is_running_on(connection)) {
+            let run = self.workload.executions[&execution_id].run.as_ref();
+            let symptom = if is_crash && run.is_some_and(|run| run.is_computing(now)) {
+                Symptom::Crash(worker_id)
+            } else {
+                symptom
+            };
+            self.interrupt_members(execution_id, MemberSet::MAX, Interruption { symptom, ..loss.clone() });
+        }
+        self.membership.remove_worker(connection, crash_count, now);
+        self.workload.effects.push(super::Effect::Close(connection));
+        self.is_placement_stale = true;
+    }
+
+    /// Uses a crash during a quarantine as evidence. If the quarantined query was computing on that worker, it has caused
+    /// all its crashes. If the worker was idle, something other than a query is crashing workers.
+    fn clear_explained_crashes(&mut self, crashed: ConnectionId, now: Duration) {
+        let executions = self.workload.executions.values();
+        let was_idle = self.membership[crashed].registration.status.reserved_bytes == 0
+            && !executions.clone().any(|execution| execution.is_running_on(crashed));
+        let is_explained = |execution: &&Execution| {
+            let is_computing = execution.run.as_ref().is_some_and(|run| run.is_computing(now));
+            execution.is_quarantined() && is_computing && (was_idle || execution.is_running_on(crashed))
+        };
+        let queries = executions
+            .filter(is_explained)
+            .flat_map(|execution| self.workload.iterate_members(&execution.unit));
+        let explained_ids =
+            BTreeSet::from_iter(queries.flat_map(|query| query.get_history().list_crashed_workers()));
+        let failing_ids = self.workload.find_executions(|execution| execution.is_running_on(crashed));
+        self.clear_crashes(|phase, worker_id| {
+            explained_ids.contains(&worker_id)
+                && !matches!(phase, Phase::Assigned { execution_id, .. } if failing_ids.contains(&execution_id))
+        });
+    }
+
+    /// Returns whether any query had a crash that `is_cleared` accepts, given the query's phase and the worker.
+    fn clear_crashes(&mut self, is_cleared: impl Fn(Phase, WorkerId) -> bool) -> bool {
+        self.workload.queries.values_mut().fold(false, |has_cleared, query| {
+            let phase = query.phase;
+            query.update_history(|history| history.clear_crashes(|worker_id| is_cleared(phase, worker_id)))
+                || has_cleared
+        })
+    }
+
+    /// Interrupts the executions that have waited long enough for a worker, or for a link between two.
+    pub(super) fn detect_faults(&mut self, now: Duration) {
+        self.membership.advance_tick(now);
+        // A query that a fault has interrupted may meet it again.
+        let interrupted = self.workload.queries.values().filter(|query| query.get_history().has_fault());
+        let retention_time = interrupted.map(|query| query.submitted_at).fold(now, Duration::min);
+        for (connection, diagnosis) in self.health.advance_tick(&self.membership, retention_time, now) {
+            match diagnosis {
+                Diagnosis::LeaseExpired => {
+                    self.disconnect_worker(connection, "its lease expired", false, now)
+                }
+                Diagnosis::Silent(age) => {
+                    let silence = self.describe_worker_fault(
+                        connection,
+                        Symptom::Unreachable,
+                        "does not respond",
+                        age,
+                        now,
+                    );
+                    self.avoid_workers(&[connection], &silence, |run| {
+                        age >= run.compute_work_at_risk(age, now)
+                    });
+                }
+                Diagnosis::SlowLink(age) => {
+                    let slowness = self.describe_worker_fault(
+                        connection,
+                        Symptom::Slowness,
+                        "has a slow control link",
+                        age,
+                        now,
+                    );
+                    self.avoid_workers(&[connection], &slowness, |run| {
+                        age >= run.compute_work_at_risk(age, now).min(MAX_DETECTION_DURATION)
+                    });
+                }
+            }
+        }
+        for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
+            let run =
+                self.workload.executions.get_mut(&execution_id).and_then(|execution| execution.run.as_mut());
+            if let Some(failure) = run.and_then(|run| {
+                run.link_failure.take_if(|failure| now >= failure.reported_at + TICK_INTERVAL)
+            }) {
+                self.handle_link_failure(execution_id, failure, now);
+            }
+        }
+    }
+
+    pub(super) fn handle_outlier(&mut self, connection: ConnectionId, outlier: Outlier, now: Duration) {
+        let (resource, age) = (RESOURCE_NAMES[outlier.resource_index], now - outlier.started_at);
+        tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
+        self.is_placement_stale = true;
+        let slowness = self.describe_worker_fault(
+            connection,
+            Symptom::Slowness,
+            &format!("has a slow {resource}"),
+            age,
+            now,
+        );
+        self.avoid_workers(&[connection], &slowness, |run| {
+            age >= outlier.compute_timeout(run.compute_work_at_risk(age, now))
+        });
+    }
+
+    fn describe_worker_fault(
+        &self,
+        connection: ConnectionId,
+        symptom: Symptom,
+        description: &str,
+        age: Duration,
+        now: Duration,
+    ) -> Interruption {
+        let error = error!(
+            ConnectionFailure,
+            "worker {} {description}",
+            self.membership.get_peer(connection).exchange_address
+        );
+        Interruption { age, ..Interruption::new(symptom, error, now) }
+    }
+
+    fn handle_link_failure(&mut self, execution_id: ExecutionId, failure: LinkFailure, now: Duration) {
+        let LinkFailure { reporter, peer_id, mut error, reported_at } = failure;
+        let mut interruption = Interruption::new(Symptom::Unreachable, error.clone(), now);
+        if !interruption.age.is_zero() {
+            interruption.age += now - reported_at;
+        }
+        self.interrupt_members(execution_id, MemberSet::MAX, interruption.clone());
+        let Some(peer) = self.membership.find_connection(peer_id) else { return };
+        let has_network_failed =
+            self.health.record_link_failure(self.membership[reporter].get_id(), &self.membership[peer], now);
+        self.avoid_workers(&[reporter, peer], &interruption, |_| true);
+        if has_network_failed {
+            error.message +=
+                &format!("; no query has completed in {MAX_DETECTION_DURATION:?} of repeated faults");
+            for query_id in self.workload.find_queries(|query| {
+                !self.workload.is_running(query)
+                    && query.submitted_at + MAX_DETECTION_DURATION <= now
+                    && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
+            }) {
+                self.end_query(query_id, Err(error.clone()), now);
+            }
+        }
+    }
+
+    /// Interrupts each execution on all of `workers` that `is_due`, if its next attempt would leave out one of those.
+    fn avoid_workers(
+        &mut self,
+        workers: &[ConnectionId],
+        interruption: &Interruption,
+        is_due: impl Fn(&Run) -> bool,
+    ) {
+        let may_leave = |query: &Query| {
+            interruption.symptom != Symptom::Slowness || query.get_history().may_leave_slow_worker()
+        };
+        for execution_id in self.workload.find_executions(|execution| {
+            workers.iter().all(|worker| execution.is_running_on(*worker))
+                && execution.run.as_deref().is_some_and(&is_due)
+                && self.workload.iterate_members(&execution.unit).all(may_leave)
+                && is_avoidable(&self.membership, &self.health, &execution.requirements, workers)
+        }) {
+            self.interrupt_members(execution_id, MemberSet::MAX, interruption.clone());
+        }
+    }
+
+    pub(super) fn handle_preemption(&mut self, execution_id: ExecutionId, now: Duration) {
+        if self.workload.executions.contains_key(&execution_id) {
+            let error = error!(InsufficientResources, "another query needed its memory or threads");
+            self.interrupt_members(
+                execution_id,
+                MemberSet::MAX,
+                Interruption::new(Symptom::Preemption, error, now),
+            );
+        }
+        self.workload.surrender_slots(execution_id);
+    }
+
+    /// Handles a unit whose minimum reservation a worker with `pool_bytes` does not admit.
+    pub(super) fn handle_refusal(&mut self, unit: &Unit, pool_bytes: u64, error: Error, now: Duration) {
+        let symptom =
+            Symptom::Refusal(self.check_larger_worker(unit, Capacity::infer_from_refusal(pool_bytes)));
+        let attempt = Attempt { is_shared: unit.is_shared(), ..Attempt::default() };
+        self.interrupt_queries(
+            unit.select_members(MemberSet::MAX),
+            Interruption { attempt, ..Interruption::new(symptom, error, now) },
+        );
+    }
+
+    /// Returns `insufficient` if a worker that is available, or was so recently, exceeds it.
+    fn check_larger_worker(&self, unit: &Unit, insufficient: Capacity) -> Option<Capacity> {
+        let mut requirements = self.workload.get_requirements(unit);
+        requirements.insufficient_capacities.push(insufficient);
+        (!self.has_worker_wait_expired(&requirements, Duration::MAX)).then_some(insufficient)
+    }
+
+    /// Answers [`super::Directive::Plan`] for `shape`. The planner has its own retries, so only a changed file is retried.
+    pub fn fail_planning(&mut self, query_id: QueryId, shape: ClusterShape, error: Error, now: Duration) {
+        if self.workload.queries.get(&query_id).is_some_and(|query| query.phase == Phase::Planning(shape)) {
+            let change = error.get_failure().filter(|failure| failure.cause == Cause::Changed);
+            let symptom = change.map_or(Symptom::QueryError, Symptom::from_coordinator_failure);
+            self.interrupt_queries(vec![query_id], Interruption::new(symptom, error, now));
+        }
+    }
+
+    /// Handles an error of a running execution. `reporter` is `None` for one of the coordinator.
+    pub(super) fn handle_failure(
+        &mut self,
+        execution_id: ExecutionId,
+        reporter: Option<ConnectionId>,
+        stage: Option<StageId>,
+        mut error: Error,
+        now: Duration,
+    ) {
+        let Some(Execution { run: Some(run), unit, .. }) = self.workload.executions.get_mut(&execution_id)
+        else {
+            return;
+        };
+        if stage.is_some_and(|stage| run.driver.is_dropped(stage)) {
+            return;
+        }
+        let (mut owners, is_shared) =
+            (stage.map_or(MemberSet::MAX, |stage| run.driver.get_members(stage)), unit.is_shared());
+        let symptom = match (error.get_failure(), reporter) {
+            (Some(Failure { resource: Resource::Peer(peer_id), .. }), Some(reporter)) => {
+                run.link_failure.get_or_insert(LinkFailure { reporter, peer_id, error, reported_at: now });
+                return;
+            }
+            (Some(failure), Some(reporter)) => {
+                self.record_failure(execution_id, owners, reporter, failure, now)
+            }
+            (failure, _) => failure.map_or(Symptom::QueryError, Symptom::from_coordinator_failure),
+        };
+        match symptom {
+            Symptom::Storage { resource: Resource::SpillDisk, .. } => owners = MemberSet::MAX,
+            Symptom::Storage { .. } if is_shared && !owners.is_power_of_two() && !symptom.is_file_error() => {
+                // The text could name a file of another user's query.
+                tracing::warn!(%error, "a shared pass failed");
+                error.message = "a shared pass could not access its storage".into();
+            }
+            _ => {}
+        }
+        self.interrupt_members(execution_id, owners, Interruption::new(symptom, error, now));
+    }
+
+    /// Updates the health of `reporter` unless the query has only outgrown it, and returns the symptom for `owners`.
+    fn record_failure(
+        &mut self,
+        execution_id: ExecutionId,
+        owners: MemberSet,
+        reporter: ConnectionId,
+        failure: Failure,
+        now: Duration,
+    ) -> Symptom {
+        let (execution, member) = (&self.workload.executions[&execution_id], &self.membership[reporter]);
+        let Failure { resource, cause, .. } = failure;
+        match (resource, cause) {
+            (Resource::Memory, _) => {
+                let metrics = execution.run.iter().flat_map(|run| &run.metrics);
+                let scratch = metrics
+                    .map(|metrics| metrics.refused_scratch)
+                    .fold(ScratchDemand::default(), ScratchDemand::compute_union);
+                let capacities =
+                    execution.connections.iter().map(|worker| self.membership[*worker].get_capacity());
+                let insufficient = Capacity::infer_from_memory(member.get_capacity(), capacities);
+                return Symptom::Shortage(scratch, self.check_larger_worker(&execution.unit, insufficient));
+            }
+            (_, Cause::QuotaExceeded) => {
+                let insufficient = Capacity::infer_from_spill_quota(member.get_capacity());
+                return Symptom::Shortage(
+                    ScratchDemand::default(),
+                    self.check_larger_worker(&execution.unit, insufficient),
+                );
+            }
+            (Resource::Store | Resource::Location(_), _) => {
+                self.health.faults.record_report(
+                    member.get_id(),
+                    resource,
+                    execution.unit.select_members(owners),
+                    now,
+                );
+            }
+            _ => self.health.faults.record_fault(member.get_id(), Component::Resource(resource), now),
+        }
+        self.is_placement_stale = true;
+        let is_avoidable = is_avoidable(&self.membership, &self.health, &execution.requirements, &[reporter]);
+        Symptom::Storage { resource, cause, reporter_id: Some(member.get_id()), is_avoidable }
+    }
+
+    fn interrupt_members(
+        &mut self,
+        execution_id: ExecutionId,
+        selection: MemberSet,
+        interruption: Interruption,
+    ) {
+        let execution = &self.workload.executions[&execution_id];
+        let query_ids = execution.unit.select_members(selection);
+        let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
+        self.interrupt_queries(query_ids, Interruption { attempt, ..interruption });
+    }
+
+    /// Applies the retry policy to each query.
+    fn interrupt_queries(&mut self, query_ids: Vec<QueryId>, mut interruption: Interruption) {
+        if interruption.separates_members() {
+            tracing::warn!(member_count = query_ids.len(), error = %interruption.error, "retrying the members of a shared pass alone");
+            // The text could describe another user's query.
+            interruption.error.message = "the query could not finish in a shared pass".into();
+        }
+        let Interruption { symptom, ref error, noticed_at: now, .. } = interruption;
+        for query_id in query_ids {
+            let query = self.workload.get_query_mut(query_id);
+            query.update_history(|history| history.record_interruption(interruption.clone()));
+            let (restart, is_demoted) = match query.get_history().decide_retry() {
+                Decision::Fail(error) => {
+                    self.end_query(query_id, Err(error), now);
+                    continue;
+                }
+                Decision::Restart { delay, is_demoted } => {
+                    (Some(Restart::new(interruption.clone(), delay, is_demoted)), is_demoted)
+                }
+                Decision::Requeue { is_demoted } => (None, is_demoted),
+                Decision::RefreshSnapshot => {
+                    query.update_history(History::begin_snapshot);
+                    query.plan = None;
+                    self.is_placement_stale |= self.health.faults.resolve_reports(query_id, false);
+                    (None, false)
+                }
+            };
+            self.workload.set_phase(query_id, Phase::Unplaced);
+            // A refusal ends no attempt, so a restart keeps its deadline.
+            if matches!(symptom, Symptom::Refusal(_)) {
+                continue;
+            }
+            let query = self.workload.get_query_mut(query_id);
+            (query.restart, query.statistics.retry_reason) = (restart, Some(error.message.clone()));
+            if is_demoted {
+                query.reset_origin(self.clock.convert_time(now));
+            }
+            if symptom == Symptom::Preemption {
+                tracing::warn!(%query_id, "requeueing a preempted query");
+                query.priority_state.iter_mut().for_each(PriorityState::demote_on_preemption);
+            } else if !interruption.separates_members() {
+                tracing::warn!(%query_id, attempt_count = query.statistics.attempt_count, %error, "retrying a query");
+            }
+        }
+    }
+
+    /// Clears the crashes that running queries are well past, and fails the waiting ones whose deadline has passed.
+    pub(super) fn advance_recoveries(&mut self, now: Duration) {
+        self.workload
+            .queries
+            .values_mut()
+            .flat_map(|query| &mut query.restart)
+            .for_each(Restart::advance_tick);
+        for query_id in Vec::from_iter(self.workload.queries.keys().copied()) {
+            let query = &self.workload.queries[&query_id];
+            if let Some((run, _)) = self.workload.find_run(query) {
+                // The last metrics before a crash may be as old as a responsive worker's can be.
+                if run.get_duration(now) > 2 * MIN_SILENCE_TIMEOUT
+                    && query
+                        .get_history()
+                        .get_clearing_cpu_time()
+                        .is_some_and(|cpu_time| run.cpu_time > cpu_time)
+                {
+                    self.workload
+                        .get_query_mut(query_id)
+                        .update_history(|history| history.clear_crashes(|_| true));
+                }
+            } else if let Some(error) = self.find_timeout_error(query, now) {
+                self.end_query(query_id, Err(error), now);
+            }
+        }
+    }
+
+    /// Whether a query that has waited for `wait_duration` gives up on a worker that meets `requirements`. It waits for at least
+    /// a lease, in which every live worker registers.
+    pub(super) fn has_worker_wait_expired(
+        &self,
+        requirements: &Requirements,
+        wait_duration: Duration,
+    ) -> bool {
+        wait_duration >= LEASE_DURATION
+            && self
+                .membership
+                .find_unavailable_duration(requirements)
+                .is_none_or(|duration| duration >= FAULT_TIMEOUT)
+    }
+
+    fn find_timeout_error(&self, query: &Query, now: Duration) -> Option<Error> {
+        let obstacle = match query.phase {
+            _ if self.placer.get_usable().shape.is_none() => Some(Obstacle::NoWorker),
+            Phase::Blocked(obstacle) => Some(obstacle),
+            _ => None,
+        };
+        let has_expired = query.restart.as_ref().is_some_and(Restart::has_expired)
+            || obstacle.is_some()
+                && self.has_worker_wait_expired(query.get_requirements(), now - query.submitted_at);
+        if !has_expired {
+            return None;
+        }
+        let history = query.get_history();
+        match (obstacle, &query.restart) {
+            (Some(Obstacle::NoWorker), None) => Some(build_no_worker_error()),
+            (Some(Obstacle::NoWorker), Some(restart)) => Some(error!(
+                InsufficientResources,
+                "{}, and {}",
+                restart.interruption.error,
+                build_no_worker_error()
+            )),
+            (Some(Obstacle::NoLargeWorker), _) => history
+                .find_last_error(|symptom| matches!(symptom, Symptom::Shortage(..) | Symptom::Refusal(_)))
+                .cloned(),
+            _ => {
+                let (cause, reason) =
+                    (history.find_last_error(Symptom::is_fault)?, self.workload.describe_phase(query.phase)?);
+                Some(Error::new(
+                    cause.kind,
+                    format!(
+                        "{cause}; the retry has not started within {FAULT_TIMEOUT:?} of the fault: {reason}"
+                    ),
+                ))
+            }
+        }
+    }
+}

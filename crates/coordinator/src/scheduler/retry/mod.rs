@@ -1,0 +1,382 @@
+//! The retry policy: pure functions of a query's [`History`], the list of what has interrupted its attempts.
+//!
+//! [`History::decide_retry`] says whether and when the query runs again, and [`History::derive_requirements`] says where.
+//! Every count is derived from the list, so a correction of one entry corrects all that follows from it.
+
+mod restart;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use plimsoll_protocol::Error;
+use plimsoll_protocol::execution::{ScratchDemand, WorkerId};
+use plimsoll_protocol::failure::{Cause, Failure, Resource};
+pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
+
+use super::placement::{Capacity, Requirements};
+
+/// The crashes, or the storage and spill errors, at which a query fails. It also bounds the attempts for slow workers.
+pub const MAX_FAILURE_COUNT: usize = 4;
+/// The faults of any kind at which a query fails.
+const MAX_FAULT_COUNT: usize = 16;
+/// The most retries on a new snapshot, and the most with more scratch.
+const MAX_REVISION_COUNT: usize = 8;
+/// The unit of the delays before a retry.
+pub const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Why an attempt ended without a result.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    /// An error that the plan would repeat on any worker.
+    QueryError,
+    /// A spill disk, the store or a table's location has failed.
+    Storage {
+        resource: Resource,
+        cause: Cause,
+        /// `None` stands for the coordinator.
+        reporter_id: Option<WorkerId>,
+        /// Whether the next attempt can do without the reporter.
+        is_avoidable: bool,
+    },
+    /// The attempt lacked memory or spill quota. The capacity is one that a listed worker exceeds, and is insufficient.
+    Shortage(ScratchDemand, Option<Capacity>),
+    /// A worker cannot admit the plan's minimum reservation. The capacity is that of [`Self::Shortage`].
+    Refusal(Option<Capacity>),
+    /// A responsive worker's connection closed while the query was computing.
+    Crash(WorkerId),
+    /// A worker is lost or silent, or its peers cannot reach it.
+    Unreachable,
+    /// A worker's `--drain-timeout` has passed.
+    Drain,
+    Slowness,
+    Preemption,
+}
+
+impl Symptom {
+    pub fn from_coordinator_failure(Failure { resource, cause, .. }: Failure) -> Self {
+        match resource {
+            Resource::Store | Resource::Location(_) => {
+                Self::Storage { resource, cause, reporter_id: None, is_avoidable: false }
+            }
+            _ => Self::QueryError,
+        }
+    }
+
+    /// Whether it counts toward [`MAX_FAULT_COUNT`].
+    pub fn is_fault(self) -> bool {
+        matches!(self, Self::Storage { .. } | Self::Crash(_) | Self::Unreachable)
+    }
+
+    /// Whether the query's next attempt is a [`Restart`].
+    fn causes_restart(self) -> bool {
+        self.is_fault() || matches!(self, Self::Drain | Self::Slowness)
+    }
+
+    /// Whether it concerns one file, which only some members of a group may need, rather than a whole resource.
+    pub fn is_file_error(self) -> bool {
+        matches!(self, Self::Storage { resource, cause: Cause::Denied | Cause::Changed | Cause::Corrupted, .. }
+            if resource != Resource::SpillDisk)
+    }
+
+    fn get_resource(self) -> Option<Resource> {
+        if let Self::Storage { resource, .. } = self { Some(resource) } else { None }
+    }
+}
+
+/// The execution that was interrupted. The default stands for a query that had none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Attempt {
+    pub is_shared: bool,
+    /// The members that were interrupted with the query, itself included.
+    pub member_count: usize,
+    pub worker_count: usize,
+    pub is_narrowed: bool,
+    pub is_quarantined: bool,
+    pub cpu_time: Duration,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Interruption {
+    pub symptom: Symptom,
+    pub error: Error,
+    pub noticed_at: Duration,
+    /// How long the fault had lasted by then.
+    pub age: Duration,
+    pub attempt: Attempt,
+}
+
+impl Interruption {
+    pub fn new(symptom: Symptom, error: Error, now: Duration) -> Self {
+        let age = error.get_failure().map_or(Duration::ZERO, |failure| failure.age);
+        Self { symptom, error, noticed_at: now, age, attempt: Attempt::default() }
+    }
+
+    /// Whether this is a further report of the outage that caused `previous`.
+    fn continues_outage(&self, previous: &Self) -> bool {
+        !self.age.is_zero()
+            && self.symptom.get_resource() == previous.symptom.get_resource()
+            && self.noticed_at.saturating_sub(self.age) <= previous.noticed_at + RETRY_DELAY
+    }
+
+    /// Whether another member of the query's group may be the cause, so that the query must run alone to find out.
+    pub fn separates_members(&self) -> bool {
+        let is_workers_fault = self.symptom.causes_restart() || self.symptom == Symptom::Preemption;
+        self.attempt.is_shared && (!is_workers_fault || self.symptom.is_file_error())
+    }
+
+    /// A hung spill disk interrupts every query of its worker, so it is no error of the query's own accesses.
+    fn is_storage_error(&self) -> bool {
+        matches!(self.symptom, Symptom::Storage { resource, cause, .. } if (resource, cause) != (Resource::SpillDisk, Cause::Unresponsive))
+            && !self.separates_members()
+    }
+
+    fn is_crash(&self) -> bool {
+        matches!(self.symptom, Symptom::Crash(_))
+    }
+
+    /// Whether the query lacked memory or spill quota on a part of the usable workers.
+    fn needs_all_workers(&self) -> bool {
+        matches!(self.symptom, Symptom::Shortage(scratch, _) if scratch == ScratchDemand::default())
+            && self.attempt.is_narrowed
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Decision {
+    /// Run again after `delay`, before other queries. If it `is_demoted`, they first have a turn.
+    Restart {
+        delay: Duration,
+        is_demoted: bool,
+    },
+    /// Wait like a queued query. If it `is_demoted`, its deadline counts from now.
+    Requeue {
+        is_demoted: bool,
+    },
+    /// Call [`History::begin_snapshot`], and plan the query again.
+    RefreshSnapshot,
+    Fail(Error),
+}
+
+#[derive(Default)]
+pub struct History {
+    interruptions: Vec<Interruption>,
+    /// For each snapshot after the first, the number of interruptions before it.
+    snapshot_offsets: Vec<usize>,
+}
+
+impl History {
+    pub fn record_interruption(&mut self, interruption: Interruption) {
+        self.interruptions.push(interruption);
+    }
+
+    /// Decides what follows the last interruption.
+    pub fn decide_retry(&self) -> Decision {
+        let last = self.interruptions.last().expect("a decision follows an interruption");
+        let fail_with =
+            |suffix: String| Decision::Fail(Error::new(last.error.kind, format!("{}; {suffix}", last.error)));
+        let fail_after = |count| fail_with(format!("the query has failed {count} times and is not retried"));
+        let restart_after = |delay| Decision::Restart { delay, is_demoted: false };
+        let faults = self
+            .interruptions
+            .iter()
+            .filter(|entry| entry.symptom.is_fault() && !entry.symptom.is_file_error());
+        if let Some(count) = find_reached_limit(faults, MAX_FAULT_COUNT) {
+            return fail_with(format!("faults have interrupted the query {count} times"));
+        }
+        match last.symptom {
+            Symptom::Storage { .. } if !last.is_storage_error() => restart_after(Duration::ZERO),
+            _ if last.separates_members() => Decision::Requeue { is_demoted: true },
+            Symptom::Storage { is_avoidable, .. } if last.symptom.is_file_error() => {
+                let error_count = self.iterate_storage_errors().count();
+                if is_avoidable && !self.is_storage_at_fault() && error_count < MAX_FAILURE_COUNT {
+                    return restart_after(Duration::ZERO);
+                }
+                // One worker's denial does not refute another's report that a file has changed.
+                match self.iterate_storage_errors().rfind(|entry| entry.error.has_cause(Cause::Changed)) {
+                    Some(_) if self.snapshot_offsets.len() < MAX_REVISION_COUNT => Decision::RefreshSnapshot,
+                    change => Decision::Fail(change.unwrap_or(last).error.clone()),
+                }
+            }
+            Symptom::Storage { resource, cause, .. } => {
+                if let Some(count) = find_reached_limit(self.iterate_storage_errors(), MAX_FAILURE_COUNT) {
+                    return fail_after(count);
+                }
+                let earlier_count = self.iterate_storage_errors().count().min(MAX_FAILURE_COUNT - 1) - 1;
+                let is_shared_storage = resource != Resource::SpillDisk;
+                // A first timeout has been a delay already, and a first spill error is probably that of one disk.
+                let is_delayed = earlier_count > 0 || is_shared_storage && cause != Cause::Unresponsive;
+                let delay = RETRY_DELAY * (u32::from(is_delayed) << earlier_count);
+                // In an outage, the query would otherwise use all its attempts before any later one had a turn.
+                Decision::Restart { delay, is_demoted: is_shared_storage }
+            }
+            Symptom::Crash(_) if last.attempt.is_quarantined => {
+                fail_after(self.count_entries(Interruption::is_crash))
+            }
+            // The workers that fail together are gone by then, and one whose connection was reset is back.
+            Symptom::Crash(_) if self.is_quarantined() => restart_after(2 * RETRY_DELAY),
+            Symptom::Crash(_) | Symptom::Unreachable | Symptom::Drain | Symptom::Slowness => {
+                restart_after(Duration::ZERO)
+            }
+            Symptom::Shortage(scratch, capacity)
+                if capacity.is_some() || last.needs_all_workers() || self.may_add_scratch(scratch) =>
+            {
+                match last.error.has_cause(Cause::QuotaExceeded) {
+                    // A default quota follows the worker's free space, so a full disk may be the cause.
+                    true => restart_after(Duration::ZERO),
+                    false => Decision::Requeue { is_demoted: true },
+                }
+            }
+            Symptom::Refusal(Some(_)) | Symptom::Preemption => Decision::Requeue { is_demoted: false },
+            Symptom::QueryError | Symptom::Shortage(..) | Symptom::Refusal(None) => {
+                Decision::Fail(last.error.clone())
+            }
+        }
+    }
+
+    pub fn derive_requirements(&self) -> Requirements {
+        let mut requirements = Requirements::default();
+        let (mut restart_count, mut scratch_count) = (0, 0);
+        for entry in &self.interruptions {
+            restart_count += usize::from(entry.symptom.causes_restart());
+            let mut max_member_count = 1;
+            match entry.symptom {
+                _ if entry.separates_members() || entry.needs_all_workers() => {}
+                Symptom::Shortage(scratch, _) if is_scratch_retried(scratch, scratch_count + 1) => {
+                    scratch_count += usize::from(!scratch.is_contended);
+                    requirements.scratch = requirements.scratch.compute_union(scratch);
+                }
+                Symptom::Shortage(_, capacity) | Symptom::Refusal(capacity) => {
+                    requirements.insufficient_capacities.extend(capacity);
+                }
+                // Each further restart halves the query's groups, so that one fits between two faults.
+                symptom if symptom.causes_restart() && restart_count > 1 => {
+                    max_member_count = entry.attempt.member_count.div_ceil(2).max(1);
+                }
+                _ => continue,
+            }
+            requirements.max_member_count = requirements.max_member_count.min(max_member_count);
+        }
+        if self.count_entries(|entry| entry.is_crash() || entry.is_storage_error()) >= MAX_FAILURE_COUNT / 2 {
+            requirements.max_member_count = 1;
+        }
+        requirements.resources =
+            self.interruptions.iter().filter_map(|entry| entry.symptom.get_resource()).collect();
+        let mut seen_ids = BTreeSet::new();
+        let reporter_ids = self.iterate_storage_errors().filter_map(|entry| match entry.symptom {
+            Symptom::Storage { reporter_id, .. } => reporter_id,
+            _ => None,
+        });
+        requirements.failed_worker_ids =
+            reporter_ids.filter(|worker_id| !seen_ids.insert(*worker_id)).collect();
+        requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
+        if !self.interruptions.iter().any(Interruption::needs_all_workers) {
+            let loss_count = self
+                .count_entries(Interruption::is_crash)
+                .max(self.count_entries(|entry| entry.symptom == Symptom::Drain));
+            requirements.halving_count = loss_count.saturating_sub(MAX_FAILURE_COUNT - 2) as u32;
+        }
+        requirements
+    }
+
+    /// Whether the query's next crash fails it.
+    fn is_quarantined(&self) -> bool {
+        self.count_entries(Interruption::is_crash) + 1 >= MAX_FAILURE_COUNT
+    }
+
+    /// Returns the CPU time past which an attempt shows that the query has not caused its crashes, if it has any.
+    pub fn get_clearing_cpu_time(&self) -> Option<Duration> {
+        self.interruptions
+            .iter()
+            .filter(|entry| entry.is_crash())
+            .map(|entry| 2 * entry.attempt.cpu_time)
+            .max()
+    }
+
+    /// Records that the query has not caused the crashes of the workers that are `is_cleared`. Returns whether it had any.
+    pub fn clear_crashes(&mut self, is_cleared: impl Fn(WorkerId) -> bool) -> bool {
+        let crashes = (self.interruptions.iter_mut())
+            .filter(|entry| matches!(entry.symptom, Symptom::Crash(worker_id) if is_cleared(worker_id)));
+        crashes.fold(false, |_, entry| {
+            entry.symptom = Symptom::Unreachable;
+            true
+        })
+    }
+
+    pub fn list_crashed_workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.interruptions.iter().filter_map(|entry| match entry.symptom {
+            Symptom::Crash(worker_id) => Some(worker_id),
+            _ => None,
+        })
+    }
+
+    pub fn may_leave_slow_worker(&self) -> bool {
+        self.count_entries(|entry| entry.symptom == Symptom::Slowness) + 1 < MAX_FAILURE_COUNT
+    }
+
+    pub fn has_fault(&self) -> bool {
+        self.interruptions.iter().any(|entry| entry.symptom.is_fault())
+    }
+
+    /// Whether several workers have had errors of shared storage that their own credentials do not explain.
+    pub fn is_storage_at_fault(&self) -> bool {
+        let reporter_ids = self.get_snapshot_entries().iter().filter_map(|entry| match entry.symptom {
+            Symptom::Storage { resource: Resource::SpillDisk, .. }
+            | Symptom::Storage { cause: Cause::Denied, .. } => None,
+            Symptom::Storage { reporter_id, .. } => Some(reporter_id),
+            _ => None,
+        });
+        BTreeSet::from_iter(reporter_ids).len() > 1
+    }
+
+    pub fn find_last_error(&self, predicate: impl Fn(Symptom) -> bool) -> Option<&Error> {
+        self.interruptions.iter().rfind(|entry| predicate(entry.symptom)).map(|entry| &entry.error)
+    }
+
+    pub fn begin_snapshot(&mut self) {
+        self.snapshot_offsets.push(self.interruptions.len());
+    }
+
+    pub fn get_snapshot_index(&self) -> u32 {
+        self.snapshot_offsets.len() as u32
+    }
+
+    /// Returns those of the present snapshot.
+    fn get_snapshot_entries(&self) -> &[Interruption] {
+        &self.interruptions[self.snapshot_offsets.last().copied().unwrap_or(0)..]
+    }
+
+    fn iterate_storage_errors(&self) -> impl DoubleEndedIterator<Item = &Interruption> {
+        self.get_snapshot_entries().iter().filter(|entry| entry.is_storage_error())
+    }
+
+    fn may_add_scratch(&self, scratch: ScratchDemand) -> bool {
+        let is_counted = |entry: &Interruption| matches!(entry.symptom, Symptom::Shortage(scratch, _) if !scratch.is_contended);
+        is_scratch_retried(scratch, self.count_entries(is_counted))
+    }
+
+    fn count_entries(&self, predicate: impl Fn(&Interruption) -> bool) -> usize {
+        self.interruptions.iter().filter(|entry| predicate(entry)).count()
+    }
+}
+
+/// Whether a query asks for the `scratch` that it lacked in its shortage number `shortage_count`. Those for which other
+/// queries left no room are not limited.
+fn is_scratch_retried(scratch: ScratchDemand, shortage_count: usize) -> bool {
+    scratch != ScratchDemand::default() && (scratch.is_contended || shortage_count <= MAX_REVISION_COUNT)
+}
+
+/// Returns the number of `reports` if they amount to `limit` faults. Those of one outage are one fault, until it has
+/// lasted for [`FAULT_TIMEOUT`].
+fn find_reached_limit<'a>(reports: impl Iterator<Item = &'a Interruption>, limit: usize) -> Option<usize> {
+    let reports = Vec::from_iter(reports);
+    let count_faults = |outage: &[&Interruption]| {
+        let (first, last) = (outage[0], outage[outage.len() - 1]);
+        let duration = first.age.min(first.attempt.duration) + (last.noticed_at - first.noticed_at);
+        if duration < FAULT_TIMEOUT { 1 } else { outage.len() }
+    };
+    let outages = reports.chunk_by(|previous, next| next.continues_outage(previous));
+    (outages.map(count_faults).sum::<usize>() >= limit).then_some(reports.len())
+}

@@ -1,0 +1,39 @@
+# One retry policy, and a scheduler of parts
+
+## Problem
+
+At edab888 `impl Scheduler` spanned ten files, a group was a `Query` with its first member's submission, and a query had six
+retry counters. Each fix had added a heuristic that corrected an earlier one. Outside tests showed the cost: one hang of the store
+used all 16 retries of a bystander on 48 workers, a pause of 3.5 s at 80% lost all the work, and the only worker's outage of
+over 10 s failed its queries.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a query remembers | The list of its interruptions. Limits, group size, scratch, width and quarantine are functions of it | Counters: every correction (a "crash" that was a reset) needed its own refund |
+| Who moves waiting queries | One reconciliation, when the caller takes the effects and something has changed | A call at the end of each handler, which callers had to remember |
+| A peer reports a crash before its connection closes | The report is held for 0.5 to 1 s. A crash or a drain then shows as itself | Restarting at once and reclassifying later, which was a second path into the crash count. Holding delays only the restart after a cut |
+| The deadline | 55 s from the fault's start, with the age that the worker reports | Four waits of 10 to 40 s, each counted from the detection. An upload takes up to 42 s to time out, so their sum could be 82 s |
+| Many reports of one outage | A report whose access began by the previous report is the same fault, until the deadline | Failing at the deadline regardless: two workers' upload timeouts of 42 s would fail a query |
+| A store or location outage | Only queries that have met it avoid the worker | Leaving out every worker that reports one: with 47 of 48, a new query would be stuck on the last |
+| The wait for a silent worker | As long as the execution had run, from 2 to 10 s, which costs at most twice the better choice. The heartbeat carries it to the exchange | The coordinator's timeout alone: peers gave up after 2.4 s, so the execution failed anyway |
+| A slow worker | New executions avoid it at once. A running one moves after as long as it had run, and later the milder the slowness is | Deciding by progress, which was 0.34 at 62 of 64 s |
+| A query that needs a whole worker | Later queries pass it. After 10 s it preempts them, once no earlier one is in its way | Blocking later queries, which idles the worker behind an endless earlier one |
+
+A query without any usable worker now fails after 55 s instead of 10, unless none has ever registered. That is the price of surviving
+the only worker's restart.
+
+## Wrong guesses
+
+- I counted a hung spill disk as each query's spill error. The worker fails all its executions for it, so six hangs on different
+  workers failed a bystander. It counts only among the 16 faults.
+- Room for another user's short query was checked only against the planned grants. With two coordinators a recall crosses the start,
+  and the burst took the room anyway. The check now also applies to what is really free.
+- I expected exclusions to keep a query off a full disk. In seeds 300 to 3,000 of the simulation, one query that preemptions had delayed met the
+  same disk after each exclusion, and failed at its fourth error. A query now avoids a worker on which it has had two.
+
+## Open
+
+Seed 2938 of `promises_hold_for_groups_under_random_faults` fails, alone among 2,700 extra seeds. The query's last interruption is a
+preemption, apparently during the 10 s in which its worker's hung disk was not yet noticed. It then waits as a queued query, with no deadline.
