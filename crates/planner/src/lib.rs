@@ -46,8 +46,8 @@ pub use scalar::{
     resolve_calls, type_null_columns,
 };
 pub use sql::{
-    DEFAULT_NAME, MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan,
-    derive_name, derive_type_name, normalize_name, parse_sql,
+    DEFAULT_NAME, MAX_SQL_BYTES, RelationTargets, build_number, choose_name, convert_to_flow,
+    create_logical_plan, derive_name, derive_type_name, normalize_name, parse_sql,
 };
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;

@@ -21,12 +21,13 @@ use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::{convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::Role;
+use plimsoll_store::{Dependency, Role};
 
 use crate::command::Statement;
-use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
+use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
+use crate::search_path::VisibleSchemas;
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
 /// Bounds how far repeated references to large parameters expand a query.
@@ -45,7 +46,9 @@ pub struct BoundQuery {
     /// The relations whose column metadata it needs.
     pub described_relations: Vec<RelationPattern>,
     /// The relations that it names as values of `regclass`.
-    required_relations: Vec<String>,
+    required_relations: Vec<RelationName>,
+    /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
+    pub dependencies: Option<Vec<Dependency>>,
 }
 
 impl Statement {
@@ -83,7 +86,7 @@ pub enum BindingMode {
     Query,
     /// A parameter of unknown type stays a placeholder, so that its type can be inferred.
     TypeInference,
-    /// The names in a view do not depend on the session's `search_path`.
+    /// A view must qualify the relations of `information_schema`.
     View,
 }
 
@@ -94,6 +97,7 @@ struct BindingContext {
     user_name: String,
     is_writer: bool,
     settings: Settings,
+    schemas: VisibleSchemas,
     backend_pid: i32,
 }
 
@@ -107,7 +111,11 @@ impl Session {
     ) -> Result<BoundQuery> {
         let text_bytes =
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
+        if mode == BindingMode::Query && !self.has_default_search_path() {
+            self.service.refresh_catalog_briefly().await;
+        }
         let context = BindingContext {
+            schemas: self.list_visible_schemas(&self.get_cached_catalog()),
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
@@ -120,9 +128,7 @@ impl Session {
         if !query.required_relations.is_empty() {
             let namespace = self.read_namespace().await?;
             for name in &query.required_relations {
-                if !namespace.has_relation(name).await? {
-                    bail!(UndefinedTable, "relation \"{name}\" does not exist");
-                }
+                namespace.find_relation(name).await?.ok_or_else(|| name.build_missing_error())?;
             }
         }
         Ok(query)
@@ -131,7 +137,9 @@ impl Session {
 
 impl BindingContext {
     fn bind_tree(&self, mut tree: Box<ast::Query>) -> Result<BoundQuery> {
-        if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
+        if self.mode != BindingMode::View
+            && self.schemas.search_path.iter().any(|name| name == INFORMATION_SCHEMA)
+        {
             pg_catalog::qualify_information_schema(&mut tree)?;
         }
         let mut binder = Binder {
@@ -144,7 +152,7 @@ impl BindingContext {
         tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
         let (required_relations, mut described_relations) =
             match binder.reads_catalog || !binder.has_relations {
-                true => pg_catalog::rewrite_query(&mut tree)?,
+                true => pg_catalog::rewrite_query(&mut tree, &self.schemas)?,
                 false => (Vec::new(), vec![RelationPattern::Any]),
             };
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));
@@ -159,6 +167,7 @@ impl BindingContext {
             references,
             described_relations,
             required_relations,
+            dependencies: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
     }
@@ -171,12 +180,15 @@ impl BindingContext {
     fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, Value)>> {
         let Some((name, arguments)) = parse_plain_call(expr) else { return Ok(None) };
         let is_function = matches!(expr, Expr::Function(_));
-        let value = match (name.as_str(), arguments) {
+        let value: &str = match (name.as_str(), arguments) {
             ("current_user" | "session_user" | "current_role", []) => &self.user_name,
             ("user", []) if is_function => &self.user_name,
             ("current_catalog", []) => CATALOG_NAME,
             ("current_database", []) if is_function => CATALOG_NAME,
-            ("current_schema", []) => self.settings.get_current_schema(),
+            ("current_schema", []) => match self.schemas.search_path.first() {
+                Some(schema) => schema,
+                None => return Ok(Some((name, Value::Null))),
+            },
             ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }

@@ -7,6 +7,7 @@ use plimsoll_protocol::execution::{QueryId, UserPriority};
 use plimsoll_store::Role;
 
 use crate::ParameterizedColumns;
+use crate::namespace::RelationName;
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -45,7 +46,17 @@ pub enum Command {
         columns: Vec<(String, String)>,
         has_column_list: bool,
     },
+    Alter(AlterRelation),
     Drop(DropRelations),
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    DropSchemas {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
     User(UserCommand),
     CancelQuery(QueryId),
     /// A value of `None` is the default.
@@ -77,15 +88,29 @@ pub struct Query {
 
 #[derive(Clone, Debug)]
 pub struct NewRelation {
-    pub name: String,
+    pub name: RelationName,
     pub column_names: Vec<String>,
     pub if_not_exists: bool,
     pub or_replace: bool,
 }
 
 #[derive(Clone, Debug)]
+pub struct AlterRelation {
+    pub name: RelationName,
+    /// Whether it is `ALTER VIEW`. `ALTER TABLE` renames views too.
+    pub is_view: bool,
+    pub if_exists: bool,
+    pub alteration: Alteration,
+}
+
+#[derive(Clone, Debug)]
+pub enum Alteration {
+    Rename(String),
+}
+
+#[derive(Clone, Debug)]
 pub struct DropRelations {
-    pub names: Vec<String>,
+    pub names: Vec<RelationName>,
     pub is_view: bool,
     pub if_exists: bool,
     pub cascade: bool,

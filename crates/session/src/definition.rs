@@ -3,38 +3,36 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::common::TableReference;
 use parking_lot::Mutex;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, DataFiles, Definition, Relation, RelationId, RelationKey, Role, SpanKind,
+    Catalog, Change, DataFiles, Definition, Dependency, Relation, RelationId, RelationKey, Role, SpanKind,
 };
 
 use crate::binding::BindingMode;
 use crate::command::{Command, DropRelations, NewRelation, Query};
 use crate::export::check_parquet_types;
 use crate::managed_table::build_columns;
-use crate::namespace::USER_SCHEMA;
+use crate::namespace::RelationName;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::{Identity, pg_catalog};
 
-fn is_view(definition: &Definition) -> bool {
+pub fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })
 }
 
-fn get_dependencies(definition: &Definition) -> &[RelationKey] {
-    match definition {
-        Definition::View { dependencies, .. } => dependencies,
-        _ => &[],
-    }
+pub fn get_dependencies(definition: &Definition) -> impl Iterator<Item = &RelationKey> {
+    let dependencies =
+        if let Definition::View { dependencies, .. } = definition { &dependencies[..] } else { &[] };
+    dependencies.iter().map(|dependency| &dependency.key)
 }
 
 /// Returns `keys` and the views that depend on them, directly or not.
 fn find_dependents(catalog: &Catalog, mut keys: BTreeSet<RelationKey>) -> BTreeSet<RelationKey> {
     while let Some((key, _)) = catalog.list_relations().find(|(key, relation)| {
-        !keys.contains(key) && get_dependencies(&relation.definition).iter().any(|used| keys.contains(used))
+        !keys.contains(key) && get_dependencies(&relation.definition).any(|used| keys.contains(used))
     }) {
         keys.insert(key);
     }
@@ -46,46 +44,70 @@ fn build_file_removal(relation: &Relation) -> Option<Change> {
         .then_some(Change::RemoveAllFiles { relation_id: relation.id })
 }
 
-fn check_replacement(
+pub fn get_owned_relation<'a>(
+    catalog: &'a Catalog,
     identity: &Identity,
-    catalog: &Catalog,
-    target: &NewRelation,
-    is_new_view: bool,
-) -> Result<bool> {
-    match catalog.get_relation(&RelationKey::in_public_schema(&target.name)) {
-        None => Ok(true),
-        Some(_) if target.if_not_exists => Ok(false),
-        Some(existing) if target.or_replace => {
-            check_removal(identity, catalog, &target.name, existing, is_new_view).map(|()| true)
-        }
-        Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", target.name),
-    }
+    key: &RelationKey,
+) -> Result<&'a Relation> {
+    let relation = catalog
+        .get_relation(key)
+        .ok_or_else(|| error!(UndefinedTable, "relation \"{}\" does not exist", key.name))?;
+    identity.require_owner(catalog, &relation.owner, &key.name).map(|()| &**relation)
 }
 
-fn check_removal(
-    identity: &Identity,
-    catalog: &Catalog,
-    name: &str,
-    relation: &Relation,
-    is_view_expected: bool,
-) -> Result<()> {
+fn check_kind(name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
     if is_view(&relation.definition) != is_view_expected {
         bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
     }
-    if !identity.may_access(catalog.get_owner_name(&relation.owner)) {
-        bail!(PermissionDenied, "must be owner of \"{name}\", or an administrator");
-    }
     Ok(())
+}
+
+/// Returns whether `target` is to be added at `key`.
+fn check_replacement(
+    identity: &Identity,
+    catalog: &Catalog,
+    key: &RelationKey,
+    target: &NewRelation,
+    is_new_view: bool,
+) -> Result<bool> {
+    match catalog.get_relation(key) {
+        None if catalog.get_schema_name(key.schema_id).is_none() => {
+            bail!(UndefinedSchema, "the schema of \"{}\" was dropped", key.name)
+        }
+        None => Ok(true),
+        Some(_) if target.if_not_exists => Ok(false),
+        Some(existing) if target.or_replace => {
+            check_kind(&key.name, existing, is_new_view)?;
+            get_owned_relation(catalog, identity, key).map(|_| true)
+        }
+        Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", key.name),
+    }
+}
+
+/// Drops the relations at `keys`, and with `cascade` the views that depend on them.
+pub fn plan_removals(
+    catalog: &Catalog,
+    identity: &Identity,
+    keys: BTreeSet<RelationKey>,
+    cascade: bool,
+) -> Result<Vec<Change>> {
+    keys.iter().try_for_each(|key| get_owned_relation(catalog, identity, key).map(drop))?;
+    let mut changes = Vec::new();
+    for key in find_dependents(catalog, keys.clone()) {
+        if !cascade && !keys.contains(&key) {
+            bail!(DependentObjects, "view \"{}\" depends on what is being dropped; use CASCADE", key.name);
+        }
+        let relation = get_owned_relation(catalog, identity, &key)?;
+        changes.push(Change::SetRelation { key, relation: None });
+        changes.extend(build_file_removal(relation));
+    }
+    Ok(changes)
 }
 
 impl Execution<'_> {
     /// Returns the command tag.
     pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
         self.session.identity.require_role(Role::Writer, "this statement")?;
-        let schema = self.session.get_settings().get_current_schema();
-        if schema != USER_SCHEMA && !matches!(command, Command::CopyToFile { .. }) {
-            bail!(UndefinedSchema, "cannot change schema \"{schema}\"; set search_path to \"{USER_SCHEMA}\"");
-        }
         match command {
             Command::CreateTable { target, query } => self.create_table(target, query).await,
             Command::CreateView { target, query } => self.create_view(target, query).await,
@@ -107,9 +129,32 @@ impl Execution<'_> {
             Command::CopyToFile { query, location, format } => {
                 self.copy_to_file(query, location, format.as_ref()).await
             }
+            Command::Alter(command) => {
+                let tag = if command.is_view { "ALTER VIEW" } else { "ALTER TABLE" };
+                self.alter_relation(command).await.map(|()| tag.into())
+            }
+            Command::CreateSchema { name, if_not_exists } => {
+                self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA".into())
+            }
+            Command::DropSchemas { names, if_exists, cascade } => {
+                self.drop_schemas(names, *if_exists, *cascade).await.map(|()| "DROP SCHEMA".into())
+            }
             Command::Drop(command) => self.drop_relations(command).await,
             _ => bail!(Internal, "the statement writes nothing"),
         }
+    }
+
+    /// Like [`Session::change_catalog`](crate::Session::change_catalog), for a user who must be a writer.
+    pub async fn change_catalog(
+        &self,
+        plan_changes: impl Fn(&Catalog, &Identity) -> Result<Vec<Change>> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.handle.begin_span(SpanKind::Publication);
+        let plan_as_writer = move |catalog: &Catalog, identity: &Identity| {
+            identity.require_role(Role::Writer, "this statement")?;
+            plan_changes(catalog, identity)
+        };
+        self.session.change_catalog(plan_as_writer).await.map(drop)
     }
 
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
@@ -122,11 +167,15 @@ impl Execution<'_> {
             let namespace = self.resolver.get_namespace().await?;
             let mut dependencies = Vec::new();
             for reference in references {
-                if matches!(reference.schema(), None | Some(USER_SCHEMA))
-                    && pg_catalog::find_view_sql(&reference).is_none()
-                    && namespace.has_relation(reference.table()).await?
+                let written = RelationName::from_reference(&reference);
+                if pg_catalog::find_view_sql(&reference).is_none()
+                    && let Some(key) = namespace.find_relation(&written).await?
                 {
-                    dependencies.push(RelationKey::in_public_schema(reference.table()));
+                    dependencies.push(Dependency {
+                        written_schema: written.schema,
+                        written_name: written.name,
+                        key,
+                    });
                 }
             }
             let definition = Definition::View {
@@ -169,14 +218,12 @@ impl Execution<'_> {
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
     async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
-        if pg_catalog::find_view_sql(&TableReference::bare(target.name.as_str())).is_some() {
-            bail!(DuplicateTable, "relation \"{}\" already exists in pg_catalog", target.name);
-        }
         let namespace = self.resolver.get_namespace().await?;
-        match namespace.find_data_table(&target.name).await? {
-            None => check_replacement(&self.session.identity, &namespace.catalog, target, is_new_view),
+        let key = namespace.locate_new_relation(&target.name)?;
+        match namespace.find_read_only_source(&key).await? {
+            None => check_replacement(&self.session.identity, &namespace.catalog, &key, target, is_new_view),
             Some(_) if target.if_not_exists => Ok(false),
-            Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists in --data", target.name),
+            Some(source) => bail!(DuplicateTable, "relation \"{}\" already exists in {source}", key.name),
         }
     }
 
@@ -188,15 +235,17 @@ impl Execution<'_> {
         files: Option<DataFiles>,
     ) -> Result<bool> {
         let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
-        let (key, id) = (RelationKey::in_public_schema(&target.name), RelationId::generate());
-        let data_tables = self.filter_data_tables(get_dependencies(&definition)).await?;
+        let namespace = self.resolver.get_namespace().await?;
+        let (key, id) = (namespace.locate_new_relation(&target.name)?, RelationId::generate());
+        let data_tables =
+            get_dependencies(&definition).filter(|used| namespace.catalog.get_relation(used).is_none());
+        let data_tables = BTreeSet::from_iter(data_tables.cloned());
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
         let is_row_count_final = self.session.transaction.is_some() && files.is_some();
         let latest_outcome = outcome.clone();
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
-            identity.require_role(Role::Writer, "this statement")?;
-            let name = &target.name;
+            let name = &key.name;
             if files.is_some() && !catalog.pending_query_ids.contains(&query_id) {
                 bail!(
                     SourceChanged,
@@ -216,7 +265,7 @@ impl Execution<'_> {
                     bail!(UndefinedTable, "relation \"{}\" does not exist", used.name);
                 }
             }
-            let is_added = check_replacement(identity, catalog, &target, is_view(&definition))?;
+            let is_added = check_replacement(identity, catalog, &key, &target, is_view(&definition))?;
             let was_added = std::mem::replace(&mut *latest_outcome.lock(), is_added);
             if is_row_count_final && was_added && !is_added {
                 bail!(SourceChanged, "another transaction has created relation \"{name}\"");
@@ -237,61 +286,28 @@ impl Execution<'_> {
             }
             Ok(changes)
         };
-        self.handle.begin_span(SpanKind::Publication);
-        self.session.change_catalog(plan_changes).await.map(|_| *outcome.lock())
-    }
-
-    /// Returns those of `keys` that refer to tables in `--data`.
-    async fn filter_data_tables(&self, keys: &[RelationKey]) -> Result<BTreeSet<RelationKey>> {
-        let namespace = self.resolver.get_namespace().await?;
-        let mut data_tables = BTreeSet::new();
-        for key in keys {
-            if namespace.catalog.get_relation(key).is_none() && namespace.has_relation(&key.name).await? {
-                data_tables.insert(key.clone());
-            }
-        }
-        Ok(data_tables)
+        self.change_catalog(plan_changes).await.map(|()| *outcome.lock())
     }
 
     async fn drop_relations(&self, command: &DropRelations) -> Result<String> {
-        let tag = if command.is_view { "DROP VIEW" } else { "DROP TABLE" };
-        let keys = Vec::from_iter(command.names.iter().map(|name| RelationKey::in_public_schema(name)));
-        let data_tables = self.filter_data_tables(&keys).await?;
-        let command = command.clone();
+        let DropRelations { is_view, if_exists, cascade, .. } = *command;
+        let (namespace, mut keys) = (self.resolver.get_namespace().await?, BTreeSet::new());
+        for name in &command.names {
+            keys.extend(namespace.find_changeable_relation(name, if_exists).await?);
+        }
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
-            identity.require_role(Role::Writer, "this statement")?;
-            let mut existing_keys = BTreeSet::new();
+            let mut dropped_keys = keys.clone();
             for key in &keys {
-                let name = &key.name;
                 match catalog.get_relation(key) {
-                    Some(relation) => check_removal(identity, catalog, name, relation, command.is_view)?,
-                    None if data_tables.contains(key) => {
-                        bail!(PermissionDenied, "table \"{name}\" is in --data, which is read-only")
-                    }
-                    None if command.if_exists => continue,
-                    None => bail!(UndefinedTable, "relation \"{name}\" does not exist"),
+                    Some(relation) => check_kind(&key.name, relation, is_view)?,
+                    None if if_exists => _ = dropped_keys.remove(key),
+                    None => {}
                 }
-                existing_keys.insert(key.clone());
             }
-            let mut changes = Vec::new();
-            for key in find_dependents(catalog, existing_keys.clone()) {
-                let Some(relation) = catalog.get_relation(&key) else { continue };
-                if !existing_keys.contains(&key) {
-                    let view = &key.name;
-                    if !command.cascade {
-                        bail!(
-                            DependentObjects,
-                            "view \"{view}\" depends on what is being dropped; use CASCADE"
-                        );
-                    }
-                    check_removal(identity, catalog, view, relation, true)?;
-                }
-                changes.push(Change::SetRelation { key, relation: None });
-                changes.extend(build_file_removal(relation));
-            }
-            Ok(changes)
+            plan_removals(catalog, identity, dropped_keys, cascade)
         };
-        self.handle.begin_span(SpanKind::Publication);
-        self.session.change_catalog(plan_changes).await.map(|_| tag.into())
+        self.change_catalog(plan_changes)
+            .await
+            .map(|()| if is_view { "DROP VIEW" } else { "DROP TABLE" }.into())
     }
 }

@@ -11,7 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, User};
+use plimsoll_store::{Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, Schema, User};
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
@@ -45,6 +45,13 @@ impl Identity {
     /// For an entry of the catalog, whose owner is never an earlier user of the same name.
     pub(crate) fn may_access(&self, owner: &str) -> bool {
         self.role == Role::Administrator || self.user_name == owner
+    }
+
+    pub(crate) fn require_owner(&self, catalog: &Catalog, owner: &Owner, object_name: &str) -> Result<()> {
+        if !self.may_access(catalog.get_owner_name(owner)) {
+            bail!(PermissionDenied, "must be owner of \"{object_name}\", or an administrator");
+        }
+        Ok(())
     }
 
     pub fn may_access_session(&self, owner: &Self) -> bool {
@@ -244,7 +251,7 @@ impl Session {
             // Without passwords, anyone could have created relations under this name.
             let is_new_login = existing.is_none() && implicit_user.is_none();
             let mut changes = match is_changed && (user.is_none() || is_new_login) {
-                true => reassign_relations(catalog, &name),
+                true => reassign_objects(catalog, &name),
                 false => Vec::new(),
             };
             changes.extend(is_changed.then(|| Change::SetUser { name: name.clone(), user }));
@@ -259,8 +266,8 @@ impl Session {
     }
 }
 
-/// Gives the relations of `owner` to `admin`, so that a later user of the same name does not own them.
-fn reassign_relations(catalog: &Catalog, owner: &str) -> Vec<Change> {
+/// Gives the relations and schemas of `owner` to `admin`, so that a later user of the same name does not own them.
+fn reassign_objects(catalog: &Catalog, owner: &str) -> Vec<Change> {
     let owned =
         catalog.list_relations().filter(|(_, relation)| catalog.get_owner_name(&relation.owner) == owner);
     let changes = owned.map(|(key, relation)| Change::SetRelation {
@@ -270,7 +277,12 @@ fn reassign_relations(catalog: &Catalog, owner: &str) -> Vec<Change> {
             ..Relation::clone(relation)
         })),
     });
-    changes.collect()
+    let schemas = catalog.schemas.iter().filter(|(_, schema)| catalog.get_owner_name(&schema.owner) == owner);
+    let schema_changes = schemas.map(|(name, schema)| Change::SetSchema {
+        name: name.clone(),
+        schema: Some(Schema { owner: Owner::Unlisted(BOOTSTRAP_USER.into()), ..schema.clone() }),
+    });
+    changes.chain(schema_changes).collect()
 }
 
 /// `new_login` has the salted form of the command's password. Where every name is trusted, one that is not in the

@@ -2,6 +2,7 @@
 //!
 //! One [`Service`] is shared by all clients of a coordinator, and each client has a [`Session`].
 
+mod alteration;
 mod binding;
 mod command;
 mod definition;
@@ -27,6 +28,8 @@ mod relations;
 mod resolver;
 mod rows;
 mod saved_result;
+mod schemas;
+mod search_path;
 mod service;
 mod settings;
 mod startup;
@@ -53,7 +56,7 @@ pub use self::delivery::Delivery;
 pub use self::delivery_status::SendingGuard;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
-pub use self::namespace::{CATALOG_NAME, USER_SCHEMA};
+pub use self::namespace::CATALOG_NAME;
 pub use self::parameter_types::ParameterizedColumns;
 pub use self::parser::spelling::mask_misread_text;
 pub use self::relations::{RelationInfo, RelationPattern};

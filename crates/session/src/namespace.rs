@@ -3,27 +3,56 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use parking_lot::Mutex;
-use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Catalog, CatalogTransaction, PUBLIC_SCHEMA, Relation, RelationKey, TableClaim};
+use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_store::{
+    Catalog, CatalogTransaction, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId, TableClaim,
+};
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
-use crate::{Service, Session};
+use crate::saved_result::RESULT_SCHEMA;
+use crate::{Service, Session, pg_catalog};
 
 pub const CATALOG_NAME: &str = "plimsoll";
 pub const USER_SCHEMA: &str = PUBLIC_SCHEMA;
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 pub const SYSTEM_SCHEMA: &str = "system";
+/// The schemas in which users can define nothing.
+pub const BUILTIN_SCHEMAS: [&str; 4] = ["pg_catalog", INFORMATION_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA];
 
-/// Returns the name of a relation that users can define, given its qualified name.
-pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
-    let name = parts.pop().unwrap_or_default();
-    match parts.join(".").as_str() {
-        "" | "public" | "plimsoll.public" => Ok(name),
-        schema => {
-            bail!(UndefinedSchema, "cannot change schema \"{schema}\"; relations are in \"{USER_SCHEMA}\"")
+/// A relation's name as a statement has it.
+#[derive(Clone, Debug)]
+pub struct RelationName {
+    pub schema: Option<String>,
+    pub name: String,
+}
+
+impl RelationName {
+    pub fn from_parts(mut parts: Vec<String>) -> Result<Self> {
+        let (name, schema) = (parts.pop().unwrap_or_default(), parts.pop());
+        if !parts.is_empty() && parts != [CATALOG_NAME] {
+            bail!(
+                UndefinedSchema,
+                "cannot use database \"{}\"; relations are in \"{CATALOG_NAME}\"",
+                parts.join(".")
+            );
         }
+        Ok(Self { schema, name })
+    }
+
+    pub fn from_reference(reference: &TableReference) -> Self {
+        Self { schema: reference.schema().map(String::from), name: reference.table().into() }
+    }
+
+    pub fn has_builtin_schema(&self) -> bool {
+        self.schema.as_deref().is_some_and(|schema| BUILTIN_SCHEMAS.contains(&schema))
+    }
+
+    pub fn build_missing_error(&self) -> Error {
+        let prefix = self.schema.as_ref().map(|schema| format!("{schema}.")).unwrap_or_default();
+        error!(UndefinedTable, "relation \"{prefix}{}\" does not exist", self.name)
     }
 }
 
@@ -36,6 +65,8 @@ pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
+    /// The schemas of `search_path` that exist.
+    pub search_path: Vec<String>,
     service: Arc<Service>,
     /// It is read only for a name that is not in the catalog, since its mount may hang.
     data_directory: OnceCell<DataDirectory>,
@@ -55,9 +86,64 @@ impl Namespace {
         self.table_claim.release_unopened_tables();
     }
 
-    pub async fn has_relation(&self, name: &str) -> Result<bool> {
-        Ok(self.catalog.get_relation(&RelationKey::in_public_schema(name)).is_some()
-            || self.find_data_table(name).await?.is_some())
+    /// Returns `None` unless `name` means a relation of the catalog or a table of `--data`.
+    pub async fn find_relation(&self, name: &RelationName) -> Result<Option<RelationKey>> {
+        for schema_name in name.schema.as_ref().map_or(&self.search_path[..], std::slice::from_ref) {
+            let Some(schema) = self.catalog.schemas.get(schema_name) else { continue };
+            let key = RelationKey { schema_id: schema.id, name: name.name.clone() };
+            if self.catalog.get_relation(&key).is_some() || self.is_data_table(&key).await? {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the relation of the catalog that `name` means. It is `None` only with `if_exists`.
+    pub async fn find_changeable_relation(
+        &self,
+        name: &RelationName,
+        if_exists: bool,
+    ) -> Result<Option<RelationKey>> {
+        if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema()) {
+            self.get_changeable_schema(schema_name)?;
+        }
+        match self.find_relation(name).await? {
+            Some(key) if self.catalog.get_relation(&key).is_none() => {
+                bail!(PermissionDenied, "table \"{}\" is in --data, which is read-only", key.name)
+            }
+            None if !if_exists => Err(name.build_missing_error()),
+            key => Ok(key),
+        }
+    }
+
+    /// Returns where a new relation with `name` goes.
+    pub fn locate_new_relation(&self, name: &RelationName) -> Result<RelationKey> {
+        let Some(schema_name) = name.schema.as_ref().or(self.search_path.first()) else {
+            bail!(UndefinedSchema, "cannot create \"{}\", because no schema of search_path exists", name.name)
+        };
+        Ok(RelationKey { schema_id: self.get_changeable_schema(schema_name)?, name: name.name.clone() })
+    }
+
+    fn get_changeable_schema(&self, name: &str) -> Result<SchemaId> {
+        match self.catalog.schemas.get(name) {
+            Some(schema) => Ok(schema.id),
+            None if BUILTIN_SCHEMAS.contains(&name) => {
+                bail!(UndefinedSchema, "cannot change the built-in schema \"{name}\"")
+            }
+            None => bail!(UndefinedSchema, "schema \"{name}\" does not exist"),
+        }
+    }
+
+    /// Returns what defines a relation at `key`, if that is not the catalog.
+    pub async fn find_read_only_source(&self, key: &RelationKey) -> Result<Option<&'static str>> {
+        if pg_catalog::find_view_sql(&TableReference::bare(key.name.as_str())).is_some() {
+            return Ok(Some("pg_catalog"));
+        }
+        Ok(self.is_data_table(key).await?.then_some("--data"))
+    }
+
+    async fn is_data_table(&self, key: &RelationKey) -> Result<bool> {
+        Ok(key.schema_id == SchemaId::PUBLIC && self.find_data_table(&key.name).await?.is_some())
     }
 
     /// A name in lower case also finds a table whose directory has capitals.
@@ -87,6 +173,7 @@ impl Session {
         let table_claim = store.claim_tables(committed.clone());
         let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         Ok(Namespace {
+            search_path: self.list_visible_schemas(&catalog).search_path,
             catalog,
             committed,
             service: self.service.clone(),

@@ -11,10 +11,11 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::{ErrorKind, Result};
-use plimsoll_store::{Definition, SYSTEM_OWNER};
+use plimsoll_store::{Definition, RelationKey, SYSTEM_OWNER};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
 use crate::resolver::{Purpose, Resolver};
 use crate::{Notice, Session, pg_catalog};
 
@@ -30,10 +31,14 @@ const FIRST_BUILTIN_ID: i32 = 13_001;
 /// Bounds the memory of the statements that open more than [`OPEN_CONCURRENCY`] relations, which no pool covers.
 static DESCRIPTION_PERMITS: Semaphore = Semaphore::const_new(2);
 
+#[derive(Clone)]
 pub struct RelationInfo {
     /// Derived from the name, so that coordinators agree on it.
     pub id: i32,
     pub name: String,
+    pub schema_name: String,
+    /// Whether its unqualified name means this relation.
+    pub is_visible: bool,
     pub owner: String,
     pub definition: Definition,
     /// `None` if it was not asked for, or if the relation is invalid or its files are denied.
@@ -86,11 +91,29 @@ pub(crate) fn compute_owner_id(owner: &str) -> i32 {
     if owner == SYSTEM_OWNER { 10 } else { compute_object_id(owner) }
 }
 
+pub(crate) fn compute_schema_id(name: &str) -> i32 {
+    match name {
+        USER_SCHEMA => 2200,
+        INFORMATION_SCHEMA => FIRST_BUILTIN_ID - 1,
+        _ => compute_object_id(name),
+    }
+}
+
 fn compute_object_id(name: &str) -> i32 {
     (FIRST_OBJECT_ID + (crc_fast::crc32_iscsi(name.as_bytes()) >> 2)) as i32
 }
 
 impl Session {
+    /// Returns the name and the owner of each schema in which users can define relations.
+    pub async fn list_schemas(&self) -> Result<Vec<(String, String)>> {
+        let catalog = self.read_namespace().await?.catalog;
+        Ok(catalog
+            .schemas
+            .iter()
+            .map(|(name, schema)| (name.clone(), catalog.get_owner_name(&schema.owner).into()))
+            .collect())
+    }
+
     /// Returns the relations in name order. Those of `--data` belong to the user `plimsoll`.
     /// Only those that match one of `patterns` are opened, and have a schema.
     pub async fn list_relations(&self, patterns: &[RelationPattern]) -> Result<Vec<RelationInfo>> {
@@ -111,17 +134,32 @@ impl Session {
                 columns: Vec::new(),
                 has_column_list: Some(false),
             };
-            (name, (SYSTEM_OWNER, definition))
+            ((name, USER_SCHEMA), (SYSTEM_OWNER, definition))
         });
         let catalog = &namespace.catalog;
         let defined = catalog.list_relations().map(|(key, relation)| {
-            (key.name, (catalog.get_owner_name(&relation.owner), relation.definition.clone()))
+            (
+                (key.name, catalog.get_schema_name(key.schema_id).unwrap_or_default()),
+                (catalog.get_owner_name(&relation.owner), relation.definition.clone()),
+            )
         });
         let relations: BTreeMap<_, _> = data_tables.chain(defined).collect();
         let mut used_ids = BTreeSet::new();
-        let infos = relations.into_iter().map(|(name, (owner, definition))| {
-            let id = (compute_object_id(&name)..).find(|&id| used_ids.insert(id)).unwrap_or_default();
-            RelationInfo { id, name, owner: owner.into(), definition, schema: None }
+        let infos = relations.iter().map(|((name, schema_name), (owner, definition))| {
+            let prefix = if *schema_name == USER_SCHEMA { String::new() } else { format!("{schema_name}.") };
+            let mut search_path = namespace.search_path.iter().map(String::as_str);
+            RelationInfo {
+                id: (compute_object_id(&(prefix + name))..)
+                    .find(|&id| used_ids.insert(id))
+                    .unwrap_or_default(),
+                name: name.clone(),
+                schema_name: schema_name.to_string(),
+                is_visible: search_path.find(|&schema| relations.contains_key(&(name.clone(), schema)))
+                    == Some(schema_name),
+                owner: owner.to_string(),
+                definition: definition.clone(),
+                schema: None,
+            }
         });
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
         let selection = select_relations(&infos, patterns).await;
@@ -132,7 +170,9 @@ impl Session {
         let first_denial = &OnceLock::new();
         let add_schema = |(mut info, is_selected): (RelationInfo, bool)| async move {
             if is_selected {
-                info.schema = match resolver.describe_relation(&info.name).await {
+                let key =
+                    RelationKey { schema_id: catalog.schemas[&info.schema_name].id, name: info.name.clone() };
+                info.schema = match resolver.describe_relation(&key).await {
                     // A valid relation must not appear to have no columns.
                     Err(error)
                         if matches!(
@@ -175,7 +215,7 @@ impl Session {
     }
 
     /// Returns the relations of `information_schema`, with their schemas.
-    pub(crate) async fn list_builtin_relations(&self) -> Result<&[RelationInfo]> {
+    pub(crate) async fn list_builtin_relations(&self) -> Result<Vec<RelationInfo>> {
         let describe_all = async || {
             let (resolver, mut infos) = (Resolver::new(self, Purpose::Describe)?, Vec::new());
             for ((name, sql), id) in
@@ -193,13 +233,20 @@ impl Session {
                 infos.push(RelationInfo {
                     id,
                     name: name.into(),
+                    schema_name: INFORMATION_SCHEMA.into(),
+                    is_visible: false,
                     owner: SYSTEM_OWNER.into(),
                     definition,
                     schema,
                 });
             }
-            Ok(infos)
+            Result::<_>::Ok(infos)
         };
-        self.service.builtin_relations.get_or_try_init(describe_all).await.map(Vec::as_slice)
+        let infos = self.service.builtin_relations.get_or_try_init(describe_all).await?;
+        let is_visible = self
+            .list_visible_schemas(&self.get_cached_catalog())
+            .search_path
+            .contains(&INFORMATION_SCHEMA.into());
+        Ok(infos.iter().map(|info| RelationInfo { is_visible, ..info.clone() }).collect())
     }
 }

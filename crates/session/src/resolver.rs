@@ -1,6 +1,6 @@
 //! Opens the relations that one query names, each once, so that all its attempts read the same files.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -22,20 +22,20 @@ use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::{
-    FieldOrder, ListingObserver, LiteralSource, ParquetTable, SessionTimes, compute_result_schema,
-    convert_error, create_logical_plan, get_planning_budget, get_result_schema, get_time_zone,
-    observe_listing, resolve_calls, run_planning_task, set_forced_distribution, set_forced_filters,
-    set_forced_routing,
+    FieldOrder, ListingObserver, LiteralSource, ParquetTable, RelationTargets, SessionTimes,
+    compute_result_schema, convert_error, create_logical_plan, get_planning_budget, get_result_schema,
+    get_time_zone, observe_listing, resolve_calls, run_planning_task, set_forced_distribution,
+    set_forced_filters, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_store::{Definition, Relation, RelationKey, SpanKind};
+use plimsoll_store::{Definition, Dependency, Relation, RelationKey, SchemaId, SpanKind};
 use plimsoll_table::Table;
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::managed_table::open_managed_files;
-use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
+use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
@@ -64,7 +64,7 @@ pub struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
         let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
+        for name in BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]) {
             schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
         }
         catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
@@ -109,7 +109,16 @@ impl<'a> Resolver<'a> {
     }
 
     pub async fn get_namespace(&self) -> Result<&Namespace> {
-        self.namespace.get_or_try_init(|| self.session.read_namespace()).await
+        let read_namespace = async || {
+            let namespace = self.session.read_namespace().await?;
+            for name in namespace.catalog.schemas.keys().filter(|name| *name != USER_SCHEMA) {
+                self.schemas
+                    .register_schema(name, Arc::new(MemorySchemaProvider::new()))
+                    .map_err(convert_error)?;
+            }
+            Ok(namespace)
+        };
+        self.namespace.get_or_try_init(read_namespace).await
     }
 
     pub async fn bind_sql(
@@ -129,11 +138,11 @@ impl<'a> Resolver<'a> {
         plan
     }
 
-    pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
-        let mut outcome = self.open_relation(name, 0).await;
+    pub async fn describe_relation(&self, key: &RelationKey) -> Result<SchemaRef> {
+        let mut outcome = self.open_relation(key, 0).await;
         for _ in 0..MAX_REOPEN_COUNT {
             if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SourceChanged) {
-                outcome = self.open_relation(name, 0).await;
+                outcome = self.open_relation(key, 0).await;
             }
         }
         let provider = outcome?;
@@ -201,16 +210,17 @@ impl<'a> Resolver<'a> {
         Some(Arc::new(state))
     }
 
-    async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
+    async fn open_relation(&self, key: &RelationKey, depth: usize) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
-        let key = RelationKey::in_public_schema(name);
-        if let Some(relation) = namespace.catalog.get_relation(&key) {
+        let name = &key.name;
+        if let Some(relation) = namespace.catalog.get_relation(key) {
             if self.purpose != Purpose::Describe {
-                namespace.record_read(&key, relation);
+                namespace.record_read(key, relation);
             }
             return self.open_definition(name, relation, depth).await;
         }
-        let urls = namespace.find_data_table(name).await?;
+        let urls =
+            if key.schema_id == SchemaId::PUBLIC { namespace.find_data_table(name).await? } else { None };
         let urls = urls.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
         let [url] = &urls[..] else {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
@@ -236,11 +246,11 @@ impl<'a> Resolver<'a> {
             Definition::External { location, columns, has_column_list } => {
                 self.open_external_table(location, columns, *has_column_list).await
             }
-            Definition::View { sql, column_names, renamed_columns, time_zone, .. } => {
+            Definition::View { sql, column_names, renamed_columns, dependencies, time_zone } => {
                 let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
                 let literal_zone =
                     literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
-                let view = self.open_view(sql, column_names, depth, literal_zone).await?;
+                let view = self.open_view(sql, column_names, dependencies, depth, literal_zone).await?;
                 self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
             }
         }
@@ -262,10 +272,12 @@ impl<'a> Resolver<'a> {
         &self,
         sql: &str,
         column_names: &[String],
+        dependencies: &[Dependency],
         depth: usize,
         literal_zone: Option<Zone>,
     ) -> Result<Arc<dyn TableProvider>> {
-        let query = self.bind_sql(sql, &[], BindingMode::View).await?;
+        let mut query = self.bind_sql(sql, &[], BindingMode::View).await?;
+        query.dependencies = Some(dependencies.to_vec());
         let planning =
             self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
         planning.await.map(build_view_table)
@@ -279,32 +291,84 @@ impl<'a> Resolver<'a> {
     ) -> BoxFuture<'b, Result<Arc<LogicalPlan>>> {
         async move {
             let opening = try_join_all(
-                query
-                    .references
-                    .iter()
-                    .map(|reference| self.register_relation(reference, &query.statement, depth)),
+                query.references.iter().map(|reference| self.open_reference(reference, &query, depth)),
             );
-            if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
-            create_logical_plan(state, query.statement).await
+            let targets =
+                if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
+            let (targets, mut state) = (HashMap::from_iter(targets.into_iter().flatten()), state.clone());
+            if !targets.is_empty() {
+                Arc::make_mut(&mut state).config_mut().set_extension(Arc::new(RelationTargets(targets)));
+            }
+            create_logical_plan(&state, query.statement).await
         }
         .boxed()
     }
 
-    async fn register_relation(
+    /// Returns an entry of [`RelationTargets`], if `reference` needs one.
+    async fn open_reference(
         &self,
         reference: &TableReference,
-        statement: &Statement,
+        query: &BoundQuery,
         depth: usize,
-    ) -> Result<()> {
+    ) -> Result<Option<(TableReference, TableReference)>> {
+        let target = self.find_target(reference, query).await?;
+        let written = TableReference::partial(reference.schema().unwrap_or(USER_SCHEMA), reference.table());
+        let target = target.filter(|target| *target != written);
+        let may_be_function =
+            target.is_none() && matches!(written.schema(), Some(USER_SCHEMA | "pg_catalog"));
+        if !(may_be_function && self.is_table_function(reference.table(), &query.statement).await?) {
+            self.register_relation(target.as_ref().unwrap_or(reference), depth).await?;
+        }
+        Ok(target.map(|target| (reference.clone(), target)))
+    }
+
+    /// Resolves `reference` by a view's dependencies, or by `search_path`. Returns `None` if neither applies.
+    async fn find_target(
+        &self,
+        reference: &TableReference,
+        query: &BoundQuery,
+    ) -> Result<Option<TableReference>> {
+        let name = RelationName::from_reference(reference);
+        let key = match &query.dependencies {
+            Some(dependencies) => dependencies
+                .iter()
+                .find(|used| used.written_schema == name.schema && used.written_name == name.name)
+                .map(|used| used.key.clone()),
+            None if name.schema.is_some()
+                || self.session.has_default_search_path()
+                || pg_catalog::find_view_sql(reference).is_some() =>
+            {
+                None
+            }
+            None => match self.get_namespace().await?.find_relation(&name).await? {
+                None if !self.state.table_functions().contains_key(&name.name) => {
+                    return Err(name.build_missing_error());
+                }
+                key => key,
+            },
+        };
+        let Some(key) = key else { return Ok(None) };
+        let schema_name = self.get_namespace().await?.catalog.get_schema_name(key.schema_id);
+        Ok(Some(TableReference::partial(schema_name.ok_or_else(|| name.build_missing_error())?, key.name)))
+    }
+
+    async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
         let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
         let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
+        let schema_id =
+            match BUILTIN_SCHEMAS.contains(&schema_name) || pg_catalog::find_view_sql(reference).is_some() {
+                true => None,
+                false => self.get_namespace().await?.catalog.schemas.get(schema_name).map(|schema| schema.id),
+            };
         let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
-        if schema.table_exist(name) || self.is_table_function(name, statement).await? {
+        if schema.table_exist(name) {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
-            (Some(sql), ..) => self.open_view(sql, &[], depth, None).await?,
-            (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
+            (Some(sql), ..) => self.open_view(sql, &[], &[], depth, None).await?,
+            _ if let Some(schema_id) = schema_id => {
+                self.open_relation(&RelationKey { schema_id, name: name.into() }, depth).await?
+            }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
                 let described_relations = self.described_relations.lock().await;
@@ -317,7 +381,7 @@ impl<'a> Resolver<'a> {
                     .ok_or_else(build_error)?
             }
             (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
-                self.open_view(&sql, &[], depth, None).await?
+                self.open_view(&sql, &[], &[], depth, None).await?
             }
             (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
             (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,
@@ -334,7 +398,8 @@ impl<'a> Resolver<'a> {
             return Ok(false);
         }
         let namespace = self.get_namespace().await?;
-        Ok(is_always_called(statement, name) || !namespace.has_relation(name).await?)
+        let relation_name = RelationName { schema: Some(USER_SCHEMA.into()), name: name.into() };
+        Ok(is_always_called(statement, name) || namespace.find_relation(&relation_name).await?.is_none())
     }
 
     async fn open_table(

@@ -11,7 +11,8 @@ use plimsoll_planner::FieldOrder;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail, error};
 
-use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
+use crate::namespace::USER_SCHEMA;
+use crate::search_path::normalize_search_path;
 
 pub const SERVER_VERSION: &str = concat!("15.0 (Plimsoll ", env!("CARGO_PKG_VERSION"), ")");
 const MAX_VALUE_BYTES: usize = 1024;
@@ -154,9 +155,8 @@ impl Settings {
         }
     }
 
-    /// Returns the first schema of `search_path`.
-    pub fn get_current_schema(&self) -> &str {
-        self.values.get("search_path").and_then(|path| path.split(',').next()).unwrap_or(USER_SCHEMA)
+    pub(crate) fn get_search_path(&self) -> &str {
+        self.values.get("search_path").map_or(USER_SCHEMA, String::as_str)
     }
 
     pub fn get_statement_timeout(&self) -> Option<Duration> {
@@ -234,16 +234,7 @@ impl Definition {
             Kind::Duration => parse_duration(value).map(format_duration),
             Kind::DateStyle => normalize_date_style(value, current_value)?,
             Kind::TimeZone => normalize_time_zone(value),
-            Kind::SearchPath => match letters.as_str() {
-                "public" | "userpublic" | "publicpgcatalog" => Some(self.default.into()),
-                "informationschema" | "informationschemapublic" => {
-                    Some(format!("{INFORMATION_SCHEMA}, {USER_SCHEMA}"))
-                }
-                _ => bail!(
-                    Unsupported,
-                    "{name} \"{value}\" is not supported, only \"{USER_SCHEMA}\" or \"{INFORMATION_SCHEMA}\""
-                ),
-            },
+            Kind::SearchPath => Some(normalize_search_path(value)?),
             Kind::Priority => Some(value.parse::<UserPriority>()?.get_name().into()),
             Kind::Text => Some(value.into()),
         };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, StringViewBuilder,
-    TimestampMicrosecondArray,
+    ArrayRef, AsArray, BooleanArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray,
+    StringViewBuilder, TimestampMicrosecondArray,
 };
 use bytes::Bytes;
 use datafusion::catalog::TableProvider;
@@ -14,7 +14,7 @@ use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Definition;
 
-use crate::relations::compute_owner_id;
+use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
 use crate::saved_result::build_memory_table;
 use crate::{RelationInfo, RelationPattern, RowStream, Session};
@@ -50,7 +50,7 @@ pub async fn build_table(
         reserve_inlined_columns(&relations, budget).await?;
     }
     let list_builtin_relations = async || match purpose {
-        Purpose::Describe => Ok(&[][..]),
+        Purpose::Describe => Ok(Vec::new()),
         Purpose::Run(_) => session.list_builtin_relations().await,
     };
     let columns = match name {
@@ -58,10 +58,12 @@ pub async fn build_table(
         "queries" => list_query_columns(&list_queries(session, purpose, budget).await?)?,
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
+        "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),
+        "schemas" => list_schema_columns(&session.list_schemas().await?),
         "relations" => list_relation_columns(&relations),
         "columns" => list_field_columns(&relations),
-        "builtin_relations" => list_relation_columns(list_builtin_relations().await?),
-        "builtin_columns" => list_field_columns(list_builtin_relations().await?),
+        "builtin_relations" => list_relation_columns(&list_builtin_relations().await?),
+        "builtin_columns" => list_field_columns(&list_builtin_relations().await?),
         _ => return Ok(None),
     };
     let columns = columns.into_iter().map(|(name, array)| (name, array, true));
@@ -219,6 +221,15 @@ fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRe
     Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
 }
 
+fn list_schema_columns(schemas: &[(String, String)]) -> Columns {
+    vec![
+        ("schema_id", build_small_integers(schemas, |(name, _)| compute_schema_id(name))),
+        ("name", build_text(schemas, |(name, _)| name.clone())),
+        ("owner_id", build_small_integers(schemas, |(_, owner)| compute_owner_id(owner))),
+        ("owner", build_text(schemas, |(_, owner)| owner.clone())),
+    ]
+}
+
 fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
     let describe = |info: &RelationInfo| match &info.definition {
         Definition::External { location, .. } => ("external table", Some(location.clone()), None),
@@ -233,6 +244,9 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("owner", build_text(relations, |info| info.owner.clone())),
         ("location", build_text(relations, |info| describe(info).1)),
         ("definition", build_text(relations, |info| describe(info).2)),
+        ("schema_id", build_small_integers(relations, |info| compute_schema_id(&info.schema_name))),
+        ("schema_name", build_text(relations, |info| info.schema_name.clone())),
+        ("is_visible", Arc::new(BooleanArray::from_iter(relations.iter().map(|info| Some(info.is_visible))))),
     ]
 }
 

@@ -12,8 +12,8 @@ mod objects;
 mod results;
 
 pub use catalog::entries::{
-    Column, ColumnType, DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Role,
-    RoleId, Schema, SchemaId, User,
+    Column, ColumnType, DataFile, Definition, Dependency, Owner, PUBLIC_SCHEMA, Relation, RelationId,
+    RelationKey, Role, RoleId, Schema, SchemaId, User,
 };
 pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;

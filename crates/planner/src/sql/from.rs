@@ -1,5 +1,6 @@
 //! Plans a FROM clause. USING and NATURAL become ON, and each merged column an expression over both sides.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::{DFSchema, JoinType, NullEquality, TableReference};
@@ -18,6 +19,9 @@ use super::spellings::Spellings;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function};
+
+/// An extension of a state's configuration: the relation that each name means, unless it is the one of that name.
+pub struct RelationTargets(pub HashMap<TableReference, TableReference>);
 
 pub struct FromItem {
     pub plan: LogicalPlan,
@@ -156,19 +160,27 @@ impl Planner<'_> {
         {
             return Ok((cte, name));
         }
-        let schema = self.state.schema_for_ref(name.clone()).map_err(convert_error)?;
-        let provider = self.runtime.block_on(schema.table(name.table())).map_err(convert_error)?;
+        let targets = self.state.config().get_extension::<RelationTargets>();
+        let target =
+            targets.and_then(|targets| targets.0.get(&name).cloned()).unwrap_or_else(|| name.clone());
+        let defaults = &self.state.config_options().catalog;
+        let target = target.resolve(&defaults.default_catalog, &defaults.default_schema);
+        let schema = self.state.schema_for_ref(target.clone()).map_err(convert_error)?;
+        let provider = self.runtime.block_on(schema.table(&target.table)).map_err(convert_error)?;
         let provider =
             provider.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
         let plan = match provider.get_logical_plan() {
-            Some(view) => self.mark_shared(view.into_owned(), VIEW_MARK, name.table())?,
+            Some(view) => self.mark_shared(
+                view.into_owned(),
+                VIEW_MARK,
+                &TableReference::from(target.clone()).to_quoted_string(),
+            )?,
             None => LogicalPlanBuilder::scan(name.clone(), provider_as_source(provider.clone()), None)
                 .and_then(LogicalPlanBuilder::build)
                 .map_err(convert_error)?,
         };
         self.spellings.add_tables(&plan)?;
-        let defaults = &self.state.config_options().catalog;
-        let full_name = name.resolve(&defaults.default_catalog, &defaults.default_schema);
+        let full_name = name.resolve(&target.catalog, &target.schema);
         Ok((NamedPlan::from_field_names(plan), full_name.into()))
     }
 

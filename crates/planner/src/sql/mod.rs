@@ -30,6 +30,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use from::RelationTargets;
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
 pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name};
 use plimsoll_protocol::{Result, bail};

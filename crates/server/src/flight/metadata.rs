@@ -6,7 +6,7 @@ use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo};
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_session::{CATALOG_NAME, RelationInfo, RelationPattern, Session, USER_SCHEMA};
+use plimsoll_session::{CATALOG_NAME, RelationInfo, RelationPattern, Session};
 use plimsoll_store::Definition;
 
 use super::encoding::predict_schema;
@@ -46,7 +46,7 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
         }
         Command::CommandGetDbSchemas(command) => {
             let mut builder = command.into_builder();
-            builder.append(CATALOG_NAME, USER_SCHEMA);
+            session.list_schemas().await?.iter().for_each(|(name, _)| builder.append(CATALOG_NAME, name));
             builder.build()
         }
         Command::CommandGetTableTypes(command) => {
@@ -60,12 +60,13 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
             let relations =
                 session.list_relations(command.include_schema.then_some(pattern).as_slice()).await?;
             let mut builder = command.into_builder();
-            let appended =
-                relations.into_iter().try_for_each(|RelationInfo { name, definition, schema, .. }| {
+            let appended = relations.into_iter().try_for_each(
+                |RelationInfo { name, schema_name, definition, schema, .. }| {
                     let table_type = TABLE_TYPES[usize::from(matches!(definition, Definition::View { .. }))];
                     let schema = predict_schema(schema.as_deref().unwrap_or(&Schema::empty()));
-                    builder.append(CATALOG_NAME, USER_SCHEMA, name, table_type, &schema)
-                });
+                    builder.append(CATALOG_NAME, schema_name, name, table_type, &schema)
+                },
+            );
             appended.and_then(|()| builder.build())
         }
         Command::CommandGetPrimaryKeys(_) => Ok(build_empty_batch(PRIMARY_KEY_COLUMNS)),

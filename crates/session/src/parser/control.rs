@@ -7,6 +7,7 @@ use plimsoll_protocol::{Result, bail};
 use super::parse_query;
 use super::tokens::Tokens;
 use crate::command::{Command, ConnectionCommand, Statement, TransactionCommand};
+use crate::search_path::format_search_path;
 
 const VERBS: &[&str] = &[
     "set",
@@ -37,7 +38,7 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
         "reset" => Command::Reset(Some(parse_setting_name(tokens)?)),
         "show" if tokens.take_words("all") => Command::Show(None),
         "show" if tokens.take_words("tables") => Command::Query(parse_query(
-            "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1",
+            "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = ANY(current_schemas(false)) ORDER BY 1",
         )?),
         "show" => Command::Show(Some(parse_setting_name(tokens)?)),
         "declare" => Command::Connection(parse_declare(tokens)?),
@@ -100,6 +101,9 @@ fn parse_set(tokens: &mut Tokens) -> Result<Command> {
     };
     let value = match tokens.take_words("default") || name == "timezone" && tokens.take_words("local") {
         true => None,
+        false if name == "search_path" => {
+            Some(format_search_path(&tokens.parse_separated(",", Tokens::parse_value)?))
+        }
         false => Some(tokens.parse_separated(",", Tokens::parse_value)?.join(", ")),
     };
     Ok(Command::Set { assignments: vec![(name, value)], is_local })

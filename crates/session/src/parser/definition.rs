@@ -1,19 +1,43 @@
 //! Statements that change the catalog.
 
 use plimsoll_protocol::execution::UserPriority;
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::Role;
 
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
-use crate::command::{Command, DropRelations, NewRelation, UserCommand};
+use crate::command::{AlterRelation, Alteration, Command, DropRelations, NewRelation, UserCommand};
+use crate::namespace::RelationName;
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
-    let verbs = ["create user", "alter user", "drop user", "drop table", "drop view", "create"];
+    let verbs = [
+        "create user",
+        "alter user",
+        "drop user",
+        "drop table",
+        "drop view",
+        "create schema",
+        "drop schema",
+        "alter table",
+        "alter view",
+        "create",
+    ];
     let Some(verb) = tokens.take_any(&verbs) else { return Ok(None) };
     Ok(Some(match verb {
         "create" => return parse_create(tokens),
         "create user" | "alter user" => Command::User(parse_user(tokens, verb == "create user")?),
+        "create schema" => parse_create_schema(tokens)?,
+        "drop schema" => Command::DropSchemas {
+            if_exists: tokens.take_words("if exists"),
+            names: tokens.parse_separated(",", Tokens::parse_identifier)?,
+            cascade: parse_cascade(tokens),
+        },
+        "alter table" | "alter view" => Command::Alter(AlterRelation {
+            is_view: verb == "alter view",
+            if_exists: tokens.take_words("if exists"),
+            name: parse_table_name(tokens)?,
+            alteration: parse_alteration(tokens, verb)?,
+        }),
         "drop user" => {
             let if_exists = tokens.take_words("if exists");
             Command::User(UserCommand::Drop { name: tokens.parse_identifier()?, if_exists })
@@ -22,9 +46,44 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
             is_view: verb == "drop view",
             if_exists: tokens.take_words("if exists"),
             names: tokens.parse_separated(",", Tokens::parse_relation_name)?,
-            cascade: tokens.take_any(&["cascade", "restrict"]) == Some("cascade"),
+            cascade: parse_cascade(tokens),
         }),
     }))
+}
+
+fn parse_cascade(tokens: &mut Tokens) -> bool {
+    tokens.take_any(&["cascade", "restrict"]) == Some("cascade")
+}
+
+/// No table inherits from another, so `ONLY` changes nothing.
+fn parse_table_name(tokens: &mut Tokens) -> Result<RelationName> {
+    tokens.take_words("only");
+    tokens.parse_relation_name()
+}
+
+/// Returns the error for the clause that is next in the statement `verb`.
+fn refuse_clause(tokens: &mut Tokens, verb: &str) -> Error {
+    if tokens.is_at_end() {
+        return tokens.build_error("a clause");
+    }
+    let words = Vec::from_iter(tokens.take_rest().split_whitespace().take(2)).join(" ");
+    error!(Unsupported, "{} with \"{words}\" is not supported", verb.to_uppercase())
+}
+
+fn parse_create_schema(tokens: &mut Tokens) -> Result<Command> {
+    let if_not_exists = tokens.take_words("if not exists");
+    let name = if tokens.starts_with("authorization") { String::new() } else { tokens.parse_identifier()? };
+    if ["authorization", "create", "grant"].iter().any(|word| tokens.starts_with(word)) {
+        return Err(refuse_clause(tokens, "create schema"));
+    }
+    Ok(Command::CreateSchema { name, if_not_exists })
+}
+
+fn parse_alteration(tokens: &mut Tokens, verb: &str) -> Result<Alteration> {
+    match tokens.take_words("rename to") {
+        true => tokens.parse_identifier().map(Alteration::Rename),
+        false => Err(refuse_clause(tokens, verb)),
+    }
 }
 
 fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {

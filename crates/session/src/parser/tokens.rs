@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use crate::namespace::get_relation_name;
+use crate::namespace::RelationName;
 
 pub struct Tokens<'a> {
     source: &'a str,
@@ -120,8 +120,8 @@ impl<'a> Tokens<'a> {
         self.parse_separated(".", Self::parse_identifier)
     }
 
-    pub fn parse_relation_name(&mut self) -> Result<String> {
-        get_relation_name(self.parse_qualified_name()?)
+    pub fn parse_relation_name(&mut self) -> Result<RelationName> {
+        RelationName::from_parts(self.parse_qualified_name()?)
     }
 
     /// Returns a column's name and the text of its type, which may be empty.

@@ -210,7 +210,7 @@ fn restrict_column(filter: &Expr, column: Column, key: Key) -> Option<Patterns> 
 
 fn parse_relation_id(value: &Expr) -> Option<RelationPattern> {
     let parse_regclass = |operand: &Expr| {
-        let name = parse_user_relation(get_string_literal(operand)?).ok()??;
+        let name = parse_user_relation(get_string_literal(operand)?).ok()??.name;
         name.is_ascii().then_some(RelationPattern::FoldedName(name))
     };
     match value {

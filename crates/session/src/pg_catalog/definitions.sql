@@ -3,8 +3,11 @@
 -- Columns that are arrays in PostgreSQL are NULL text.
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, nspname, 10 AS nspowner, NULL::text AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) AS n (oid, nspname);
+SELECT oid, nspname, nspowner, NULL::text AS nspacl
+FROM (
+    SELECT schema_id, name, owner_id FROM system.schemas
+    UNION ALL VALUES (11, 'pg_catalog', 10), (13000, 'information_schema', 10)
+) AS n (oid, nspname, nspowner);
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
@@ -19,6 +22,7 @@ SELECT max(oid) AS oid, rolname, false AS rolsuper, true AS rolinherit, false AS
     NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls
 FROM (
     SELECT owner_id AS oid, owner AS rolname FROM system.relations
+    UNION ALL SELECT owner_id, owner FROM system.schemas
     UNION ALL VALUES (9, current_user), (10, 'plimsoll')
 ) AS roles
 GROUP BY rolname;
@@ -30,16 +34,14 @@ FROM pg_catalog.pg_roles;
 CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT relation_id AS oid, name AS relname, relnamespace, 0 AS reltype, 0 AS reloftype,
+SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS reltype, 0 AS reloftype,
     owner_id AS relowner, 0 AS relam, 0 AS reltablespace, 0 AS relpages, -1::real AS reltuples,
     0 AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
     CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text AS relacl,
     NULL::text AS reloptions, NULL::text AS relpartbound
-FROM (
-    SELECT *, 2200 AS relnamespace FROM system.relations UNION ALL SELECT *, 13000 FROM system.builtin_relations
-) AS relations;
+FROM (SELECT * FROM system.relations UNION ALL SELECT * FROM system.builtin_relations) AS relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS attstattarget, typlen AS attlen,
@@ -69,12 +71,12 @@ SELECT oid, name AS typname, 11 AS typnamespace, 10 AS typowner, length::smallin
 FROM scalars;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, owner AS tableowner, NULL::text AS tablespace,
+SELECT schema_name AS schemaname, name AS tablename, owner AS tableowner, NULL::text AS tablespace,
     false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM system.relations WHERE kind <> 'view';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT 'public' AS schemaname, name AS viewname, owner AS viewowner, definition
+SELECT schema_name AS schemaname, name AS viewname, owner AS viewowner, definition
 FROM system.relations WHERE kind = 'view';
 
 CREATE TABLE pg_catalog.pg_am (oid int, amname text, amtype text);
@@ -112,11 +114,11 @@ CREATE TABLE pg_catalog.pg_statistic_ext (oid int, stxrelid int, stxname text);
 CREATE TABLE pg_catalog.pg_trigger (oid int, tgrelid int, tgname text);
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'plimsoll' AS schema_owner
-FROM pg_catalog.pg_namespace;
+SELECT current_database() AS catalog_name, nspname AS schema_name, coalesce(owner, 'plimsoll') AS schema_owner
+FROM pg_catalog.pg_namespace LEFT JOIN system.schemas ON schema_id = oid;
 
 CREATE VIEW information_schema.tables AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
     CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type, 'NO' AS is_insertable_into
 FROM system.relations;
 
@@ -126,7 +128,7 @@ SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname
 FROM pg_catalog.pg_views;
 
 CREATE VIEW information_schema.columns AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, r.name AS table_name,
+SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name,
     c.name AS column_name, ordinal_position, NULL::text AS column_default, 'YES' AS is_nullable,
     format_type(type_id, -1) AS data_type, NULL::int AS character_maximum_length,
     NULL::int AS character_octet_length,
@@ -175,17 +177,19 @@ CREATE FUNCTION "$is_keyword" RETURN strpos(
     ' ' || $1 || ' '
 ) > 0;
 
+CREATE FUNCTION "$quote_name" RETURN
+CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT "$is_keyword"($1) THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
+
 -- Each relation that a regclass can name, with its text. A table of --data also has its name in lower case.
 CREATE VIEW pg_catalog."$relations" AS
 SELECT id AS "$id", name AS "$name", is_folded AS "$is_folded", schema_name AS "$schema",
-    CASE WHEN schema_name = 'information_schema' THEN 'information_schema.' ELSE '' END
-        || CASE WHEN name ~ '^[a-z_][a-z0-9_]*$' AND NOT "$is_keyword"(name) THEN name
-            ELSE '"' || replace(name, '"', '""') || '"' END AS "$text"
+    is_visible AS "$is_visible",
+    CASE WHEN is_visible THEN '' ELSE "$quote_name"(schema_name) || '.' END || "$quote_name"(name) AS "$text"
 FROM (
-    SELECT relation_id, name, owner_id = 10, 'public' FROM system.relations
-    UNION ALL SELECT relation_id, name, false, 'information_schema' FROM system.builtin_relations
-    UNION ALL SELECT id, name, false, 'pg_catalog' FROM pg_catalog."$catalog_relations"
-) AS relations (id, name, is_folded, schema_name);
+    SELECT relation_id, name, owner_id = 10, schema_name, is_visible FROM system.relations
+    UNION ALL SELECT relation_id, name, false, schema_name, is_visible FROM system.builtin_relations
+    UNION ALL SELECT id, name, false, 'pg_catalog', true FROM pg_catalog."$catalog_relations"
+) AS relations (id, name, is_folded, schema_name, is_visible);
 
 CREATE FUNCTION format_type RETURN
 CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 THEN 'bigint'
@@ -222,7 +226,7 @@ CREATE FUNCTION to_regclass RETURN (
     FROM pg_catalog."$relations"
     WHERE $1::text = "$id"::text
         OR "$parse_name"($1::text) IN ("$name", CASE WHEN "$is_folded" THEN lower("$name") END)
-        AND "$parse_schema"($1::text) IN ("$schema", CASE WHEN "$schema" <> 'information_schema' THEN '' END)
+        AND "$parse_schema"($1::text) IN ("$schema", CASE WHEN "$is_visible" THEN '' END)
 );
 -- A type's name without its schema and modifiers. That of float decides the type.
 CREATE FUNCTION "$parse_type" RETURN
@@ -262,7 +266,10 @@ CREATE FUNCTION pg_my_temp_schema RETURN 0;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
 CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible RETURN true;
 CREATE FUNCTION pg_table_is_visible RETURN (
-    $1 >= 16384 OR (SELECT max(setting) FROM system.settings WHERE name = 'search_path') <> 'public'
+    $1 NOT IN (
+        SELECT relation_id FROM system.relations WHERE NOT is_visible
+        UNION ALL SELECT relation_id FROM system.builtin_relations WHERE NOT is_visible
+    )
 );
 CREATE FUNCTION has_database_privilege, has_table_privilege, has_column_privilege, has_any_column_privilege
 RETURN upper(coalesce($4::text, $3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';
@@ -271,7 +278,8 @@ CREATE VIEW pg_catalog."$session" AS SELECT current_user AS "$user", "$is_writer
 CREATE FUNCTION has_schema_privilege RETURN (
     upper(coalesce($3::text, $2::text)) ~ 'USAGE'
     OR upper(coalesce($3::text, $2::text)) ~ 'CREATE'
-        AND CASE WHEN $3::text IS NULL THEN $1::text ELSE $2::text END IN ('public', '2200')
+        AND CASE WHEN $3::text IS NULL THEN $1::text ELSE $2::text END
+            IN (SELECT name FROM system.schemas UNION ALL SELECT schema_id::text FROM system.schemas)
         AND CASE WHEN $3::text IS NULL OR $1::text = (SELECT max("$user") FROM pg_catalog."$session")
             THEN (SELECT bool_or("$is_writer") FROM pg_catalog."$session") END
 );

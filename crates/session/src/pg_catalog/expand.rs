@@ -17,10 +17,10 @@ use super::object_ids::{
     convert_compared_names, convert_id_to_name, convert_listed_names, convert_output_ids, find_shown_type,
 };
 use super::{DEFINITIONS, get_base_name, get_column_name};
-use crate::USER_SCHEMA;
 use crate::binding::{build_cast, get_parameter_number, get_string_literal};
-use crate::namespace::{INFORMATION_SCHEMA, get_relation_name};
+use crate::namespace::RelationName;
 use crate::parser::tokens::split_statements;
+use crate::search_path::VisibleSchemas;
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
 const MAX_EXPANDED_BYTES: usize = 256 << 10;
@@ -29,9 +29,14 @@ const MAX_TYPE_NAME_BYTES: usize = 128;
 const UNUSED_TYPE_ID: u32 = i32::MAX as u32;
 
 /// Returns the names of the users' relations that the query casts to `regclass`, which must exist.
-pub fn expand_query(query: &mut ast::Query) -> Result<Vec<String>> {
+pub fn expand_query(query: &mut ast::Query, schemas: &VisibleSchemas) -> Result<Vec<RelationName>> {
     convert_output_ids(query)?;
-    let mut expander = Expander { expanded_bytes: 0, comparison_depth: 0, required_relations: Vec::new() };
+    let mut expander = Expander {
+        expanded_bytes: 0,
+        comparison_depth: 0,
+        required_relations: Vec::new(),
+        schemas: schemas.clone(),
+    };
     query.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
 }
 
@@ -39,7 +44,8 @@ struct Expander {
     expanded_bytes: usize,
     /// The number of tests for equality that enclose the current expression.
     comparison_depth: usize,
-    required_relations: Vec<String>,
+    required_relations: Vec<RelationName>,
+    schemas: VisibleSchemas,
 }
 
 pub(super) fn get_type_name(data_type: &DataType) -> Option<String> {
@@ -74,7 +80,7 @@ fn is_equality_test(expr: &Expr) -> bool {
 }
 
 /// Returns the relation that the text of a `regclass` names, unless that is an id or a built-in relation.
-pub(super) fn parse_user_relation(text: &str) -> Result<Option<String>> {
+pub(super) fn parse_user_relation(text: &str) -> Result<Option<RelationName>> {
     if text.parse::<u32>().is_ok() {
         return Ok(None);
     }
@@ -83,7 +89,7 @@ pub(super) fn parse_user_relation(text: &str) -> Result<Option<String>> {
     let parts = tokens.parse_qualified_name()?;
     tokens.expect_end()?;
     let is_builtin = matches!(&parts[..], [name] if name.starts_with("pg_"));
-    Ok(get_relation_name(parts).ok().filter(|_| !is_builtin))
+    Ok(RelationName::from_parts(parts).ok().filter(|name| !is_builtin && !name.has_builtin_schema()))
 }
 
 impl VisitorMut for Expander {
@@ -215,8 +221,7 @@ impl Expander {
                     } else {
                         text.trim().to_lowercase()
                     };
-                    text.parse::<u32>().is_ok()
-                        || [USER_SCHEMA, "pg_catalog", INFORMATION_SCHEMA].contains(&&*name)
+                    text.parse::<u32>().is_ok() || self.schemas.all.contains(&name)
                 };
                 if let Some(text) = get_string_literal(operand).filter(|text| !is_known(text)) {
                     bail!(UndefinedSchema, "schema \"{text}\" does not exist");
@@ -265,7 +270,7 @@ impl Expander {
     /// An argument that the call omits is NULL.
     fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
         let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else {
-            return Ok(evaluate_array_function(name, arguments));
+            return Ok(evaluate_array_function(&self.schemas.search_path, name, arguments));
         };
         body.visit(self).break_value().map_or(Ok(()), Err)?;
         let substitution = ast::visit_expressions_mut(&mut body, |expr| {
@@ -300,12 +305,15 @@ fn get_elements(array: &Expr) -> Option<&[Expr]> {
 }
 
 /// The engine has no arrays, so the search path exists only as an array literal that is consumed here.
-fn evaluate_array_function(name: &str, arguments: &[Expr]) -> Option<Expr> {
+fn evaluate_array_function(search_path: &[String], name: &str, arguments: &[Expr]) -> Option<Expr> {
     match (name, arguments) {
         ("current_schemas", [Expr::Value(literal)]) => {
-            let names = ["pg_catalog", USER_SCHEMA]
+            let adds_catalog =
+                literal.value == Value::Boolean(true) && search_path.iter().all(|name| name != "pg_catalog");
+            let names = adds_catalog
+                .then_some("pg_catalog")
                 .into_iter()
-                .skip(usize::from(literal.value != Value::Boolean(true)));
+                .chain(search_path.iter().map(String::as_str));
             let elem = names.map(|name| Expr::value(Value::SingleQuotedString(name.into()))).collect();
             Some(Expr::Array(ast::Array { elem, named: true }))
         }

@@ -25,8 +25,9 @@ use plimsoll_protocol::{Result, error};
 
 pub use self::object_ids::is_lookup;
 use crate::RelationPattern;
-use crate::namespace::{INFORMATION_SCHEMA, SYSTEM_SCHEMA};
+use crate::namespace::{INFORMATION_SCHEMA, RelationName, SYSTEM_SCHEMA};
 use crate::parser::tokens::{Tokens, split_statements};
+use crate::search_path::VisibleSchemas;
 
 /// The `regclass` of the first relation of `pg_catalog`.
 const FIRST_CATALOG_ID: i32 = 12_001;
@@ -137,10 +138,13 @@ fn find_named_view(name: &ObjectName) -> Option<&'static View> {
 /// Rewrites a query that reads the catalog into SQL that the planner supports.
 /// Returns the names of the relations that must exist, although the query does not read them, and the relations
 /// whose column metadata it needs.
-pub fn rewrite_query(query: &mut ast::Query) -> Result<(Vec<String>, Vec<RelationPattern>)> {
+pub fn rewrite_query(
+    query: &mut ast::Query,
+    schemas: &VisibleSchemas,
+) -> Result<(Vec<RelationName>, Vec<RelationPattern>)> {
     prune::prune_query(query);
     let described_relations = column_filter::find_described_relations(query);
-    Ok((expand::expand_query(query)?, described_relations))
+    Ok((expand::expand_query(query, schemas)?, described_relations))
 }
 
 /// Returns the last part of `name`.

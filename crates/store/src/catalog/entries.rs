@@ -93,10 +93,19 @@ pub enum Definition {
         column_names: Vec<String>,
         /// The columns that `column_names` renamed when the view was created, if `sql` may have a wildcard.
         renamed_columns: Vec<String>,
-        dependencies: Vec<RelationKey>,
+        dependencies: Vec<Dependency>,
         /// The `TimeZone` in which its literals are read. `None` is that of the reader.
         time_zone: Option<String>,
     },
+}
+
+/// A name in a view's text, and the relation that it meant when the view was created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dependency {
+    pub written_schema: Option<String>,
+    pub written_name: String,
+    pub key: RelationKey,
 }
 
 impl Definition {

@@ -127,6 +127,10 @@ impl Catalog {
         })
     }
 
+    pub fn get_schema_name(&self, schema_id: SchemaId) -> Option<&str> {
+        self.schemas.iter().find(|(_, schema)| schema.id == schema_id).map(|(name, _)| name.as_str())
+    }
+
     pub fn get_files(&self, relation_id: RelationId) -> DataFiles {
         self.files.get(&relation_id).cloned().unwrap_or_default()
     }

@@ -9,8 +9,8 @@ use plimsoll_protocol::{ErrorKind, Result, bail};
 use super::format_1;
 use crate::results::part_file::parse_attempt_id;
 use crate::{
-    Catalog, Change, Column, DataFile, DataFiles, Definition, Relation, RelationId, RelationKey, RoleId,
-    Store, User,
+    Catalog, Change, Column, DataFile, DataFiles, Definition, Dependency, PUBLIC_SCHEMA, Relation,
+    RelationId, RelationKey, RoleId, Store, User,
 };
 
 const TABLE_CONCURRENCY: usize = 32;
@@ -48,6 +48,15 @@ fn skip_permanent_error<T>(name: &str, conversion: Result<T>) -> Result<Option<T
         }
         other => other.map(Some),
     }
+}
+
+/// Format 1 did not record whether a view's text qualifies `name`.
+fn convert_dependency(name: &str) -> [Dependency; 2] {
+    [None, Some(PUBLIC_SCHEMA.into())].map(|written_schema| Dependency {
+        written_schema,
+        written_name: name.into(),
+        key: RelationKey::in_public_schema(name),
+    })
 }
 
 impl format_1::Catalog {
@@ -174,7 +183,7 @@ impl Store {
                     dependencies: view
                         .dependencies
                         .iter()
-                        .map(|name| RelationKey::in_public_schema(name))
+                        .flat_map(|name| convert_dependency(name))
                         .collect(),
                     time_zone: view.time_zone.clone(),
                 }

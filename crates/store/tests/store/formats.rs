@@ -1,7 +1,7 @@
 //! `tests/fixtures/format-1` was written by the first release of that format. Every later build must read it.
 
 use plimsoll_protocol::ErrorKind;
-use plimsoll_store::{Definition, Outcome, RelationKey, Role};
+use plimsoll_store::{Definition, Dependency, Outcome, RelationKey, Role};
 
 use super::*;
 
@@ -47,7 +47,13 @@ async fn format_1_is_readable() {
             sql: "TABLE managed".into(),
             column_names: vec!["n".into()],
             renamed_columns: vec![],
-            dependencies: vec![RelationKey::in_public_schema("managed")],
+            dependencies: [None, Some("public".into())]
+                .map(|written_schema| Dependency {
+                    written_schema,
+                    written_name: "managed".into(),
+                    key: RelationKey::in_public_schema("managed"),
+                })
+                .into(),
             time_zone: None,
         },
     ];

@@ -1,0 +1,81 @@
+//! The setting `search_path`: the schemas in which unqualified names of relations are looked up and created.
+
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_store::Catalog;
+
+use crate::Session;
+use crate::namespace::{BUILTIN_SCHEMAS, INFORMATION_SCHEMA, USER_SCHEMA, quote_name};
+
+/// Stands for the schema that has the name of the session's user.
+const USER_PLACEHOLDER: &str = "$user";
+
+/// The schemas that one statement sees.
+#[derive(Clone)]
+pub struct VisibleSchemas {
+    /// Those of `search_path` that exist, in its order.
+    pub search_path: Vec<String>,
+    /// Those of `pg_namespace`.
+    pub all: Vec<String>,
+}
+
+impl Session {
+    pub(crate) fn list_visible_schemas(&self, catalog: &Catalog) -> VisibleSchemas {
+        let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
+        all.extend(catalog.schemas.keys().cloned());
+        let mut search_path = Vec::new();
+        for name in parse_names(self.get_settings().get_search_path()).unwrap_or_default() {
+            let name = if name == USER_PLACEHOLDER { self.identity.user_name.clone() } else { name };
+            if all.contains(&name) && !search_path.contains(&name) {
+                search_path.push(name);
+            }
+        }
+        VisibleSchemas { search_path, all }
+    }
+
+    /// If so, unqualified names can be resolved without the catalog.
+    pub(crate) fn has_default_search_path(&self) -> bool {
+        self.get_settings().get_search_path() == USER_SCHEMA
+    }
+}
+
+/// Returns `None` unless `text` is a list of names, each of which may be in double quotes.
+fn parse_names(text: &str) -> Option<Vec<String>> {
+    let mut is_quoted = false;
+    let items = text.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    });
+    let parse_name = |item: &str| match item.strip_prefix('"') {
+        Some(rest) => {
+            Some(rest.strip_suffix('"')?.replace("\"\"", "\"")).filter(|name| quote_name(name) == item)
+        }
+        None => (!item.is_empty() && !item.contains([' ', '"'])).then(|| item.to_ascii_lowercase()),
+    };
+    items.filter(|_| !text.trim().is_empty()).map(str::trim).map(parse_name).collect()
+}
+
+pub fn format_search_path(names: &[String]) -> String {
+    let format_name = |name: &String| {
+        let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+            && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+        if is_plain { name.clone() } else { quote_name(name) }
+    };
+    Vec::from_iter(names.iter().map(format_name)).join(", ")
+}
+
+pub fn normalize_search_path(text: &str) -> Result<String> {
+    let mut names = parse_names(text)
+        .ok_or_else(|| error!(InvalidArgument, "search_path \"{text}\" is not a list of names"))?;
+    for (index, name) in names.iter().enumerate() {
+        if BUILTIN_SCHEMAS.contains(&name.as_str())
+            && name != "pg_catalog"
+            && (index, name.as_str()) != (0, INFORMATION_SCHEMA)
+        {
+            bail!(Unsupported, "schema \"{name}\" is not supported at position {} of search_path", index + 1);
+        }
+    }
+    if names == [INFORMATION_SCHEMA] {
+        names.push(USER_SCHEMA.into());
+    }
+    Ok(format_search_path(&names))
+}
