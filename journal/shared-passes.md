@@ -80,7 +80,7 @@ Large holders now go first. That table still spilled in one later run, for a rea
 - An evicted member kept the others from a CPU. Its scan's filter rejected every row, and so yielded only each 256K rows. A scan now
   also yields by time.
 - Members of a self-join that exclude a hot key on opposite sides make the pass join that key with itself. This was seen only in
-  forced groups. A group that overruns is now separated, which bounds the loss but does not avoid it.
+  forced groups. Separating a group that overruns only bounded the loss; the join now [skips those pairs](bugs/shared-join-of-excluded-hot-key.md).
 
 A short fault run does not reliably interrupt a pass. Timing its faults to a pass until one was interrupted was tried and reverted.
 The check now requires that only of 40 or more faults, and `tests/execution/test_sharing.py` interrupts a pass deterministically.

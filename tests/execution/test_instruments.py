@@ -96,7 +96,7 @@ def write_repeated_tables(directory, copy_count):
 PROGRESS_CASES = {
     "join": (["max(md5((facts + items)::text))"], 16, []),
     "spilling join": (["max(md5((facts + items)::text))"], 16, REFUSE_MEMORY),
-    "shared spilling join": (["max(facts), min(items)", "min(facts), max(items)"], 40, REFUSE_MEMORY),
+    "shared spilling join": (["max(facts), min(items)", "min(facts), max(items)"], 100, REFUSE_MEMORY),
 }
 
 
@@ -123,6 +123,7 @@ def test_progress_follows_cpu_time(tmp_path, name):
     assert (final_progress, shared_with_count) == (1, len(statements) - 1)
     fractions = [progress for _, progress, _ in samples]
     assert fractions == sorted(fractions)
-    # Progress is computed on each tick of 500 ms, in which the members share one thread.
-    tolerance = 0.25 + 500 / len(statements) / total_ms
-    assert all(abs(progress - cpu_ms / total_ms) < tolerance for cpu_ms, progress, _ in samples), samples
+    # Progress may lag by a tick of 500 ms on the worker and one on the coordinator. Members share one thread.
+    max_lag = 1000 / len(statements) / total_ms
+    errors = [progress - cpu_ms / total_ms for cpu_ms, progress, _ in samples]
+    assert -0.2 - max_lag < min(errors) <= max(errors) < 0.2, samples
