@@ -145,3 +145,29 @@ def test_saved_result_keeps_each_scale(cluster, row_count):
     cluster.execute(source)
     query_id = cluster.fetch_value(f"SELECT query_id FROM system.queries WHERE sql = '{source}'")
     assert fetch_texts(cluster, f"query_result('{query_id}')") == fetch_texts(cluster, f"({source}) AS s")
+
+
+@pytest.mark.parametrize(
+    ("marker", "stored_values", "expected_texts"),
+    [
+        (
+            "quotient 2",
+            ["11.3142857142857143", "0.01131428571428571429", "26400"],
+            ["11.3142857142857143", "0.01131428571428571429", "26400.000000000000"],
+        ),
+        ("rounded 2", ["12.3142857142857143"], ["12.3142857142857143"]),
+        ("parsed 2", ["79.2", "0.125"], ["79.20", "0.125"]),
+        ("float 0", ["26.4"], ["26.4"]),
+        ("variance 0", ["1147.658789152831"], ["1147.658789152831"]),
+    ],
+)
+def test_export_of_an_earlier_release_regains_its_scales(
+    cluster, export_directory, marker, stored_values, expected_texts
+):
+    name = f"marked_{marker.split()[0]}"
+    values = pa.array(stored_values).cast(pa.float64() if "variance" in marker else pa.decimal128(38, 20))
+    table = pa.table({"id": range(len(values)), "x": values}, metadata={"plimsoll.variable_scale.x": marker})
+    pq.write_table(table, export_directory / f"{name}.parquet")
+    cluster.execute(f"CREATE EXTERNAL TABLE {name} LOCATION '{export_directory}/{name}.parquet'")
+    assert fetch_texts(cluster, name) == expected_texts
+    assert isinstance(cluster.fetch_value(f"SELECT min(x) FROM {name}"), Decimal)
