@@ -12,7 +12,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.proxy import Proxy, SharedRateLimit, forward_bytes, start_thread
-from harness.session import raises_sqlstate, run_in_background
+from harness.session import run_in_background
 
 DIGESTS_SQL = "SELECT md5(a || '-' || b) FROM generate_series(1, 1000) a, generate_series(1, {}) b"
 
@@ -119,31 +119,44 @@ def test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute(minio, tmp_p
 
 
 @pytest.mark.parametrize("worker_count", [1, 2])
-def test_upload_that_times_out_restarts_the_other_queries_of_its_worker(minio, tmp_path, worker_count):
-    """The probes pass, so only the timeouts show the fault. They are no storage errors of the other query."""
+def test_upload_that_times_out_fails_only_its_own_query(minio, tmp_path, worker_count):
+    """The probes pass, so only the timeouts show the fault. One other query uploads nothing, and one a small part."""
     proxy = UploadProxy(minio.port, 100_000)
     sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
     with (
         start_proxied_worker(minio, proxy, tmp_path, worker_count, thread_count=1) as cluster,
         ExitStack() as stack,
     ):
-        first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
+        first, second, third = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob", "cy"])
         endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
         query_id, aggregate = stack.enter_context(run_in_background(first, endless_sql))
         wait_until(lambda: fetch_status(cluster, query_id, "cpu_ms"), "the first query runs")
         table_sql = f"CREATE TABLE digests AS {DIGESTS_SQL.format(8)}"
         _, creation = stack.enter_context(run_in_background(second, table_sql))
         assert proxy.has_hung.wait(30)
-        wait_until(
-            lambda: "upload" in (fetch_status(cluster, query_id, "retry_reason") or ""), "it is retried", 40
-        )
+        small_sql = "CREATE TABLE numbers AS SELECT n FROM generate_series(1, 1000) n"
+        small_id, small_creation = stack.enter_context(run_in_background(third, small_sql))
         assert creation.exception(180).sqlstate == "58030"
+        assert small_creation.result(60).statusmessage == "SELECT 1000"
         cpu_ms = fetch_status(cluster, query_id, "cpu_ms")
         wait_until(
             lambda: aggregate.done() or fetch_status(cluster, query_id, "cpu_ms") > cpu_ms + 2000,
             "it continues",
         )
         assert not aggregate.done()
+        assert [fetch_status(cluster, each, "attempt_count") for each in (query_id, small_id)] == [1, 1]
+
+
+def test_queries_whose_uploads_hang_do_not_wait_for_their_timeouts_in_turn(minio, tmp_path):
+    proxy = UploadProxy(minio.port, 1 << 20)
+    with start_proxied_worker(minio, proxy, tmp_path, thread_count=1) as cluster, ExitStack() as stack:
+        for index in range(6):
+            connection = stack.enter_context(cluster.connect(f"user{index}"))
+            sql = f"CREATE TABLE digests_{index} AS {DIGESTS_SQL.format(300)}"
+            stack.enter_context(run_in_background(connection, sql))
+        assert proxy.has_hung.wait(30)
+        count_sql = "SELECT count(retry_reason) FROM system.queries"
+        wait_until(lambda: cluster.fetch_value(count_sql) == 6, "every query is retried", 60)
 
 
 def test_slow_answers_to_probes_are_no_stall(minio, tmp_path):
@@ -179,18 +192,3 @@ def test_cancellation_on_a_slow_link_fails_no_queued_upload(
         first.cancel_safe()
         assert future.result(90).statusmessage == f"SELECT {row_count}"
         assert fetch_status(cluster, query_id, "attempt_count") == 1
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
-def test_upload_timeout_on_the_only_worker_spares_a_query_that_uploads_nothing(minio, tmp_path):
-    sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
-    endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
-    with (
-        start_proxied_worker(minio, UploadProxy(minio.port, 100_000), tmp_path, thread_count=1) as cluster,
-        cluster.connect("ann") as connection,
-        run_in_background(connection, endless_sql) as (query_id, _),
-    ):
-        with raises_sqlstate("58030"):
-            cluster.execute(f"CREATE TABLE digests AS {DIGESTS_SQL.format(30)}")
-        if fetch_status(cluster, query_id, "attempt_count") > 1:
-            pytest.fail("the other query was restarted")

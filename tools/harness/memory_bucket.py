@@ -1,7 +1,8 @@
-"""An S3 server in memory, for tests that need very many objects, old objects or a log of requests."""
+"""An S3 server in memory, for tests that need very many objects, old objects, errors or a log of requests."""
 
 import threading
 import time
+import uuid
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
@@ -12,6 +13,8 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.etree import ElementTree
 
 PAGE_LENGTH = 1000
+
+InterceptRequest = Callable[[str, str, dict[str, str]], tuple[int, str] | None]
 
 
 class StoredObject(NamedTuple):
@@ -31,6 +34,9 @@ class MemoryBucket(ThreadingHTTPServer):
         self.sorted_keys: list[str] = []
         self.requests: list[tuple[str, str]] = []
         """The method and key of each request. A listing has the method `LIST`, and its prefix as the key."""
+        self.intercept_request: InterceptRequest = lambda _method, _key, _query: None
+        """Returns the status and the S3 error code with which a request fails, if it does."""
+        self.uploads: dict[str, dict[int, bytes]] = {}
         self.lock = threading.RLock()
         self.client_environment = {
             "AWS_ACCESS_KEY_ID": "key",
@@ -44,6 +50,11 @@ class MemoryBucket(ThreadingHTTPServer):
         with self.lock:
             self.objects.update(objects)
             self.sorted_keys = sorted(self.objects)
+
+    def put_object(self, key: str, content: bytes) -> None:
+        if key not in self.objects:
+            insort(self.sorted_keys, key)
+        self.objects[key] = StoredObject(lambda: content, time.time())
 
     def list_keys(self, prefix: str, offset: str = "") -> list[str]:
         with self.lock:
@@ -99,12 +110,18 @@ class RequestHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         time.sleep(self.server.latency_seconds)
         with self.server.lock:
-            status, content = self.apply_request(key, dict(parse_qsl(url.query)), body)
+            status, content = self.apply_request(key, dict(parse_qsl(url.query, keep_blank_values=True)), body)
             stored = self.server.objects.get(key)
-        self.send_response_only(status)
+        if status == 200 and "Range" in self.headers:
+            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            self.send_response_only(206)
+            self.send_header("Content-Range", f"bytes {first}-{min(last, len(content) - 1)}/{len(content)}")
+            content = content[first : last + 1]
+        else:
+            self.send_response_only(status)
         self.send_header("Content-Length", str(len(content)))
+        self.send_header("ETag", str(stored.modified_time if stored else 0))
         if stored:
-            self.send_header("ETag", str(stored.modified_time))
             self.send_header("Last-Modified", formatdate(stored.modified_time, usegmt=True))
         self.end_headers()
         if self.command != "HEAD":
@@ -114,15 +131,17 @@ class RequestHandler(BaseHTTPRequestHandler):
         bucket = self.server
         request = ("LIST", query.get("prefix", "")) if "list-type" in query else (self.command, key)
         bucket.requests.append(request)
+        if error := bucket.intercept_request(*request, query):
+            return error[0], f"<Error><Code>{error[1]}</Code></Error>".encode()
+        if "uploads" in query or "uploadId" in query:
+            return self.apply_multipart_request(key, query, body)
         match request[0], bucket.objects.get(key):
             case "LIST", _:
                 return 200, bucket.build_listing(query).encode()
             case "PUT", StoredObject() if "If-None-Match" in self.headers:
                 return 412, b""
-            case "PUT", existing:
-                if not existing:
-                    insort(bucket.sorted_keys, key)
-                bucket.objects[key] = StoredObject(lambda: body, time.time())
+            case "PUT", _:
+                bucket.put_object(key, body)
                 return 200, b""
             case "POST", _:
                 keys = [element.text or "" for element in ElementTree.fromstring(body).iterfind(".//{*}Key")]
@@ -134,4 +153,21 @@ class RequestHandler(BaseHTTPRequestHandler):
                 return 200, stored.read_content()
         return 404, b""
 
-    do_GET = do_HEAD = do_PUT = do_POST = serve_request
+    def apply_multipart_request(self, key: str, query: dict[str, str], body: bytes) -> tuple[int, bytes]:
+        bucket = self.server
+        if "uploads" in query:
+            bucket.uploads[upload_id := uuid.uuid4().hex] = {}
+            return 200, f"<Result><UploadId>{upload_id}</UploadId></Result>".encode()
+        if (parts := bucket.uploads.get(query["uploadId"])) is None:
+            return 404, b""
+        if self.command == "PUT":
+            parts[int(query["partNumber"])] = body
+            return 200, b""
+        if self.command == "POST":
+            if "If-None-Match" in self.headers and key in bucket.objects:
+                return 412, b""
+            bucket.put_object(key, b"".join(part for _, part in sorted(parts.items())))
+        del bucket.uploads[query["uploadId"]]
+        return 200, b"<Result><ETag>0</ETag></Result>"
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request

@@ -1,25 +1,32 @@
 //! Storage, with the prefetching and the cache that scans need.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use plimsoll_protocol::Result;
-use plimsoll_storage::{Fetcher, Storage};
+use plimsoll_protocol::failure::Resource;
+use plimsoll_storage::{Fetcher, Storage, identify_location};
 use tokio::runtime::Handle;
 
 use crate::InputCache;
 
-/// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
-/// this long. It is below the time in which a bucket's request fails.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The fetchers of unused tables are dropped beyond this many.
+const MAX_FETCHER_COUNT: usize = 64;
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+type FetcherKey = (Resource, Arc<str>);
 
 #[derive(Clone)]
 pub struct TableStorage {
     storage: Storage,
     check_cancellation: fn() -> Result<()>,
-    pub(crate) fetcher: Arc<Fetcher>,
+    /// By bucket and table, so that a slow or throttled scan delays no request for another table.
+    fetchers: Arc<Mutex<BTreeMap<FetcherKey, Arc<Fetcher>>>>,
+    /// The table that a scan reads through this handle.
+    table_name: Arc<str>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
     pub(crate) input_cache: Option<Arc<InputCache>>,
@@ -31,16 +38,20 @@ impl TableStorage {
         Self {
             storage: Storage::new(runtime, before_io),
             check_cancellation: || Ok(()),
-            fetcher: Arc::default(),
+            fetchers: Arc::default(),
+            table_name: Arc::default(),
             prefetch_bytes: 4 << 20,
             input_cache: None,
         }
     }
 
     /// Sizes prefetching for a worker's scratch, and keeps few idle connections, since each retains a buffer.
-    pub fn fit_to_scratch(self, scratch_bytes: usize) -> Self {
+    pub fn fit_to_worker(self, thread_count: usize, scratch_bytes: usize, unreserved_bytes: usize) -> Self {
         let prefetch_bytes = (scratch_bytes / 4).clamp(2 << 20, 64 << 20);
-        let storage = self.storage.with_idle_connection_limit(2 * (prefetch_bytes >> 20));
+        let storage = self
+            .storage
+            .with_idle_connection_limit(2 * (prefetch_bytes >> 20))
+            .with_file_threads(thread_count, unreserved_bytes);
         Self { storage, prefetch_bytes, ..self }
     }
 
@@ -65,10 +76,31 @@ impl TableStorage {
         })
     }
 
-    /// Returns whether an access has outlasted `STALL_TIMEOUT`, in which case a worker gives up all its queries.
-    /// A file access cannot be interrupted. A bucket's can, but each query would wait for its own timeout in turn.
-    pub fn is_stalled(&self) -> bool {
-        self.storage.get_stall_duration().max(self.fetcher.get_stall_duration()) > STALL_TIMEOUT
+    /// The [`plimsoll_storage::CheckWait`] of a task: it releases the CPU, and fails once the task is cancelled.
+    pub(crate) fn check_wait(&self) -> Result<()> {
+        self.notify_before_io();
+        (self.check_cancellation)()
+    }
+
+    pub(crate) fn with_table_name(self, table_name: &str) -> Self {
+        Self { table_name: table_name.into(), ..self }
+    }
+
+    pub(crate) fn get_fetcher(&self, url: &str) -> Arc<Fetcher> {
+        let (mut fetchers, resource) = (self.fetchers.lock(), identify_location(url));
+        if fetchers.len() > MAX_FETCHER_COUNT {
+            fetchers.retain(|_, fetcher| Arc::strong_count(fetcher) > 1);
+        }
+        fetchers.entry((resource, self.table_name.clone())).or_insert_with(|| Fetcher::new(resource)).clone()
+    }
+
+    /// Returns the mounts and buckets of tables that do not answer.
+    pub fn list_outages(&self) -> Vec<Resource> {
+        let (mut outages, fetchers) = (self.read_threads.list_outages(), self.fetchers.lock());
+        outages.extend(
+            fetchers.values().filter(|fetcher| fetcher.health.has_outage()).map(|fetcher| fetcher.resource),
+        );
+        outages
     }
 }
 

@@ -8,7 +8,8 @@ use plimsoll_protocol::failure::{Cause, LocationId, Resource};
 use plimsoll_protocol::{Error, ErrorKind, error};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::split_bucket;
+use crate::mount_table::find_mount;
+use crate::{get_path, split_bucket};
 
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 const INSUFFICIENT_STORAGE: u16 = 507;
@@ -94,6 +95,8 @@ pub fn name_file(url: &str, error: Error) -> Error {
 }
 
 pub fn identify_location(url: &str) -> Resource {
-    let name = split_bucket(url).map_or("/", |(bucket, _)| bucket);
-    Resource::Location(LocationId(xxh3_64(name.as_bytes())))
+    match split_bucket(url) {
+        Some((bucket, _)) => Resource::Location(LocationId(xxh3_64(bucket.as_bytes()))),
+        None => find_mount(get_path(url)).get_location(),
+    }
 }

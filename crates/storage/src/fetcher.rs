@@ -5,19 +5,18 @@
 //! A failed request continues from its last byte for as long as the store is delivering data.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::{GetOptions, GetResultPayload};
 use parking_lot::Mutex;
-use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_protocol::failure::{Cause, Resource};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
-use crate::access::{Access, AccessTracker};
-use crate::{Location, convert_read_error};
+use crate::{Health, Location, convert_read_error, find_cause};
 
 /// The limit is halved after a period whose mean latency exceeds this, and otherwise grows by a quarter.
 const MAX_MEAN_LATENCY: Duration = Duration::from_secs(2);
@@ -27,22 +26,19 @@ const MIN_REQUEST_LIMIT: usize = 2;
 const MAX_REQUEST_LIMIT: usize = 1 << 16;
 /// The requests for one range that may fail without a byte. Each includes the client's own retries.
 const MAX_EMPTY_FAILURE_COUNT: u32 = 2;
-/// How long a request waits for its turn while no other receives a byte. It exceeds the time in which a silent
-/// request fails, and the time after which a worker reports a stall.
-const QUEUE_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 
 pub struct Fetcher {
     state: Mutex<State>,
     /// Orders the requests that wait. Only its holder waits for `released`.
     queue: Semaphore,
     released: Notify,
-    waits: AccessTracker,
+    pub resource: Resource,
+    pub health: Arc<Health>,
 }
 
 struct State {
     request_limit: usize,
     request_count: usize,
-    last_progress_time: Instant,
     period_start_time: Instant,
     /// Of the requests that have ended in this period.
     total_latency: Duration,
@@ -74,22 +70,19 @@ impl Drop for Permit<'_> {
     }
 }
 
-impl Default for Fetcher {
-    fn default() -> Self {
+impl Fetcher {
+    pub fn new(resource: Resource) -> Arc<Self> {
         let state = State {
             request_limit: MAX_REQUEST_LIMIT,
             request_count: 0,
-            last_progress_time: Instant::now(),
             period_start_time: Instant::now(),
             total_latency: Duration::ZERO,
             sample_count: 0,
         };
-        let (queue, released, waits) = (Semaphore::new(1), Notify::new(), AccessTracker::default());
-        Self { state: Mutex::new(state), queue, released, waits }
+        let (queue, released) = (Semaphore::new(1), Notify::new());
+        Arc::new(Self { state: Mutex::new(state), queue, released, resource, health: Arc::default() })
     }
-}
 
-impl Fetcher {
     /// Returns exactly the bytes of `range`, in a buffer of that size.
     pub async fn fetch_block(
         self: Arc<Self>,
@@ -97,43 +90,102 @@ impl Fetcher {
         version: Arc<str>,
         range: Range<u64>,
     ) -> Result<Vec<u8>> {
-        let _permit = self.limit_silence(self.acquire_permit()).await?;
+        self.limit_silence(self.request_block(&location, &version, &range)).await.flatten()
+    }
+
+    /// Like [`Self::fetch_block`], but starts an outage if the request gets no answer.
+    pub async fn fetch_block_or_start_outage(
+        self: Arc<Self>,
+        location: Location,
+        version: Arc<str>,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>> {
+        let (health, first_byte) = (self.health.clone(), range.start..range.start + 1);
+        let result = self.clone().fetch_block(location.clone(), version.clone(), range).await;
+        if result.as_ref().is_err_and(|error| error.has_cause(Cause::Unresponsive)) {
+            health.start_outage(Box::new(move || {
+                let (fetcher, location, version, range) =
+                    (self.clone(), location.clone(), version.clone(), first_byte.clone());
+                Box::pin(
+                    async move { fetcher.complete_range(&location, &version, &range, &mut Vec::new()).await },
+                )
+            }));
+        }
+        result
+    }
+
+    async fn request_block(&self, location: &Location, version: &str, range: &Range<u64>) -> Result<Vec<u8>> {
+        let _permit = self.acquire_permit().await;
         let (mut bytes, mut empty_failure_count) = (Vec::new(), 0);
         loop {
-            let (start_time, start_length) = (Instant::now(), bytes.len());
-            let result =
-                complete_range(&location, &version, &range, &mut bytes, || self.record_progress()).await;
-            let mut state = self.state.lock();
-            state.record_latency(start_time.elapsed());
+            let (start_time, start_length, answer_count) =
+                (Instant::now(), bytes.len(), self.health.get_answer_count());
+            let result = self.complete_range(location, version, range, &mut bytes).await;
+            self.state.lock().record_latency(start_time.elapsed());
             empty_failure_count += u32::from(bytes.len() == start_length);
-            let has_progress = bytes.len() > start_length || state.last_progress_time > start_time;
             match result {
                 Err(error)
                     if error.kind == ErrorKind::Io
-                        && has_progress
+                        && self.health.get_answer_count() > answer_count
                         && empty_failure_count < MAX_EMPTY_FAILURE_COUNT => {}
                 result => return result.map(|()| bytes),
             }
         }
     }
 
-    /// Records that the storage has delivered bytes.
-    pub fn record_progress(&self) {
-        self.state.lock().last_progress_time = Instant::now();
+    /// Appends the rest of `range` to `bytes`, which holds a prefix of it, and also does after an error.
+    async fn complete_range(
+        &self,
+        location: &Location,
+        version: &str,
+        range: &Range<u64>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
+        let length = (range.end - range.start) as usize;
+        let missing_range = range.start + bytes.len() as u64..range.end;
+        let mut options = GetOptions::new().with_if_match(Some(version)).with_range(Some(missing_range));
+        options.extensions.insert(self.health.clone());
+        let start_time = Instant::now();
+        let convert_error = |source| self.convert_error(source, start_time.elapsed());
+        let result = location.store.get_opts(&location.path, options).await.map_err(convert_error)?;
+        if matches!(result.payload, GetResultPayload::File(..)) && result.range == *range {
+            *bytes = result.bytes().await.map_err(convert_error)?.into();
+            return Ok(());
+        }
+        let mut parts = result.into_stream();
+        bytes.reserve_exact(length - bytes.len());
+        while let Some(part) = parts.try_next().await.map_err(convert_error)? {
+            bytes.extend_from_slice(&part);
+            self.health.record_answer();
+        }
+        if bytes.len() != length {
+            bail!(SourceChanged, "the file was truncated during the query");
+        }
+        Ok(())
+    }
+
+    fn convert_error(&self, source: object_store::Error, age: Duration) -> Error {
+        match (find_cause(&source), convert_read_error(source)) {
+            (Cause::Unresponsive, error) => self.build_silence_error(&error, age),
+            (cause, error) if error.kind == ErrorKind::Io => {
+                error.with_failure_after(self.resource, cause, age)
+            }
+            (_, error) => error,
+        }
+    }
+
+    fn build_silence_error(&self, detail: &dyn std::fmt::Display, age: Duration) -> Error {
+        error!(Io, "the storage does not respond: {detail}").with_failure_after(
+            self.resource,
+            Cause::Unresponsive,
+            age,
+        )
     }
 
     /// Awaits `future`, which waits for requests, for as long as the storage delivers bytes.
     pub async fn limit_silence<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        let (mut future, mut deadline) = (pin!(future), Instant::now() + QUEUE_SILENCE_TIMEOUT);
-        loop {
-            if let Ok(output) = tokio::time::timeout_at(deadline, &mut future).await {
-                return Ok(output);
-            }
-            deadline = self.state.lock().last_progress_time + QUEUE_SILENCE_TIMEOUT;
-            if deadline <= Instant::now() {
-                bail!(Io, "no answer within {QUEUE_SILENCE_TIMEOUT:?}");
-            }
-        }
+        let outcome = self.health.limit_silence(future).await;
+        outcome.map_err(|age| self.build_silence_error(&format_args!("no answer within {age:?}"), age))
     }
 
     async fn acquire_permit(&self) -> Permit<'_> {
@@ -149,44 +201,6 @@ impl Fetcher {
             self.released.notified().await;
         }
     }
-
-    /// Starts a wait for a block, which counts for [`Self::get_stall_duration`].
-    pub fn start_wait(&self) -> Access<'_> {
-        self.waits.start_access()
-    }
-
-    /// Returns how long a block has been awaited while no request received a byte.
-    pub fn get_stall_duration(&self) -> Duration {
-        self.waits.get_stall_duration().min(self.state.lock().last_progress_time.elapsed())
-    }
-}
-
-/// Appends the rest of `range` to `bytes`, which holds a prefix of it, and also does after an error.
-async fn complete_range(
-    location: &Location,
-    version: &str,
-    range: &Range<u64>,
-    bytes: &mut Vec<u8>,
-    record_progress: impl Fn(),
-) -> Result<()> {
-    let length = (range.end - range.start) as usize;
-    let missing_range = range.start + bytes.len() as u64..range.end;
-    let options = GetOptions::new().with_if_match(Some(version)).with_range(Some(missing_range));
-    let result = location.store.get_opts(&location.path, options).await.map_err(convert_read_error)?;
-    if matches!(result.payload, GetResultPayload::File(..)) && result.range == *range {
-        *bytes = result.bytes().await.map_err(convert_read_error)?.into();
-        return Ok(());
-    }
-    let mut parts = result.into_stream();
-    bytes.reserve_exact(length - bytes.len());
-    while let Some(part) = parts.try_next().await.map_err(convert_read_error)? {
-        bytes.extend_from_slice(&part);
-        record_progress();
-    }
-    if bytes.len() != length {
-        bail!(SourceChanged, "the file was truncated during the query");
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -221,15 +235,16 @@ mod tests {
 
     #[tokio::test]
     async fn an_interrupted_request_continues_only_while_bytes_arrive() {
-        let fetch =
-            |byte_count| Arc::<Fetcher>::default().fetch_block(start_server(byte_count), "1".into(), 1..10);
+        let fetch = |byte_count| {
+            Fetcher::new(Resource::Store).fetch_block(start_server(byte_count), "1".into(), 1..10)
+        };
         assert_eq!(fetch(2).await.unwrap(), CONTENT.as_bytes()[1..]);
         assert_eq!(fetch(0).await.unwrap_err().kind, ErrorKind::Io);
     }
 
     #[tokio::test]
     async fn slow_requests_lower_the_limit_and_fast_ones_restore_it() {
-        let fetcher = Fetcher::default();
+        let fetcher = Fetcher::new(Resource::Store);
         let end_period = |latencies: &[Duration]| {
             let mut state = fetcher.state.lock();
             state.period_start_time = Instant::now() - ADJUSTMENT_PERIOD;

@@ -24,7 +24,7 @@ use crate::{
 const CHECKSUM_BYTES: usize = 32 << 10;
 const PREVIEW_NAME_COUNT: usize = 1000;
 
-fn get_path(url: &str) -> &Path {
+pub fn get_path(url: &str) -> &Path {
     Path::new(url.strip_prefix(FILE_SCHEME).filter(|path| !path.is_empty()).unwrap_or("/"))
 }
 
@@ -193,9 +193,9 @@ fn format_checksum(tail: &[u8]) -> String {
     format!("{:x}", xxh3_64(&tail[tail.len().saturating_sub(CHECKSUM_BYTES)..]))
 }
 
-/// Opens the file at a local `url` on the calling thread. Fails unless it has `version`.
-pub fn open_version(url: &str, version: &str) -> Result<(File, Metadata)> {
-    let Some(file) = allow_missing(File::open(get_path(url)))? else {
+/// Opens the file at `path` on the calling thread. Fails unless it has `version`.
+pub fn open_version(path: &Path, version: &str) -> Result<(File, Metadata)> {
+    let Some(file) = allow_missing(File::open(path))? else {
         bail!(SourceChanged, "the file was removed during the query")
     };
     let metadata = file.metadata().map_err(convert_io_error)?;
@@ -223,5 +223,6 @@ fn read_range(file: &File, range: Range<u64>) -> Result<Vec<u8>> {
 
 /// Returns exactly the bytes of `range` in one version of the file at a local `url`.
 pub async fn read_local_range(url: Arc<str>, version: Arc<str>, range: Range<u64>) -> Result<Vec<u8>> {
-    run_file_access(&url.clone(), move || read_range(&open_version(&url, &version)?.0, range)).await?
+    run_file_access(&url.clone(), move || read_range(&open_version(get_path(&url), &version)?.0, range))
+        .await?
 }

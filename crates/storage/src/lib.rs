@@ -6,14 +6,19 @@ pub mod access;
 pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
+mod credentials;
 mod errors;
 mod fetcher;
 mod file_system;
+mod file_threads;
+mod health;
 mod http_client;
 mod listing;
 mod mount_record;
+mod mount_table;
 mod mounts;
 mod response;
+mod throttle;
 mod timer;
 
 use std::collections::HashMap;
@@ -25,28 +30,34 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
-use plimsoll_protocol::failure::Cause;
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Result, bail, error};
 use tokio::runtime::Handle;
 
-use crate::access::{Access, AccessTracker};
+use crate::access::AccessTracker;
 pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
+use crate::credentials::RetainedCredentials;
 pub use crate::errors::{
     convert_read_error, convert_storage_error, find_cause, identify_location, name_file,
 };
 pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{
-    add_checksum, describe_link_target, follow_links, open_version, read_local_range, resolve_links,
+    add_checksum, describe_link_target, follow_links, get_path, open_version, read_local_range, resolve_links,
 };
+pub use crate::file_threads::{CheckWait, FileThreads, MountedFile};
+pub use crate::health::{Health, TRIAL_TIMEOUT};
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
+use crate::mount_table::remove_parent_components;
 pub use crate::mounts::{check_mount, load_mount_points, replace_recorded_mounts};
 pub use crate::response::send_request;
 pub use crate::timer::{limit_running_time, sleep_while_running};
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
+const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
+const DEFAULT_MOUNT_THREAD_COUNT: usize = 16;
 
 /// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a small request within 22 seconds.
 /// Only time limits the retries: a server that throttles a whole cluster refuses some requests many times.
@@ -61,7 +72,12 @@ const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Storage {
     runtime: Handle,
     before_io: fn(),
-    accesses: Arc<AccessTracker>,
+    staging_accesses: Arc<AccessTracker>,
+    /// For the files of tables.
+    pub read_threads: Arc<FileThreads>,
+    /// For the parts in a directory store. They are apart because a frozen file system still serves reads.
+    pub write_threads: Arc<FileThreads>,
+    temporary_credentials: Arc<Mutex<Option<RetainedCredentials>>>,
     idle_connection_limit: usize,
     directories: Arc<dyn ObjectStore>,
     buckets: Arc<Mutex<HashMap<String, Arc<AmazonS3>>>>,
@@ -81,7 +97,10 @@ impl Storage {
         Self {
             runtime,
             before_io,
-            accesses: Arc::default(),
+            staging_accesses: Arc::default(),
+            read_threads: FileThreads::new(DEFAULT_MOUNT_THREAD_COUNT, usize::MAX, None),
+            write_threads: FileThreads::new(DEFAULT_MOUNT_THREAD_COUNT, usize::MAX, Some(Resource::Store)),
+            temporary_credentials: Arc::default(),
             idle_connection_limit: 256,
             directories,
             buckets: Arc::default(),
@@ -90,6 +109,21 @@ impl Storage {
 
     pub fn with_idle_connection_limit(self, idle_connection_limit: usize) -> Self {
         Self { idle_connection_limit, ..self }
+    }
+
+    /// Fits the threads for mounts to a worker's compute threads and unreserved heap. The buffers of writes take the
+    /// place of a bucket's upload buffer.
+    pub fn with_file_threads(self, thread_count: usize, unreserved_bytes: usize) -> Self {
+        let mount_thread_count = 2 * thread_count + 2;
+        Self {
+            read_threads: FileThreads::new(mount_thread_count, unreserved_bytes / 5, None),
+            write_threads: FileThreads::new(
+                mount_thread_count,
+                unreserved_bytes / 5 * 2,
+                Some(Resource::Store),
+            ),
+            ..self
+        }
     }
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
@@ -112,21 +146,16 @@ impl Storage {
         (self.before_io)();
     }
 
-    /// Runs a file access that will probably block the calling thread.
-    pub fn access_file<T>(&self, access: impl FnOnce() -> T) -> T {
+    /// Runs an access to a part that is staged on the spill disk.
+    pub fn access_staged_file<T>(&self, access: impl FnOnce() -> T) -> T {
         self.notify_before_io();
-        let _access = self.start_access();
+        let _access = self.staging_accesses.start_access();
         access()
     }
 
-    /// Starts an access that counts for [`Self::get_stall_duration`].
-    pub fn start_access(&self) -> Access<'_> {
-        self.accesses.start_access()
-    }
-
-    /// Returns the age of the oldest access in progress.
-    pub fn get_stall_duration(&self) -> Duration {
-        self.accesses.get_stall_duration()
+    /// Returns the age of the oldest [`Self::access_staged_file`] in progress.
+    pub fn get_staging_stall_duration(&self) -> Duration {
+        self.staging_accesses.get_stall_duration()
     }
 
     /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
@@ -139,8 +168,29 @@ impl Storage {
     /// [`TimedClient`].
     pub fn configure_bucket(&self, bucket: &str) -> Result<AmazonS3Builder> {
         let idle_limit_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
-        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        if bucket.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+            bail!(
+                Unsupported,
+                "{bucket} is a directory bucket (S3 Express One Zone), whose listings are not in key order; use a general purpose bucket"
+            );
+        }
+        let mut builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            let credentials = self.get_temporary_credentials(&builder)?;
+            builder = builder.with_credentials(Arc::new(credentials));
+        }
         Ok(builder.with_config(idle_limit_key, self.idle_connection_limit.to_string()))
+    }
+
+    /// Returns the provider that all clients share.
+    fn get_temporary_credentials(&self, builder: &AmazonS3Builder) -> Result<RetainedCredentials> {
+        let mut credentials = self.temporary_credentials.lock();
+        if let Some(credentials) = &*credentials {
+            return Ok(credentials.clone());
+        }
+        let client =
+            builder.clone().with_http_connector(ListingConnector).build().map_err(convert_storage_error)?;
+        Ok(credentials.insert(RetainedCredentials::new(client.credentials().clone())).clone())
     }
 
     fn connect_bucket(&self, bucket: &str) -> Result<Arc<AmazonS3>> {
@@ -190,14 +240,7 @@ pub fn normalize_url(url: &str) -> Result<String> {
     }
     let absolute = std::path::absolute(path)
         .map_err(|source| error!(InvalidArgument, "invalid location \"{url}\": {source}"))?;
-    let mut normalized = std::path::PathBuf::new();
-    for component in absolute.components() {
-        match component {
-            std::path::Component::ParentDir => _ = normalized.pop(),
-            other => normalized.push(other),
-        }
-    }
-    Ok(format!("{FILE_SCHEME}{}", normalized.display()))
+    Ok(format!("{FILE_SCHEME}{}", remove_parent_components(&absolute).display()))
 }
 
 /// Fails if `request` outlasts `METADATA_TIMEOUT`. A bucket's client has its own timeouts for each page of a

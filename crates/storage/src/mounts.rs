@@ -58,7 +58,7 @@ fn parse_mount_points(table: &[u8], field_index: usize) -> BTreeSet<PathBuf> {
     fields.map(decode_octal_escapes).collect()
 }
 
-fn decode_octal_escapes(mut field: &[u8]) -> PathBuf {
+pub(crate) fn decode_octal_escapes(mut field: &[u8]) -> PathBuf {
     let mut bytes = Vec::new();
     loop {
         field = match *field {

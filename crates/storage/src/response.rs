@@ -1,30 +1,85 @@
-//! `object_store` retries a request whose response is lost, but not one whose small body is cut short.
+//! The retries that `object_store` lacks: of a small body that is cut short, of throttling that lasts, and of the errors
+//! that AWS's clients recognize by their code.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use tokio::time::Instant;
 
 use crate::TimedClient;
+use crate::errors::parse_error_code;
+use crate::throttle::Throttle;
 
-/// Sends `request`, and reads the body if it is that of an error or of a `POST`. Other bodies stay streams.
+const TOO_MANY_REQUESTS: u16 = 429;
+const SERVICE_UNAVAILABLE: u16 = 503;
+/// S3 also passes on the codes of KMS, and the credentials come from STS.
+const THROTTLING_CODES: [&str; 10] = [
+    "SlowDown",
+    "Throttling",
+    "ThrottlingException",
+    "ThrottledException",
+    "RequestThrottled",
+    "RequestThrottledException",
+    "TooManyRequestsException",
+    "RequestLimitExceeded",
+    "BandwidthLimitExceeded",
+    "LimitExceededException",
+];
+const TRANSIENT_CODES: [&str; 4] =
+    ["RequestTimeout", "RequestTimeoutException", "PriorRequestNotComplete", "IDPCommunicationError"];
+
+/// Sends `request`, and again for as long as the bucket throttles it but serves others.
 pub async fn send_request(
     client: &TimedClient,
     request: HttpRequest,
     silence_timeout: Duration,
 ) -> Result<HttpResponse, HttpError> {
+    loop {
+        let throttle = Throttle::find_for_request(&request);
+        if let Some(throttle) = &throttle {
+            throttle.wait_for_turn(&request).await;
+        }
+        let send_time = Instant::now();
+        let (mut response, error_body) = fetch_response(client, request.clone(), silence_timeout).await?;
+        let code = str::from_utf8(&error_body).ok().and_then(parse_error_code).unwrap_or_default();
+        let code = code.trim_start_matches("KMS.");
+        // The response to a `HEAD` has no body, and so no code.
+        let is_refusal = THROTTLING_CODES.contains(&code)
+            || response.status() == TOO_MANY_REQUESTS
+            || response.status() == SERVICE_UNAVAILABLE && request.method() == "HEAD";
+        if !is_refusal {
+            throttle.inspect(|throttle| throttle.record_response());
+        } else if Throttle::record_refusal(&request, send_time) {
+            continue;
+        }
+        if response.status().is_client_error() && (is_refusal || TRANSIENT_CODES.contains(&code)) {
+            // `object_store` retries by the status alone.
+            *response.status_mut() = SERVICE_UNAVAILABLE.try_into().expect("it is a valid status");
+        }
+        return Ok(response);
+    }
+}
+
+/// Reads the body if it is that of an error or of a `POST`, and also returns that of an error. Other bodies stay streams.
+async fn fetch_response(
+    client: &TimedClient,
+    request: HttpRequest,
+    silence_timeout: Duration,
+) -> Result<(HttpResponse, Bytes), HttpError> {
     let is_post = request.method() == "POST";
     let response = client.execute_request(request, silence_timeout).await?;
-    if response.status().is_success() && !is_post {
-        return Ok(response);
+    let is_success = response.status().is_success();
+    if is_success && !is_post {
+        return Ok((response, Bytes::new()));
     }
     let (parts, body) = response.into_parts();
     let body = match body.bytes().await {
         // This is the kind that is retried for every method, and that a lost response has.
-        Err(source) if parts.status.is_success() => {
-            return Err(HttpError::new(HttpErrorKind::Request, source));
-        }
+        Err(source) if is_success => return Err(HttpError::new(HttpErrorKind::Request, source)),
         // The status decides how an error is handled.
         body => body.unwrap_or_default(),
     };
-    Ok(HttpResponse::from_parts(parts, body.into()))
+    let error_body = if is_success { Bytes::new() } else { body.clone() };
+    Ok((HttpResponse::from_parts(parts, body.into()), error_body))
 }

@@ -8,9 +8,9 @@ use std::time::Instant;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
-use plimsoll_storage::Fetcher;
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
+use plimsoll_storage::{Fetcher, identify_location};
 use tokio::sync::Semaphore;
 
 use crate::MetadataStorage;
@@ -107,8 +107,9 @@ impl Default for FooterCache {
 
 impl FooterCache {
     pub fn get_fetcher(&self, directory_url: &str) -> Arc<Fetcher> {
-        let Ok(fetcher) =
-            self.fetchers.get_or_insert_with(directory_url, || Ok::<_, Infallible>(Arc::default()));
+        let Ok(fetcher) = self.fetchers.get_or_insert_with(directory_url, || {
+            Ok::<_, Infallible>(Fetcher::new(identify_location(directory_url)))
+        });
         fetcher
     }
 

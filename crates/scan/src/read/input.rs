@@ -1,23 +1,16 @@
 //! Reads the bytes of one row group, from exactly the file version that the split names.
 
-use std::cell::{OnceCell, RefCell};
-use std::fs::{File, Metadata};
-use std::io::IoSliceMut;
-use std::os::unix::fs::FileExt;
+use std::cell::RefCell;
+use std::sync::Arc;
 
 use plimsoll_protocol::scan::{BlockChecksums, RowGroup};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::block_checksums::{BLOCK_BYTES, align_to_blocks, verify_blocks};
-use plimsoll_storage::{is_local, open_version};
-use rustix::fs::{FsWord, fstatfs};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use plimsoll_storage::{MountedFile, get_path, is_local, open_version};
 
 use super::prefetch::{Prefetcher, Streams};
 use super::scratch::{Charge, Scratch};
 use crate::TableStorage;
-
-/// The file system type of tmpfs, which refuses `RWF_NOWAIT` although its files are in memory.
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 pub enum Input<'a> {
     /// The row group needs no column chunk.
@@ -28,11 +21,7 @@ pub enum Input<'a> {
 
 pub struct LocalFile<'a> {
     storage: &'a TableStorage,
-    /// `None` only while it is being dropped.
-    file: Option<File>,
-    metadata: Metadata,
-    /// It is set if the file system refuses `RWF_NOWAIT`.
-    is_in_memory: OnceCell<bool>,
+    file: MountedFile,
     checksums: Option<&'a BlockChecksums>,
     /// Holds a checksummed block of which a read needs only a part.
     block: RefCell<Vec<u8>>,
@@ -60,13 +49,14 @@ impl<'a> Input<'a> {
         }
         let (block_bytes, mut charge) = (get_block_buffer_bytes(row_group), scratch.create_charge());
         charge.grow_to(block_bytes)?;
-        let _access = storage.start_access();
-        let (file, metadata) = open_version(&row_group.url, &row_group.version)?;
+        let version = row_group.version.clone();
+        let open_file = Arc::new(move |path: &_| open_version(path, &version).map(Some));
+        let file = storage
+            .read_threads
+            .access_path(get_path(&row_group.url), open_file, &|_| storage.check_wait())?;
         Ok(Self::Local(LocalFile {
             storage,
-            file: Some(file),
-            metadata,
-            is_in_memory: OnceCell::new(),
+            file: file.expect("the access opens a file"),
             checksums: row_group.checksums.as_ref(),
             block: vec![0; block_bytes].into(),
             _block_charge: charge,
@@ -83,10 +73,9 @@ impl<'a> Input<'a> {
 
     /// Fails if the file was modified in place since it was opened. An object store checks every request.
     pub fn verify_version(&self) -> Result<()> {
-        let Self::Local(file @ LocalFile { storage, metadata, .. }) = self else { return Ok(()) };
-        let _access = storage.start_access();
-        let current = file.get_file().metadata().map_err(convert_io_error)?;
-        if current.len() != metadata.len() || current.modified().ok() != metadata.modified().ok() {
+        let Self::Local(LocalFile { storage, file, .. }) = self else { return Ok(()) };
+        let current = file.read_metadata(&|_| storage.check_wait())?.map_err(convert_io_error)?;
+        if current.len() != file.metadata.len() || current.modified().ok() != file.metadata.modified().ok() {
             bail!(SourceChanged, "the file was modified during the query");
         }
         Ok(())
@@ -94,10 +83,6 @@ impl<'a> Input<'a> {
 }
 
 impl LocalFile<'_> {
-    fn get_file(&self) -> &File {
-        self.file.as_ref().expect("the file is open")
-    }
-
     fn read_and_verify(&self, mut offset: u64, mut output: &mut [u8]) -> Result<()> {
         let Some(checksums) = self.checksums else { return self.read_at(offset, output) };
         let read_blocks = |offset, blocks: &mut [u8]| {
@@ -122,35 +107,9 @@ impl LocalFile<'_> {
 
     /// Keeps the CPU if the bytes are in the page cache.
     fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
-        let file = self.get_file();
-        let cached_bytes = match self.is_in_memory.get() {
-            Some(true) => return file.read_exact_at(output, offset).map_err(convert_io_error),
-            Some(false) => 0,
-            None => match preadv2(file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT) {
-                Err(Errno::OPNOTSUPP) => {
-                    let _access = self.storage.start_access();
-                    self.is_in_memory
-                        .get_or_init(|| fstatfs(file).is_ok_and(|status| status.f_type == TMPFS_MAGIC));
-                    return self.read_at(offset, output);
-                }
-                outcome => outcome.unwrap_or(0),
-            },
-        };
-        if cached_bytes == output.len() {
-            return Ok(());
-        }
-        let remainder = &mut output[cached_bytes..];
-        self.storage
-            .access_file(|| file.read_exact_at(remainder, offset + cached_bytes as u64))
+        let Self { storage, file, .. } = self;
+        file.read_exact_at(output, offset, || storage.notify_before_io(), &|_| storage.check_wait())?
             .map_err(convert_io_error)
-    }
-}
-
-impl Drop for LocalFile<'_> {
-    /// Closing a file is a request to a network file system.
-    fn drop(&mut self) {
-        let _access = self.storage.start_access();
-        self.file = None;
     }
 }
 

@@ -120,7 +120,7 @@ impl Scanner {
             distinct_output,
             compared_literals: list_compared_literals(spec),
             is_for_filter: false,
-            storage,
+            storage: storage.with_table_name(&spec.table_name),
             spill_space: None,
             max_scratch_bytes: usize::MAX,
             shortfall_bytes: AtomicUsize::new(0),

@@ -18,7 +18,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::scratch::{Charge, Scratch};
 use crate::TableStorage;
 
-const MAX_BLOCK_BYTES: u64 = 1 << 20;
+/// S3 limits the rate of requests, and not of bytes. Only a large `prefetch_bytes` allows blocks of this size.
+const MAX_BLOCK_BYTES: u64 = 8 << 20;
+/// The most bytes of neighbouring chunks that share a request.
+const MAX_MERGED_BYTES: u64 = 256 << 10;
 const MIN_BLOCK_BYTES: u64 = 64 << 10;
 /// The most unused bytes between two chunks of one request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
@@ -70,7 +73,7 @@ fn plan_streams(row_group: &RowGroup, storage: &TableStorage) -> Vec<Stream> {
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
         let end = merged.end.max(next.end);
-        let is_merged = next.start <= merged.end + MAX_GAP_BYTES && end - merged.start <= MAX_BLOCK_BYTES / 4;
+        let is_merged = next.start <= merged.end + MAX_GAP_BYTES && end - merged.start <= MAX_MERGED_BYTES;
         if is_merged {
             merged.end = end;
         }
@@ -84,7 +87,7 @@ fn plan_streams(row_group: &RowGroup, storage: &TableStorage) -> Vec<Stream> {
     }
     // A server's cost is mostly by request, so a chunk that fits in an equal share is a single block.
     let max_whole_bytes =
-        ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_BLOCK_BYTES / 4, 2 * MAX_BLOCK_BYTES);
+        ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_MERGED_BYTES, MAX_BLOCK_BYTES);
     let create_stream = |chunk_range: Range<u64>| {
         // Each request is verified by itself.
         let (range, alignment_bytes) = match &row_group.checksums {
@@ -125,7 +128,11 @@ fn request_block(
     range: Range<u64>,
 ) -> Block {
     let cached = storage.input_cache.clone().map(|cache| (cache.compute_key(row_group, &range), cache));
-    let request = storage.fetcher.clone().fetch_block(location.clone(), row_group.version.clone(), range);
+    let request = storage.get_fetcher(&row_group.url).fetch_block_or_start_outage(
+        location.clone(),
+        row_group.version.clone(),
+        range,
+    );
     Block::Requested(AbortOnDropHandle::new(storage.get_runtime().spawn(async move {
         if let Some((key, cache)) = cached
             && let Some(bytes) = cache.read_block(key).await
@@ -194,7 +201,6 @@ impl<'a> Prefetcher<'a> {
             match block {
                 Block::Received(bytes) => return Ok(bytes),
                 Block::Requested(request) => {
-                    let _wait = self.storage.fetcher.start_wait();
                     // The task keeps its CPU if the block has arrived.
                     let result =
                         request.now_or_never().map_or_else(|| self.storage.wait_for_request(request), Ok)?;

@@ -88,7 +88,7 @@ impl Store {
             url: url.into(),
             is_attached: Arc::default(),
             upload_queue: Arc::default(),
-            fetcher: Arc::default(),
+            fetcher: Fetcher::new(Resource::Store),
             part_read_permits: Arc::new(Semaphore::new(crate::results::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
             commit_lock: Arc::default(),
@@ -106,6 +106,11 @@ impl Store {
     /// Returns `None` for a bucket.
     pub fn get_directory(&self) -> Option<&std::path::Path> {
         self.directory.as_deref()
+    }
+
+    /// Whether this process's writes of parts get no answer.
+    pub fn has_outage(&self) -> bool {
+        self.upload_queue.health.has_outage() || !self.storage.write_threads.list_outages().is_empty()
     }
 
     pub fn get_storage(&self) -> &Storage {
@@ -327,7 +332,6 @@ impl Store {
         key: &str,
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
-        let _access = self.storage.start_access();
         let timeout = if self.directory.is_some() { REQUEST_TIMEOUT } else { Duration::MAX };
         match limit_running_time(timeout, request).await {
             Some(response) => response.map_err(|source| self.convert_error(key, &source)),

@@ -2,9 +2,7 @@
 //! so it works on a full store.
 
 use std::collections::HashSet;
-use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
-use std::path::Path;
-use std::{fs, io};
+use std::fs;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, QueryId};
@@ -56,16 +54,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// A frozen store would exhaust a worker's other threads for blocking calls, which queries need in order to end.
-    async fn remove_path(&self, key: &str, remove: fn(&Path) -> io::Result<()>) -> Result<()> {
-        let operation = move |path: &Path| match remove(path) {
-            // Another process may be deleting it, or adding to it.
-            Err(source) if !matches!(source.kind(), NotFound | DirectoryNotEmpty) => Err(source),
-            _ => Ok(None),
-        };
-        self.run_write(key, || Box::new(operation)).await.map(drop)
     }
 
     pub(crate) async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytes::Buf;
 use crc_fast::{CrcAlgorithm, Digest};
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Store;
 use crate::objects::layout::{RESULT_PREFIX, TABLE_PREFIX};
-use crate::results::directory_file::{DirectoryFile, MAX_WRITE_BYTES};
+use crate::results::directory_file::DirectoryFile;
 use crate::results::part_upload::StagedPart;
 
 const BUFFER_BYTES: usize = 32 << 10;
@@ -157,25 +158,35 @@ impl PartFile {
         let Self { destination, key, buffer, .. } = self;
         let (store, convert_error) =
             (&destination.store, |source| destination.convert_file_error(key, source));
+        let check_wait = &|duration| {
+            if duration < CANCELLATION_TIMEOUT { Ok(()) } else { destination.check_cancellation() }
+        };
+        if store.directory.is_some() {
+            destination.check_cancellation()?;
+            store.storage.notify_before_io();
+        }
         let file = match self.file.take() {
             Some(file) => file,
             None if store.directory.is_some() => {
-                OpenFile::Part(Box::new(DirectoryFile::new(store.clone(), key.clone())))
+                OpenFile::Part(Box::new(DirectoryFile::create(store, key, check_wait)?))
             }
             None => {
-                let creation =
-                    store.storage.access_file(|| tempfile::tempfile_in(&destination.staging_directory));
+                let creation = store
+                    .storage
+                    .access_staged_file(|| tempfile::tempfile_in(&destination.staging_directory));
                 OpenFile::Staging(creation.map_err(convert_error)?)
             }
         };
         match self.file.insert(file) {
             OpenFile::Part(file) => {
-                destination.check_cancellation()?;
-                destination.wait_for_store(file.append_bytes([buffer, bytes], is_last))?;
+                file.append_bytes(buffer.as_slice().chain(bytes), check_wait)?;
+                if is_last {
+                    file.sync_file(check_wait)?;
+                }
             }
             OpenFile::Staging(file) => {
                 let write_pieces = || file.write_all(buffer).and_then(|()| file.write_all(bytes));
-                store.storage.access_file(write_pieces).map_err(convert_error)?;
+                store.storage.access_staged_file(write_pieces).map_err(convert_error)?;
             }
         }
         buffer.clear();
@@ -183,15 +194,13 @@ impl PartFile {
     }
 }
 
-/// An error wraps an [`Error`], whose kind tells which resource has failed.
+/// An error wraps an [`Error`], which tells which resource has failed.
 impl Write for PartFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.destination.target == ResultTarget::Memory {
             self.buffer.extend_from_slice(bytes);
         } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
-            for chunk in bytes.chunks(MAX_WRITE_BYTES - BUFFER_BYTES) {
-                self.write_buffer(chunk, false).map_err(io::Error::other)?;
-            }
+            self.write_buffer(bytes, false).map_err(io::Error::other)?;
         } else {
             self.buffer.reserve_exact(BUFFER_BYTES - self.buffer.len());
             self.buffer.extend_from_slice(bytes);

@@ -1,5 +1,6 @@
 //! Uploads a staged part to a bucket.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -14,8 +15,8 @@ use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, error};
-use plimsoll_storage::Location;
 use plimsoll_storage::access::AccessTracker;
+use plimsoll_storage::{Health, Location, TRIAL_TIMEOUT, find_cause};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 
@@ -37,9 +38,10 @@ pub fn is_upload_timeout(error: &Error) -> bool {
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]
 pub(crate) struct UploadQueue {
-    /// The store's latest failure and its time. The uploads that were waiting then fail with it, since each would
-    /// otherwise wait for its own timeout in turn.
-    last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    /// When an upload last failed without an answer. The uploads that were waiting then are trials, as during an
+    /// outage, since each would otherwise wait for its own timeout in turn.
+    last_timeout_time: Arc<Mutex<Option<Instant>>>,
+    pub health: Arc<Health>,
     waits: AccessTracker,
 }
 
@@ -58,14 +60,22 @@ struct Upload {
     location: Location,
     multipart: Option<IncompleteUpload>,
     probes: BoxFuture<'static, object_store::Error>,
-    last_failure: OwnedMutexGuard<Option<(Instant, Error)>>,
+    last_timeout_time: OwnedMutexGuard<Option<Instant>>,
+    /// Whether the next chunk has only [`TRIAL_TIMEOUT`].
+    is_trial: bool,
 }
 
 impl Upload {
     /// If the query is cancelled, this goes on while another upload has waited for over [`MAX_SHORT_WAIT`]. Only the
     /// answer or the timeout tells that one whether the link is slow or the store hangs.
     async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
-        let Self { destination, location, multipart, probes, last_failure } = &mut self;
+        let Self { destination, location, multipart, probes, last_timeout_time, is_trial } = &mut self;
+        let (store, key, start_time) = (&destination.store, location.path.as_ref(), Instant::now());
+        let build_timeout_error = |detail: &dyn Display| {
+            store
+                .build_error(key, format_args!("the store does not respond to an upload: {detail}"))
+                .with_failure_after(Resource::Store, Cause::Unresponsive, start_time.elapsed())
+        };
         let request = async {
             let upload = match multipart {
                 Some(upload) => upload,
@@ -90,11 +100,18 @@ impl Upload {
             outcome = request => outcome,
             () = abandonment => Ok(()),
             source = probes => Err(source),
+            () = sleep(TRIAL_TIMEOUT), if std::mem::take(is_trial) => {
+                return Err(build_timeout_error(&"the previous one has timed out too"));
+            }
         };
-        if let Err(source) = outcome {
-            let error = destination.store.convert_error(location.path.as_ref(), &source);
-            **last_failure = Some((Instant::now(), error.clone()));
-            return Err(error);
+        match outcome {
+            Ok(()) => {}
+            Err(source) if find_cause(&source) == Cause::Unresponsive => {
+                **last_timeout_time = Some(Instant::now());
+                store.start_upload_outage();
+                return Err(build_timeout_error(&source));
+            }
+            Err(source) => return Err(store.convert_error(key, &source)),
         }
         if let Err(error) = destination.check_cancellation() {
             // The query's other parts may have been deleted already. If this fails, a collector deletes the object.
@@ -110,16 +127,20 @@ impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
         let (store, start_time) = (&self.destination.store, Instant::now());
         let wait = store.upload_queue.waits.start_access();
-        let last_failure = store.upload_queue.last_failure.clone().lock_owned().await;
+        let last_timeout_time = store.upload_queue.last_timeout_time.clone().lock_owned().await;
         drop(wait);
         self.destination.check_cancellation()?;
-        if let Some((_, error)) = last_failure.as_ref().filter(|(time, _)| *time > start_time) {
-            return Err(error.clone());
-        }
+        let is_trial = *last_timeout_time > Some(start_time) || store.upload_queue.health.has_outage();
         let location = Location { store: store.objects.clone(), path: Path::from(self.key) };
-        let probes = probe_uploads(store.storage.clone(), location.clone()).boxed();
-        let mut upload =
-            Upload { destination: self.destination.clone(), location, multipart: None, probes, last_failure };
+        let probes = probe_uploads(location.clone()).boxed();
+        let mut upload = Upload {
+            destination: self.destination.clone(),
+            location,
+            multipart: None,
+            probes,
+            last_timeout_time,
+            is_trial,
+        };
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         while digest.get_amount() < self.byte_count {
             let chunk = Owner::WORKER.run(|| self.read_chunk(&mut digest))?;
@@ -136,7 +157,11 @@ impl StagedPart<'_> {
         let convert_error = |source| self.destination.convert_file_error(self.key, source);
         let offset = digest.get_amount();
         let mut chunk = vec![0; CHUNK_BYTES.min(self.byte_count - offset) as usize];
-        self.file.read_exact_at(&mut chunk, offset).map_err(convert_error)?;
+        self.destination
+            .store
+            .storage
+            .access_staged_file(|| self.file.read_exact_at(&mut chunk, offset))
+            .map_err(convert_error)?;
         digest.update(&chunk);
         if digest.get_amount() == self.byte_count && digest.finalize() != self.checksum {
             return Err(convert_error(io::Error::other("checksum mismatch")));

@@ -261,7 +261,7 @@ impl Store {
                 outcome => Some(outcome.map_err(|error| self.build_error(key, error))?.into()),
             }
         };
-        self.fetcher.record_progress();
+        self.fetcher.health.record_answer();
         content.ok_or_else(|| error!(DataCorrupted, "result part {key} is missing or truncated"))
     }
 

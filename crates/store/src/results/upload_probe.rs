@@ -7,8 +7,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use object_store::{MultipartUpload, ObjectStoreExt};
-use plimsoll_storage::{Location, Storage};
+use plimsoll_storage::Location;
 use tokio::time::sleep;
+
+use crate::Store;
+use crate::objects::Marker;
+use crate::objects::document::Document;
+use crate::objects::layout::PROBE_KEY;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_BYTES: usize = 32 << 10;
@@ -40,20 +45,31 @@ impl Drop for IncompleteUpload {
     }
 }
 
-/// Sends probes to `location` until a request fails. The time since the last answer counts as a stall.
-pub(crate) async fn probe_uploads(storage: Storage, location: Location) -> object_store::Error {
-    let Err(error) = send_probes(&storage, &location).await;
+/// Sends probes to `location` until a request fails.
+pub(crate) async fn probe_uploads(location: Location) -> object_store::Error {
+    let Err(error) = send_probes(&location).await;
     error
 }
 
-async fn send_probes(storage: &Storage, location: &Location) -> object_store::Result<Infallible> {
-    let mut _access = storage.start_access();
+async fn send_probes(location: &Location) -> object_store::Result<Infallible> {
     sleep(PROBE_INTERVAL).await;
     let mut upload = IncompleteUpload::start(location).await?;
-    _access = storage.start_access();
     loop {
         upload.get_upload().put_part(vec![0; PROBE_BYTES].into()).await?;
-        _access = storage.start_access();
         sleep(PROBE_INTERVAL).await;
+    }
+}
+
+impl Store {
+    /// Starts an outage, which lasts until the store answers a small write.
+    pub(crate) fn start_upload_outage(&self) {
+        let store = self.clone();
+        self.upload_queue.health.start_outage(Box::new(move || {
+            let store = store.clone();
+            Box::pin(async move {
+                let outcome = store.objects.put(&PROBE_KEY.into(), Marker {}.encode()?.into()).await;
+                outcome.map(drop).map_err(|source| store.convert_error(PROBE_KEY, &source))
+            })
+        }));
     }
 }

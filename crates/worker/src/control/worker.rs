@@ -104,7 +104,11 @@ impl Worker {
         let create_executor = async || {
             let storage = TableStorage::new(Handle::current(), crate::release_cpu)
                 .with_cancellation_check(crate::scheduler::check_task_cancellation)
-                .fit_to_scratch(self.budget.scratch_bytes)
+                .fit_to_worker(
+                    self.config.get_thread_count(),
+                    self.budget.scratch_bytes,
+                    self.budget.unreserved_bytes,
+                )
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
             let boundary = store.resolve_boundary().await?;
@@ -192,11 +196,15 @@ impl Worker {
     }
 
     fn list_outages(&self) -> Vec<Resource> {
-        // A hung access to any storage blocks a compute thread, as one to the spill disk does.
-        let is_blocked = self.spill_directory.has_outage()
-            || self.cache_directory.has_outage()
-            || self.executor.get().is_some_and(|(_, executor)| executor.is_storage_stalled());
-        Vec::from_iter(is_blocked.then_some(Resource::SpillDisk))
+        let mut outages = self.executor.get().map_or(Vec::new(), |(_, executor)| executor.list_outages());
+        outages.extend(self.spill_directory.has_outage().then_some(Resource::SpillDisk));
+        if self.cache_directory.has_outage() {
+            // Its accesses hold the buffers that spilling needs.
+            outages.extend([Resource::Cache, Resource::SpillDisk]);
+        }
+        outages.sort_unstable();
+        outages.dedup();
+        outages
     }
 
     pub fn report_speeds(&self, meter: &mut SpeedMeter) {

@@ -30,12 +30,13 @@ use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{
     ExecutionMetrics, ExecutionSpec, ScratchDemand, StageCommand, StageEvent,
 };
+use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_scan::TableStorage;
-use plimsoll_spill::{SpillDirectory, SpillSpace};
+use plimsoll_spill::{DISK_OUTAGE_TIMEOUT, SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
 use tokio::sync::{SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -87,8 +88,15 @@ impl Executor {
         self.scheduler.get_cpu_counters()
     }
 
-    pub fn is_storage_stalled(&self) -> bool {
-        self.config.storage.is_stalled()
+    /// Returns the resources that do not answer its scans or its writes of results.
+    pub fn list_outages(&self) -> Vec<Resource> {
+        let ExecutorConfig { storage, store, .. } = &*self.config;
+        let mut outages = storage.list_outages();
+        outages.extend(store.has_outage().then_some(Resource::Store));
+        outages.extend(
+            (storage.get_staging_stall_duration() > DISK_OUTAGE_TIMEOUT).then_some(Resource::SpillDisk),
+        );
+        outages
     }
 
     /// `memory` must hold the plan's minimum reservation, unused.
