@@ -1,6 +1,7 @@
 """Throttling, transient errors and outages of the credentials' source fail no statement."""
 
 import io
+import itertools
 import json
 import os
 import random
@@ -135,6 +136,44 @@ def test_other_error_with_status_400_is_final(bucket, tmp_path):
         with raises_sqlstate("58030", "InvalidArgument"):
             cluster.execute(SMALL_SQL)
         assert bucket.count_requests("GET", "tables/small/") == 1
+
+
+def test_denied_commit_is_no_unknown_outcome(bucket, tmp_path):
+    def fail_commits(method, key, _query):
+        return next(errors) if method == "PUT" and key.startswith("store/catalog/") else None
+
+    with start_bucket_cluster(bucket, tmp_path, store="s3://bucket/store") as cluster:
+        errors, bucket.intercept_request = itertools.repeat((403, "AccessDenied")), fail_commits
+        with raises_sqlstate("42501", "403"):
+            cluster.execute("CREATE VIEW one AS SELECT 1")
+        # The first request may have taken effect.
+        errors = itertools.chain([(500, "InternalError")], errors)
+        with raises_sqlstate("40003"):
+            cluster.execute("CREATE VIEW one AS SELECT 1")
+
+
+def test_conflict_at_the_end_of_an_export_asks_for_a_retry(bucket, tmp_path):
+    errors, sql = [(409, "ConditionalRequestConflict")], "COPY (SELECT a FROM small) TO 'rows.parquet'"
+
+    def fail_completion(method, _key, query):
+        return errors.pop() if errors and method == "POST" and "uploadId" in query else None
+
+    with start_bucket_cluster(bucket, tmp_path, store="s3://bucket/store") as cluster:
+        bucket.intercept_request = fail_completion
+        with raises_sqlstate("40001", "was not written"):
+            cluster.execute(sql)
+        errors += [(409, "ConditionalRequestConflict"), (500, "InternalError")]
+        cluster.execute(sql)
+        assert not errors
+
+
+def test_directory_bucket_is_refused(bucket, tmp_path):
+    url = "s3://tables--use1-az4--x-s3"
+    with (
+        start_bucket_cluster(bucket, tmp_path, coordinator_arguments=[f"--external-location={url}"]) as cluster,
+        raises_sqlstate("0A000", "directory bucket"),
+    ):
+        cluster.execute(f"CREATE EXTERNAL TABLE numbers LOCATION '{url}/numbers'")
 
 
 def test_valid_credentials_outlast_an_outage_of_their_source(bucket, tmp_path, monkeypatch):

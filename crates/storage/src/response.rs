@@ -1,6 +1,9 @@
 //! The retries that `object_store` lacks: of a small body that is cut short, of throttling that lasts, and of the errors
 //! that AWS's clients recognize by their code.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +14,7 @@ use crate::TimedClient;
 use crate::errors::parse_error_code;
 use crate::throttle::Throttle;
 
+const FORBIDDEN: u16 = 403;
 const TOO_MANY_REQUESTS: u16 = 429;
 const SERVICE_UNAVAILABLE: u16 = 503;
 /// S3 also passes on the codes of KMS, and the credentials come from STS.
@@ -28,6 +32,20 @@ const THROTTLING_CODES: [&str; 10] = [
 ];
 const TRANSIENT_CODES: [&str; 4] =
     ["RequestTimeout", "RequestTimeoutException", "PriorRequestNotComplete", "IDPCommunicationError"];
+
+/// The extension of a write whose caller needs to know whether any attempt, the client's retries included, may take effect.
+#[derive(Default)]
+pub struct WriteAttempts {
+    sent_count: AtomicU32,
+    denied_count: AtomicU32,
+}
+
+impl WriteAttempts {
+    pub fn are_all_denied(&self) -> bool {
+        let denied_count = self.denied_count.load(SeqCst);
+        denied_count > 0 && denied_count == self.sent_count.load(SeqCst)
+    }
+}
 
 /// Sends `request`, and again for as long as the bucket throttles it but serves others.
 pub async fn send_request(
@@ -68,7 +86,10 @@ async fn fetch_response(
     silence_timeout: Duration,
 ) -> Result<(HttpResponse, Bytes), HttpError> {
     let is_post = request.method() == "POST";
+    let attempts = request.extensions().get::<Arc<WriteAttempts>>().cloned().unwrap_or_default();
+    attempts.sent_count.fetch_add(1, SeqCst);
     let response = client.execute_request(request, silence_timeout).await?;
+    attempts.denied_count.fetch_add((response.status() == FORBIDDEN).into(), SeqCst);
     let is_success = response.status().is_success();
     if is_success && !is_post {
         return Ok((response, Bytes::new()));

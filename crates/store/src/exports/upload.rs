@@ -210,11 +210,17 @@ impl FileUpload {
         match &self.commit {
             Commit::Complete(token) => {
                 let upload = self.upload.as_mut().expect("a bucket's upload is not complete yet");
-                if let Err(cause) = run_request(url, upload.complete()).await {
+                if let Err(source) = upload.complete().await {
                     match objects.get_opts(path, GetOptions::new().with_head(true)).await {
                         Ok(object) if object.attributes.get(&TOKEN_ATTRIBUTE) == Some(token) => {}
                         Ok(_) => return Err(build_exists_error(url)),
-                        Err(_) => return Err(build_unknown_error(cause)),
+                        Err(_) if matches!(source, object_store::Error::AlreadyExists { .. }) => {
+                            return Err(error!(
+                                SourceChanged,
+                                "{url} was not written, because of a concurrent operation on that key; run the statement again"
+                            ));
+                        }
+                        Err(_) => return Err(build_unknown_error(convert_storage_error(source))),
                     }
                 }
                 self.upload = None;

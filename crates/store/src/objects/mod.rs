@@ -19,12 +19,13 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use parking_lot::Mutex;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, limit_file_request, limit_running_time, normalize_url, sleep_while_running,
+    Fetcher, Location, Storage, WriteAttempts, limit_file_request, limit_running_time, normalize_url,
+    sleep_while_running,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -37,6 +38,8 @@ use crate::results::part_upload::UploadQueue;
 use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A commit outlasts a denial of this length, as while credentials are renewed.
+const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A read whose response has failed starts again only within this time.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const REREAD_INTERVAL: Duration = Duration::from_millis(100);
@@ -173,14 +176,19 @@ impl Store {
             let existing = self.read_object(key).await?;
             self.sync_directory(key).await.map(|()| existing)
         };
-        match commit_content(
-            &content,
-            || self.put_new(key, content.clone()),
-            read_durably,
-            sleep_while_running,
-        )
-        .await
-        {
+        let attempts = Arc::<WriteAttempts>::default();
+        let create = || self.run_request(key, self.request_creation(key, content.clone(), attempts.clone()));
+        let denial = async {
+            sleep_while_running(DENIAL_TIMEOUT).await;
+            while !attempts.are_all_denied() {
+                tokio::time::sleep(REREAD_INTERVAL).await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = commit_content(&content, create, read_durably, sleep_while_running) => outcome,
+            () = denial => bail!(PermissionDenied, "store {} denies the write of {key} with status 403", self.url),
+        };
+        match outcome {
             Ok(existing) if existing == content => Ok(None),
             Ok(existing) => D::decode(&existing, key).map(Some),
             Err(cause) => bail!(CommitOutcomeUnknown, "the outcome of writing {key} is unknown: {cause}"),
@@ -353,11 +361,18 @@ impl Store {
 
     /// Returns whether the object was created.
     pub(crate) async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
-        self.run_request(key, self.request_creation(key, content)).await
+        self.run_request(key, self.request_creation(key, content, Arc::default())).await
     }
 
-    async fn request_creation(&self, key: &str, content: Bytes) -> object_store::Result<bool> {
-        match self.objects.put_opts(&Path::from(key), content.into(), PutMode::Create.into()).await {
+    async fn request_creation(
+        &self,
+        key: &str,
+        content: Bytes,
+        attempts: Arc<WriteAttempts>,
+    ) -> object_store::Result<bool> {
+        let mut options = PutOptions::from(PutMode::Create);
+        options.extensions.insert(attempts);
+        match self.objects.put_opts(&Path::from(key), content.into(), options).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             response => response.map(|_| true),
         }
