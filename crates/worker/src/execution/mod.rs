@@ -45,7 +45,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::fan_out::Branch;
 use self::progress::ProgressReporter;
 use self::stage::{FilterRegistry, StageRunner};
-use crate::scheduler::{CpuCounters, TaskGroup, TaskScheduler};
+use crate::scheduler::{CpuCounters, TaskGroup, TaskOwner, TaskScheduler};
 
 /// How often a revocation is repeated while what it needs is locked or in use.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2);
@@ -108,10 +108,15 @@ impl Executor {
     ) -> Execution {
         let (stage_members, spill_space) =
             (spec.plan.list_stage_members(), self.config.spill_directory.create_space());
+        let owner = TaskOwner {
+            execution_id: spec.execution_id,
+            user_id: spec.user_id,
+            user_priority: spec.user_priority,
+        };
         let mut member_resources = BTreeMap::new();
         for &members in &stage_members {
             member_resources.entry(members).or_insert_with(|| MemberResources {
-                task_group: TaskGroup::new(memory.clone(), spec.priority),
+                task_group: TaskGroup::new(memory.clone(), owner, spec.priority),
                 spill_space: spill_space.create_separate_sibling(),
             });
         }

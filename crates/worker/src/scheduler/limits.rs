@@ -3,7 +3,8 @@
 //! A live task may keep its thread and its scratch for hours, even while it gets no CPU. So that this does not stop
 //! more urgent queries, a *reserve* is kept from ordinary tasks: some threads, and half of the scratch that fits beside
 //! the minimums. A query that is short, or more urgent than one with a live task, may start one drain and one other task
-//! in the reserve.
+//! in the reserve. The queries of a user with more [debt](super::users) count as less urgent, and the last threads of the
+//! reserve are for users who have none.
 
 use std::sync::Arc;
 
@@ -11,14 +12,16 @@ use plimsoll_memory::{Reservation, ScratchRequest, Usage};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use tokio::sync::Notify;
 
+use super::users::UserShares;
 use super::{TaskGroup, TaskKind, TaskSpec};
 
 /// The static scratch that scans leave for the tasks that drain their output.
 const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
-/// The threads of the reserve: one for each so many bytes of the pool up to a maximum, and more for short queries.
+/// The threads of the reserve: one for each so many bytes of the pool up to a maximum, more for short queries, and
+/// as many more for new users.
 const POOL_BYTES_PER_RESERVE_TASK: usize = 8 << 20;
 const MAX_RESERVE_TASK_COUNT: usize = 128;
-const SHORT_RESERVE_TASK_COUNT: usize = 4;
+const EXTRA_RESERVE_TASK_COUNT: usize = 4;
 /// An oversize task that would borrow more than this fraction of the pool claims all its scratch instead. While such
 /// tasks queue for the pool nothing can be borrowed, so the others need the static scratch.
 const OVERSIZE_BORROWING_DIVISOR: usize = 16;
@@ -59,6 +62,7 @@ struct ReserveTask {
 
 pub struct TaskLimits {
     thread_count: usize,
+    pub user_shares: UserShares,
     pub max_static_bytes: usize,
     free_static_bytes: usize,
     /// The scratch that live tasks have taken from free pool memory.
@@ -77,6 +81,7 @@ impl TaskLimits {
     pub fn new(thread_count: usize, scratch_bytes: usize) -> Self {
         Self {
             thread_count,
+            user_shares: UserShares::new(thread_count),
             max_static_bytes: scratch_bytes.saturating_sub(DRAIN_SCRATCH_BYTES),
             free_static_bytes: scratch_bytes,
             borrowed_bytes: 0,
@@ -230,14 +235,17 @@ impl TaskLimits {
         }
         let max_count = (task_group.memory.get_pool_capacity_bytes() / POOL_BYTES_PER_RESERVE_TASK)
             .min(MAX_RESERVE_TASK_COUNT);
-        let (count, rank) = (self.reserve_tasks.len(), task_group.get_rank());
+        let is_new_user = !(self.reserve_tasks.iter()).any(|other| {
+            other.task_group.owner.user_id == task_group.owner.user_id && other.is_drain == is_drain
+        });
+        let (is_short, rank) = (task_group.is_short(), task_group.get_rank());
+        let extra_count = EXTRA_RESERVE_TASK_COUNT * (usize::from(is_short) + usize::from(is_new_user));
+        let is_less_urgent = |live: &LiveGroup| {
+            rank < live.task_group.get_rank() || self.has_more_debt(&live.task_group, task_group)
+        };
         let is_admitted = !self.has_equivalent_task(spec)
-            && match task_group.is_short() {
-                true => count < max_count + SHORT_RESERVE_TASK_COUNT,
-                false => {
-                    count < max_count && self.live_groups.iter().any(|live| rank < live.task_group.get_rank())
-                }
-            };
+            && self.reserve_tasks.len() < max_count + extra_count
+            && (is_short || self.live_groups.iter().any(is_less_urgent));
         self.reserve_tasks.extend(is_admitted.then(|| ReserveTask {
             task_group: task_group.clone(),
             is_drain,
@@ -246,21 +254,29 @@ impl TaskLimits {
         is_admitted
     }
 
+    fn has_more_debt(&self, task_group: &TaskGroup, other: &TaskGroup) -> bool {
+        self.user_shares.get_debt(task_group.owner.user_id) > self.user_shares.get_debt(other.owner.user_id)
+    }
+
     /// A cancelled task frees its operators only by starting. It ends in its first slice, so the CPUs limit its threads.
     fn has_free_thread(&self, spec: &TaskSpec) -> bool {
         spec.task_group.is_cancelled()
             || self.live_task_count < 4 * self.thread_count + 4
-                && (spec.kind != TaskKind::Scan || self.may_start_scan(spec.task_group.get_rank()))
+                && (spec.kind != TaskKind::Scan || self.may_start_scan(&spec.task_group))
     }
 
     /// A suspended scan holds its decoders, so only one set of long scans may wait behind the running set. The scans
     /// of less urgent queries count only towards the total, which leaves threads for drains.
-    fn may_start_scan(&self, (priority, level): (Priority, u32)) -> bool {
+    fn may_start_scan(&self, task_group: &TaskGroup) -> bool {
+        let (priority, level) = task_group.get_rank();
         let (mut total_count, mut preceding_count) = (0, 0);
         for live in self.live_groups.iter().filter(|live| live.scan_count > 0) {
             let (other, other_level) = live.task_group.get_rank();
             total_count += live.scan_count;
-            if other.class == priority.class && (other, other_level) <= (priority, level) {
+            if other.class == priority.class
+                && (other, other_level) <= (priority, level)
+                && !self.has_more_debt(&live.task_group, task_group)
+            {
                 preceding_count += live.scan_count;
             }
         }
@@ -302,12 +318,11 @@ mod tests {
     use plimsoll_protocol::plan::StageId;
 
     use super::*;
-
-    const MIB: usize = 1 << 20;
+    use crate::scheduler::tests::{MIB, create_owner};
 
     fn create_scan(pool: &Arc<MemoryPool>, class: QueryClass, scratch_bytes: usize) -> TaskSpec {
         let priority = Priority { class, deadline: 0 };
-        let task_group = TaskGroup::new(pool.create_account(priority), priority);
+        let task_group = TaskGroup::new(pool.create_account(priority), create_owner(0, 0), priority);
         TaskSpec {
             task_group,
             kind: TaskKind::Scan,
@@ -346,6 +361,20 @@ mod tests {
             });
             assert_eq!(started_counts[..], [&[2][..], &[1; 12], &[0]].concat());
         }
+    }
+
+    #[test]
+    fn one_users_tasks_do_not_fill_the_reserve() {
+        let (mut limits, pool) = (TaskLimits::new(1, 64 * MIB), MemoryPool::new(64 * MIB));
+        let mut start_scan = |user_index, sequence| {
+            let priority = Priority { class: QueryClass::Short, deadline: sequence };
+            let task_group =
+                TaskGroup::new(pool.create_account(priority), create_owner(user_index, sequence), priority);
+            let spec = TaskSpec { task_group, ..create_scan(&pool, QueryClass::Short, MIB) };
+            limits.try_start(&spec, sequence, &mut StartRequest::default()).is_some()
+        };
+        assert_eq!((0..30).filter(|&sequence| start_scan(0, sequence)).count(), 13);
+        assert_eq!([start_scan(1, 30), start_scan(1, 31)], [true, false]);
     }
 
     #[test]

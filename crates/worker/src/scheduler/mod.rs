@@ -19,6 +19,7 @@ mod cpu_time;
 mod limits;
 mod queue;
 mod shares;
+mod users;
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -41,6 +42,7 @@ use self::cpu_time::{BlockingTimer, TaskClock};
 pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
 use self::limits::{Scratch, StartRequest};
 use self::queue::{Queue, Waiter};
+pub use self::users::TaskOwner;
 
 /// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -86,6 +88,7 @@ pub fn preempt_task() -> Result<()> {
 /// execution's memory account and priority.
 pub struct TaskGroup {
     pub memory: QueryMemory,
+    owner: TaskOwner,
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
     /// See [`TaskStatus::is_starved`].
@@ -97,9 +100,10 @@ pub struct TaskGroup {
 }
 
 impl TaskGroup {
-    pub fn new(memory: QueryMemory, priority: Priority) -> Arc<Self> {
+    pub fn new(memory: QueryMemory, owner: TaskOwner, priority: Priority) -> Arc<Self> {
         Arc::new(Self {
             memory,
+            owner,
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
             is_starved: false.into(),
@@ -589,27 +593,40 @@ impl Task {
         if let Some(branch_group) = self.branch_group.borrow().as_ref().filter(|_| held_time.is_some()) {
             branch_group.branch_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         }
-        let (class, mut state) = (task_group.get_priority().class, self.scheduler.state.lock());
+        let mut state = self.scheduler.state.lock();
         state.total_cpu_time += cpu_time;
         let Some(elapsed) = held_time else { return state };
         self.completed_time.update(|time| time + elapsed);
         state.cpu_counters.held_time += elapsed;
         state.cpu_counters.cpu_time += cpu_time;
-        state.queue.release_cpu(class, elapsed);
+        state.queue.release_cpu(task_group, elapsed);
         state
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use plimsoll_protocol::execution::{ExecutionId, UserId, UserPriority};
+
     use super::*;
+
+    pub const MIB: usize = 1 << 20;
+
+    pub fn create_owner(user_index: u64, execution_index: u64) -> TaskOwner {
+        TaskOwner {
+            execution_id: ExecutionId(execution_index),
+            user_id: UserId(user_index),
+            user_priority: UserPriority::Normal,
+        }
+    }
 
     #[tokio::test]
     async fn a_late_claim_does_not_start_a_suspended_task_again() {
         let (pool, priority) =
             (MemoryPool::new(64 << 20), Priority { class: QueryClass::Short, deadline: 0 });
         let scheduler = TaskScheduler::new(1, 16 << 20, pool.clone());
-        let task_group = TaskGroup::new(pool.open_account(1 << 20, priority).await, priority);
+        let task_group =
+            TaskGroup::new(pool.open_account(1 << 20, priority).await, create_owner(0, 0), priority);
         let spec = Arc::new(TaskSpec {
             task_group,
             kind: TaskKind::Scan,

@@ -36,8 +36,20 @@ impl<T> Waiter<T> {
 struct WaiterList<T> {
     task_group: Arc<TaskGroup>,
     is_boosted: bool,
+    /// That of its user if that has a burst, as of the last [`Queue::pop`].
+    debt: i64,
     /// Sorted by rank, and never empty.
     waiters: Vec<Waiter<T>>,
+}
+
+/// Whether the user of `task_group` has several executions of one class, among that group and those of `lists`.
+fn has_burst<T>(task_group: &TaskGroup, lists: &[WaiterList<T>]) -> bool {
+    let mut execution_ids = [None; QueryClass::ALL.len()];
+    let groups = lists.iter().map(|list| &*list.task_group).chain([task_group]);
+    groups.filter(|other| other.owner.user_id == task_group.owner.user_id).any(|other| {
+        let execution_id = other.owner.execution_id;
+        *execution_ids[other.get_priority().class as usize].get_or_insert(execution_id) != execution_id
+    })
 }
 
 pub struct Queue<T> {
@@ -71,6 +83,7 @@ impl<T> Queue<T> {
             None => self.lists.push(WaiterList {
                 task_group: task_group.clone(),
                 is_boosted,
+                debt: 0,
                 waiters: vec![waiter],
             }),
         }
@@ -106,7 +119,10 @@ impl<T> Queue<T> {
         self.is_starved
     }
 
-    pub fn release_cpu(&mut self, class: QueryClass, elapsed: Duration) {
+    pub fn release_cpu(&mut self, task_group: &TaskGroup, elapsed: Duration) {
+        let (owner, class) = (task_group.owner, task_group.get_priority().class);
+        let is_burst = has_burst(task_group, &self.lists);
+        self.limits.user_shares.charge_time(owner, is_burst, elapsed);
         self.free_cpu_count += 1;
         let waiting_classes = self.lists.iter().map(|list| list.task_group.get_priority().class);
         self.shares.charge_time(class, waiting_classes.max(), elapsed);
@@ -118,11 +134,18 @@ impl<T> Queue<T> {
         if self.free_cpu_count == 0 {
             return None;
         }
-        self.lists.sort_by_cached_key(|WaiterList { task_group, is_boosted, waiters }| {
+        for index in 0..self.lists.len() {
+            let task_group = &self.lists[index].task_group;
+            let debt = self.limits.user_shares.get_debt(task_group.owner.user_id);
+            self.lists[index].debt = if debt > 0 && has_burst(task_group, &self.lists) { debt } else { 0 };
+        }
+        self.lists.sort_by_cached_key(|WaiterList { task_group, is_boosted, debt, waiters }| {
             let (priority, level) = task_group.get_rank();
             (
                 !task_group.is_cancelled(),
-                self.shares.rank_class(priority.class, now - task_group.start_time),
+                self.shares.is_exhausted(priority.class, now - task_group.start_time),
+                *debt,
+                priority.class,
                 !is_boosted,
                 !task_group.is_short(),
                 priority.deadline,
@@ -157,13 +180,12 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use plimsoll_memory::MemoryPool;
-    use plimsoll_protocol::execution::Priority;
+    use plimsoll_protocol::execution::{Priority, UserPriority};
 
     use super::*;
     use crate::scheduler::shares::MAX_DELAY;
-    use crate::scheduler::{MAX_SHORT_CPU_TIME, TaskKind};
-
-    const MIB: usize = 1 << 20;
+    use crate::scheduler::tests::{MIB, create_owner};
+    use crate::scheduler::{MAX_SHORT_CPU_TIME, TaskKind, TaskOwner};
 
     fn submit(
         queue: &mut Queue<&'static str>,
@@ -174,7 +196,13 @@ mod tests {
         scratch_bytes: usize,
     ) {
         let priority = Priority { class, deadline };
-        let task_group = TaskGroup::new(MemoryPool::new(0).create_account(priority), priority);
+        let owner = match name {
+            "ann" => create_owner(1, deadline),
+            "bob" => create_owner(2, deadline),
+            "high" => TaskOwner { user_priority: UserPriority::High, ..create_owner(3, deadline) },
+            _ => create_owner(0, deadline),
+        };
+        let task_group = TaskGroup::new(MemoryPool::new(0).create_account(priority), owner, priority);
         let spec = Arc::new(TaskSpec {
             task_group,
             kind,
@@ -212,7 +240,7 @@ mod tests {
         let run_slice = |_: &usize| {
             let (waiter, _) = queue.pop(now).unwrap();
             let is_short = waiter.action == "short";
-            queue.release_cpu(waiter.spec.task_group.get_priority().class, Duration::from_millis(1));
+            queue.release_cpu(&waiter.spec.task_group, Duration::from_millis(1));
             queue.push(Waiter { start: None, ..waiter });
             is_short
         };
@@ -249,9 +277,49 @@ mod tests {
             submit(&mut queue, "later", QueryClass::Short, 1, kind, MIB);
             let (waiter, _) = queue.pop(Instant::now()).unwrap();
             waiter.spec.task_group.cpu_nanoseconds.store(cpu_time.as_nanos() as u64, Relaxed);
-            queue.release_cpu(QueryClass::Short, cpu_time);
+            queue.release_cpu(&waiter.spec.task_group, cpu_time);
             queue.push(Waiter { start: None, ..waiter });
             assert_eq!(pop_name(&mut queue), Some(expected_name));
+        }
+    }
+
+    /// Submits an execution for each of `executions`, in the order of their deadlines. Returns how many of 1,700 slices
+    /// each gets once all credit is used.
+    fn count_slices(executions: &[(&'static str, QueryClass)]) -> Vec<usize> {
+        let (mut queue, now) = (Queue::new(1, 64 * MIB), Instant::now());
+        for (&(name, class), deadline) in executions.iter().zip(0..) {
+            submit(&mut queue, name, class, deadline, TaskKind::Produce, MIB);
+        }
+        let mut slice_counts = vec![0; executions.len()];
+        for slice_index in -20_000..1700 {
+            let (waiter, _) = queue.pop(now).unwrap();
+            slice_counts[waiter.sequence as usize] += usize::from(slice_index >= 0);
+            queue.release_cpu(&waiter.spec.task_group, Duration::from_millis(1));
+            queue.push(Waiter { start: None, ..waiter });
+        }
+        slice_counts
+    }
+
+    #[test]
+    fn a_burst_gets_the_share_of_one_user() {
+        use QueryClass::{Long, Medium, Short};
+        let cases: [(&[_], &[usize]); 8] = [
+            (&[("ann", Long), ("bob", Long)], &[1700, 0]),
+            (&[("ann", Long), ("ann", Long)], &[1700, 0]),
+            (&[("ann", Long), ("ann", Long), ("bob", Long)], &[850, 0, 850]),
+            (&[("ann", Short), ("ann", Short), ("bob", Short)], &[850, 0, 850]),
+            (&[("bob", Long), ("ann", Long), ("ann", Long)], &[1700, 0, 0]),
+            (
+                &[("ann", Long), ("ann", Long), ("bob", Long), ("bob", Long), ("cy", Long)],
+                &[567, 0, 567, 0, 567],
+            ),
+            (&[("high", Long), ("high", Long), ("bob", Long)], &[1600, 0, 100]),
+            (&[("ann", Medium), ("ann", Medium), ("ann", Long)], &[850, 0, 850]),
+        ];
+        for (executions, expected_counts) in cases {
+            let counts = count_slices(executions);
+            let is_close = |(count, expected): (&usize, &usize)| count.abs_diff(*expected) <= 10;
+            assert!(counts.iter().zip(expected_counts).all(is_close), "{executions:?}: {counts:?}");
         }
     }
 

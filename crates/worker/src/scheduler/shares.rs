@@ -49,15 +49,15 @@ impl Shares {
         }
     }
 
-    /// Returns the rank of a query of this class and age. The lowest runs first.
-    pub fn rank_class(&self, class: QueryClass, age: Duration) -> (bool, QueryClass) {
+    /// Whether a query of this class and age runs only after those whose share is not exhausted.
+    pub fn is_exhausted(&self, class: QueryClass, age: Duration) -> bool {
         let share = match class {
             QueryClass::Short if age < MAX_DELAY => &self.prompt,
             QueryClass::Short => &self.overdue,
             QueryClass::Medium => &self.medium,
-            QueryClass::Long => return (false, class),
+            QueryClass::Long => return false,
         };
-        (share.balance_nanoseconds <= 0, class)
+        share.balance_nanoseconds <= 0
     }
 
     /// CPU time that no longer class waits for is free.
