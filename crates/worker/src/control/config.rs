@@ -58,6 +58,10 @@ pub struct WorkerConfig {
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub exchange_port: u16,
 
+    /// The port of /healthz and /readyz, on the address of --listen
+    #[arg(long, value_name = "N")]
+    pub health_port: Option<u16>,
+
     /// The address that other workers connect to, if a NAT or a proxy makes it differ from the above
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Option<SocketAddr>,

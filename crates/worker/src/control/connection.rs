@@ -12,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 use super::worker::Worker;
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
     let mut delay = MIN_RECONNECT_DELAY;
@@ -36,7 +35,7 @@ pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
         }
         last_error = Some(error);
         tokio::time::sleep(delay).await;
-        delay = (delay * 2).min(MAX_RECONNECT_DELAY);
+        delay = (delay * 2).min(TICK_INTERVAL);
     }
 }
 

@@ -4,6 +4,7 @@ mod config;
 mod connection;
 mod cpu_times;
 mod execution_task;
+mod health_checks;
 mod node;
 mod preemption;
 mod slots;
@@ -11,10 +12,12 @@ mod speed_meter;
 pub mod state;
 mod worker;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use config::WorkerConfig;
+use futures::FutureExt;
 use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
@@ -29,6 +32,7 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let thread_count = config.get_thread_count();
     let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?
         .add_connection_bytes(config.link.get_tls_connection_bytes());
+    plimsoll_memory::check_cgroup_limit(budget.cap_bytes)?;
     BoundedHeap.set_limit(budget.heap_limit_bytes);
     if let Some(tolerance) = config.audit_memory {
         budget.enable_audit(tolerance.as_u64() as usize);
@@ -48,6 +52,12 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let outcome = runtime.block_on(async {
         let mut termination = signal(SignalKind::terminate()).map_err(convert_error)?;
         let worker = Worker::new(config, budget)?;
+        if let Some(port) = worker.config.health_port {
+            let listener = tokio::net::TcpListener::bind(SocketAddr::new(worker.config.listen, port)).await;
+            let listener =
+                listener.map_err(|source| error!(Io, "cannot listen on --health-port {port}: {source}"))?;
+            tokio::spawn(health_checks::serve_health_checks(worker.clone(), listener).boxed());
+        }
         for address in &worker.config.coordinator {
             tokio::spawn(connection::maintain_connection(worker.clone(), address.clone()));
         }

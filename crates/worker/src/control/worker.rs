@@ -195,6 +195,17 @@ impl Worker {
         }
     }
 
+    /// Returns why the worker gets no queries, if it does not.
+    pub fn find_unready_reason(&self) -> Option<&'static str> {
+        if self.draining.is_cancelled() {
+            Some("draining")
+        } else if self.control.lock().connections.is_empty() {
+            Some("not connected to a coordinator")
+        } else {
+            self.list_outages().contains(&Resource::SpillDisk).then_some("the spill disk does not respond")
+        }
+    }
+
     fn list_outages(&self) -> Vec<Resource> {
         let mut outages = self.executor.get().map_or(Vec::new(), |(_, executor)| executor.list_outages());
         outages.extend(self.spill_directory.has_outage().then_some(Resource::SpillDisk));
