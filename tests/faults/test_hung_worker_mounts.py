@@ -1,7 +1,8 @@
 """A mount that hangs on the workers stops only the queries that use it, and only until it is mounted again."""
 
+import os
+import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace, run_in_namespace
+from harness.process import wait_until
 from harness.session import raises_sqlstate, run_in_background
 
 FILE_COUNT, ROW_COUNT = 16, 300_000
@@ -104,3 +106,24 @@ def test_workers_write_again_after_a_remount_of_the_store(cluster, tmp_path):
         cluster.execute(sql)
         assert cluster.fetch_value(SUM_SQL.format("numbers")) == EXPECTED_SUM
         assert fetch_max_attempt_count(cluster) == 1
+
+
+def test_files_are_read_and_closed_on_a_mount_that_has_only_blocking_reads(cluster, tmp_path):
+    """Like NFS and FUSE, ramfs refuses RWF_NOWAIT."""
+    archive, healthy = tmp_path / "data/archive", tmp_path / "data/healthy"
+    shutil.copytree(archive, tmp_path / "copy")
+    for worker in cluster.workers:
+        run_in_namespace(worker, "mount", "-t", "ramfs", "archive", archive)
+        run_in_namespace(worker, "cp", "--archive", "--no-target-directory", tmp_path / "copy", archive)
+    for path in healthy.iterdir():
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    assert [cluster.fetch_value(SUM_SQL.format(name)) for name in ("linked", "healthy")] == [EXPECTED_SUM] * 2
+
+    def has_open_file(worker):
+        return any(
+            os.path.realpath(path).endswith(".parquet") for path in Path(f"/proc/{worker.pid}/fd").iterdir()
+        )
+
+    wait_until(lambda: not any(map(has_open_file, cluster.workers)), "the files are closed", 10)

@@ -170,7 +170,9 @@ def test_conflict_at_the_end_of_an_export_asks_for_a_retry(bucket, tmp_path):
 def test_directory_bucket_is_refused(bucket, tmp_path):
     url = "s3://tables--use1-az4--x-s3"
     with (
-        start_bucket_cluster(bucket, tmp_path, coordinator_arguments=[f"--external-location={url}"]) as cluster,
+        start_bucket_cluster(
+            bucket, tmp_path, coordinator_arguments=[f"--external-location={url}"]
+        ) as cluster,
         raises_sqlstate("0A000", "directory bucket"),
     ):
         cluster.execute(f"CREATE EXTERNAL TABLE numbers LOCATION '{url}/numbers'")

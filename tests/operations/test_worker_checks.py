@@ -27,7 +27,9 @@ def test_health_checks_follow_the_connection_to_a_coordinator(tmp_path):
             assert fetch_path("/readyz?verbose") == (200, "ready\n")
         assert fetch_path("/metrics")[0] == 404
         cluster.coordinators[0].kill()
-        wait_until(lambda: fetch_path("/readyz") == (503, "not connected to a coordinator\n"), "it is unready")
+        wait_until(
+            lambda: fetch_path("/readyz") == (503, "not connected to a coordinator\n"), "it is unready"
+        )
         assert fetch_path("/healthz") == (200, "ok\n")
 
 

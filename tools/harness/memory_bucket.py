@@ -110,7 +110,9 @@ class RequestHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         time.sleep(self.server.latency_seconds)
         with self.server.lock:
-            status, content = self.apply_request(key, dict(parse_qsl(url.query, keep_blank_values=True)), body)
+            status, content = self.apply_request(
+                key, dict(parse_qsl(url.query, keep_blank_values=True)), body
+            )
             stored = self.server.objects.get(key)
         if status == 200 and "Range" in self.headers:
             first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
 use plimsoll_protocol::error;
 use plimsoll_storage::{SILENCE_TIMEOUT, TimedClient, send_request};
 

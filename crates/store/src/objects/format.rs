@@ -103,7 +103,8 @@ impl Store {
 
     /// Returns false if it exists.
     async fn create_format(&self, content: Bytes) -> Result<bool> {
-        self.run_startup_request(FORMAT_KEY, self.request_creation(FORMAT_KEY, content)).await
+        self.run_startup_request(FORMAT_KEY, self.request_creation(FORMAT_KEY, content, Default::default()))
+            .await
     }
 
     /// Like [`Self::run_request`], but a refusal is an invalid option and not an outage, so that a start does not wait for it.

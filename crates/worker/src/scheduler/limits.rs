@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use plimsoll_memory::{Reservation, ScratchRequest, Usage};
-use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_protocol::execution::QueryClass;
 use tokio::sync::Notify;
 
 use super::users::UserShares;
@@ -315,6 +315,7 @@ impl TaskLimits {
 mod tests {
     use futures::FutureExt;
     use plimsoll_memory::MemoryPool;
+    use plimsoll_protocol::execution::Priority;
     use plimsoll_protocol::plan::StageId;
 
     use super::*;
