@@ -7,5 +7,5 @@
 - **Cost.** On one worker, a query that uploads little loses its work at each timeout of another, and fails at the 16th.
 - **Test.** `test_upload_that_times_out_restarts_the_other_queries_of_its_worker` in `tests/faults/test_slow_uploads.py`, on one worker again, and on two.
 
-**A cost, which is open**, from the tester of this fix (a model). A query that uploads nothing restarts at each timeout too, and fails at the 16th. The scheduler cannot tell which queries will upload.
-`test_upload_timeout_on_the_only_worker_spares_a_query_that_uploads_nothing` is expected to fail.
+**A cost**, from the tester of this fix (a model). A query that uploads nothing restarts at each timeout too, and fails at the 16th. The scheduler cannot tell which queries will upload.
+[Health by resource](../resource-health.md) has replaced this fix and both tests.

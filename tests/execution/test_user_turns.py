@@ -1,12 +1,14 @@
 """One user's burst of underestimated queries delays only that user's like queries."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import duckdb
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
+from harness.session import run_in_background
 
 BURST_SIZE = 60
 # It is classed as short, and takes about 0.2 CPU seconds.
@@ -16,19 +18,9 @@ UNDERESTIMATED_SQL = "SELECT count(*) FROM items WHERE md5(repeat(label_{}, 1000
 @pytest.mark.parametrize(
     ("user_name", "sql", "column_count"),
     [
-        pytest.param(
-            "bob",
-            UNDERESTIMATED_SQL.format(0, "other"),
-            1,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue"),
-        ),
+        ("bob", UNDERESTIMATED_SQL.format(0, "other"), 1),
         ("ann", "SELECT count(*) FROM items WHERE id % 1 = 0", 1),
-        pytest.param(
-            "bob",
-            UNDERESTIMATED_SQL.format(0, "other"),
-            BURST_SIZE,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue"),
-        ),
+        ("bob", UNDERESTIMATED_SQL.format(0, "other"), BURST_SIZE),
     ],
     ids=["other_user", "other_columns", "burst_on_different_columns"],
 )
@@ -56,3 +48,26 @@ def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, 
                 BETWEEN other.submitted_at AND other.submitted_at + other.elapsed_ms * INTERVAL '1 ms'"""
         assert cluster.fetch_value(overtaking_sql) <= 15
         assert not all(future.done() for future in burst)
+
+
+def test_burst_of_long_queries_leaves_another_user_half_of_the_cpu(tmp_path):
+    sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
+    endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
+    cpu_sql = "SELECT user_name, sum(cpu_ms)::bigint FROM system.queries GROUP BY 1"
+    with Cluster(ClusterConfig(None, 1, 1), tmp_path) as cluster, ExitStack() as stack:
+
+        def submit_query(user_name):
+            connection = stack.enter_context(cluster.connect(user_name, options="-csharing=off"))
+            stack.enter_context(run_in_background(connection, endless_sql))
+
+        def fetch_cpu_ms(user_name):
+            return dict(cluster.fetch_rows(cpu_sql)).get(user_name, 0)
+
+        for _ in range(3):
+            submit_query("ann")
+        wait_until(lambda: fetch_cpu_ms("ann") > 2000, "the burst has used its credit")
+        submit_query("bob")
+        wait_until(lambda: fetch_cpu_ms("bob") > 100, "the other query runs", 20)
+        start_cpu_ms = fetch_cpu_ms("ann") - fetch_cpu_ms("bob")
+        wait_until(lambda: fetch_cpu_ms("bob") > 4000, "the other query continues")
+        assert abs(fetch_cpu_ms("ann") - fetch_cpu_ms("bob") - start_cpu_ms) < 1500

@@ -110,7 +110,7 @@ def test_hung_source_fails_or_restarts_its_queries(minio, tmp_path):
         with block_opening(known_path), block_opening(unknown_path):
             reads = [executor.submit(each.fetch_rows, sql.format("known")) for each in (cluster, s3_cluster)]
             planning = executor.submit(cluster.fetch_rows, sql.format("unknown"))
-            retry_sql = "SELECT retry_reason FROM system.queries WHERE attempt_count > 1"
+            retry_sql = "SELECT retry_reason FROM system.queries WHERE retry_reason IS NOT NULL"
             for each in (cluster, s3_cluster):
                 [(reason,)] = wait_until(partial(each.fetch_rows, retry_sql), "a query is retried")
                 assert "does not respond" in reason

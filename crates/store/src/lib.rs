@@ -31,6 +31,5 @@ pub use objects::commit::commit_content;
 pub use objects::layout::EXPORT_PREFIX;
 pub use results::manifest::{Manifest, Outcome};
 pub use results::parquet_encoder::ParquetEncoder;
-pub use results::part_upload::is_upload_timeout;
 pub use results::reader::{LoadedPart, ResultReader, decode_inline_result};
 pub use results::writer::ResultWriter;

@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::failure::{Cause, Resource};
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Result, error};
 use plimsoll_storage::access::AccessTracker;
 use plimsoll_storage::{Health, Location, TRIAL_TIMEOUT, find_cause};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -27,13 +27,6 @@ use crate::results::upload_probe::{IncompleteUpload, probe_uploads};
 const CHUNK_BYTES: u64 = 5 << 20;
 /// After a longer wait, an upload's own timeout of up to 42 s would end over a minute after the store began to hang.
 const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
-
-/// Returns whether `error` reports that the store did not answer a worker's upload.
-pub fn is_upload_timeout(error: &Error) -> bool {
-    error
-        .get_failure()
-        .is_some_and(|failure| (failure.resource, failure.cause) == (Resource::Store, Cause::Unresponsive))
-}
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]

@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
+use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::execution::{Priority, QueryClass, ScratchDemand, TaskStatus};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::preemption::run_with_check;
@@ -53,7 +54,6 @@ const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// A task that needs other queries to end may be in a cycle: they may wait for its query on another worker, or be
 /// suspended for it. A retry loses only the work so far, so the task waits for twice its query's age, and at least this.
 const MIN_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
-const POOL_SCRATCH_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long a short query's task waits for scratch before other queries spill for it.
 const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -386,9 +386,8 @@ async fn claim_pool_scratch(
 ) -> Result<ScratchRequest> {
     let (request, mut oldest_duration, mut excluded_duration) =
         (memory.request_scratch(bytes)?, Duration::ZERO, Duration::ZERO);
-    while tokio::time::timeout(POOL_SCRATCH_POLL_INTERVAL, request.wait_until_granted()).await.is_err() {
-        let advance =
-            |duration, is_true| if is_true { duration + POOL_SCRATCH_POLL_INTERVAL } else { Duration::ZERO };
+    while tokio::time::timeout(TICK_INTERVAL, request.wait_until_granted()).await.is_err() {
+        let advance = |duration, is_true| if is_true { duration + TICK_INTERVAL } else { Duration::ZERO };
         oldest_duration = advance(oldest_duration, request.is_oldest());
         excluded_duration = advance(excluded_duration, request.is_excluded());
         if oldest_duration >= POOL_SCRATCH_TIMEOUT || excluded_duration >= exclusion_timeout {
