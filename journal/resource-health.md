@@ -28,8 +28,6 @@ A read from a hung mount cannot be interrupted. It ran on a compute thread, into
 A mount is identified by the kernel's id, so a remount has fresh threads. The old ones stay within the total, of four mounts' worth. A mount gets at most half as many as stay
 free, so with two compute threads, hung mounts take 6, 6, 4, 3, 2, 1, 1 and 1 of the 24.
 
-MEASUREMENTS
-
 Until a hang is 15 s old, its scans keep their threads and scratch, so other queries can be delayed for that long. A hung spill disk still fails every running execution of its
 worker, since any may wait for memory that a hung write holds.
 

@@ -1,4 +1,4 @@
-"""A mount that hangs on the workers stops only the queries that use it, and only until it is mounted again."""
+"""A mount that hangs on the workers stops only the queries that use it, and only until a remount."""
 
 import os
 import shutil

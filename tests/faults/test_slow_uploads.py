@@ -120,7 +120,7 @@ def test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute(minio, tmp_p
 
 @pytest.mark.parametrize("worker_count", [1, 2])
 def test_upload_that_times_out_fails_only_its_own_query(minio, tmp_path, worker_count):
-    """The probes pass, so only the timeouts show the fault. One other query uploads nothing, and one a small part."""
+    """The probes pass, so only the timeouts show the fault. The other queries upload little or nothing."""
     proxy = UploadProxy(minio.port, 100_000)
     sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
     with (

@@ -26,7 +26,7 @@ pub enum Resource {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
-    /// An access hangs, has timed out, or cannot reach its server.
+    /// An access hangs or has timed out, or its server is unreachable or unavailable.
     Unresponsive,
     /// An access has returned an error that no other cause describes.
     Failed,

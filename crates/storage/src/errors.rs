@@ -12,6 +12,7 @@ use crate::mount_table::find_mount;
 use crate::{get_path, split_bucket};
 
 const RANGE_NOT_SATISFIABLE: u16 = 416;
+pub(crate) const SERVICE_UNAVAILABLE: u16 = 503;
 const INSUFFICIENT_STORAGE: u16 = 507;
 
 /// Returns the `Code` element of an S3 error response.
@@ -36,6 +37,9 @@ fn classify_source(source: &(dyn std::error::Error + 'static)) -> Option<Cause> 
         };
     }
     if let Some(source) = source.downcast_ref::<RetryError>() {
+        if source.status().is_some_and(|status| status == SERVICE_UNAVAILABLE) {
+            return Some(Cause::Unresponsive);
+        }
         // MinIO and Ceph put different prefixes before the code.
         let is_full = source.status().is_some_and(|status| status == INSUFFICIENT_STORAGE)
             || source.body().and_then(parse_error_code).is_some_and(|code| code.ends_with("QuotaExceeded"));

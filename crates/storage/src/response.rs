@@ -11,12 +11,11 @@ use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use tokio::time::Instant;
 
 use crate::TimedClient;
-use crate::errors::parse_error_code;
+use crate::errors::{SERVICE_UNAVAILABLE, parse_error_code};
 use crate::throttle::Throttle;
 
 const FORBIDDEN: u16 = 403;
 const TOO_MANY_REQUESTS: u16 = 429;
-const SERVICE_UNAVAILABLE: u16 = 503;
 /// S3 also passes on the codes of KMS, and the credentials come from STS.
 const THROTTLING_CODES: [&str; 10] = [
     "SlowDown",

@@ -114,9 +114,10 @@ impl Member {
         self.heartbeats.advance_tick();
         self.unhealthy_duration =
             if self.is_healthy() { Duration::ZERO } else { self.unhealthy_duration + TICK_INTERVAL };
-        // A worker waits at least as long for a resource as for a coordinator before it reports an outage.
         let advance = |resource| {
-            (resource, *self.outage_durations.get(&resource).unwrap_or(&LEASE_DURATION) + TICK_INTERVAL)
+            // A worker reports a disk after one lease, and a mount or a bucket after about two.
+            let initial_duration = LEASE_DURATION * if resource == Resource::SpillDisk { 1 } else { 2 };
+            (resource, *self.outage_durations.get(&resource).unwrap_or(&initial_duration) + TICK_INTERVAL)
         };
         self.outage_durations = self.registration.status.outages.iter().copied().map(advance).collect();
     }
