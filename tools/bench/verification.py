@@ -22,7 +22,7 @@ from harness.digest import compute_digest
 from harness.reference import connect_duckdb
 from harness.workload import Query
 
-CACHE_PATH = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "plimsoll/digests.sqlite"
+CACHE_PATH = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "plimsoll/digests-2.sqlite"
 REFERENCE_DIRECTORY = Path(__file__).parent / "references"
 DEPOTS_PER_PASS = 32
 # Queries on the source tables take gigabytes each.
