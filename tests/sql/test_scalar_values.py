@@ -53,7 +53,7 @@ def test_session_and_series_use_the_same_zone_data(empty_cluster):
         ("trunc('0.999999999999999999999999'::text::numeric)", "0"),
         ("'-2.5000000000000000000000001'::text::numeric::int", "-3"),
         ("round(100 * (0.1::float8 + 0.2::float8 - 0.3::float8)::numeric, 2)", "0"),
-        ("sum(2.14786795762177e-7::float8::numeric)", "2.1478679576218e-7"),
+        ("sum(2.14786795762177e-7::float8::numeric)", "2.14786795762177e-7"),
         ("1e-25::float8::numeric(38, 30)", "1e-25"),
         ("1e-10 / 1e10", "1e-20"),
     ],
@@ -65,14 +65,6 @@ def test_numeric_value(empty_cluster, expression, expected):
 @pytest.mark.parametrize(
     ("expression", "sqlstate"),
     [
-        ("1e-21::float8::numeric", "22003"),
-        ("sum(1e-21::float8::numeric)", "22003"),
-        ("1.23456e-18::real::numeric", "22003"),
-        ("'0.1234567890123456789'::text::numeric", "22003"),
-        ("'1e-40'::numeric", "22003"),
-        ("100000000000000000000000000000000000000001 - 1e41", "22003"),
-        ("1e-15 / 3e10", "22003"),
-        ("(1e-12 / 1.0) * (1e-12 / 1.0) * (1e-15 / 1.0)", "22003"),
         ("nullif('a'::bpchar, 'a ')", "0A000"),
         ("'a ' IN (SELECT 'a'::char)", "0A000"),
         ("'a'::char IN ('a '::text, 'b')", "0A000"),

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use plimsoll_expr::{Binder, CompiledExpr, ExactSum, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::{Expr, Scalar, build_numeric_type};
 
 /// Returns the nanoseconds for each row in the fastest of many runs.
 fn measure_nanoseconds(mut run: impl FnMut()) -> f64 {
@@ -51,6 +51,10 @@ fn main() -> Result<()> {
         (call("<", &[integer, &quote("300")])?, Expr::Literal(Scalar::Null, DataType::Null));
     let is_late = call(">", &[timestamp, &call("+", &[timestamp, &quote("3 days")])?])?;
     let discounted = call("*", &[price, &call("-", &[&quote("1"), price])?])?;
+    let (quotient, two) =
+        (&call("/", &[price, integer])?, &Expr::Literal(Scalar::Integer(2), DataType::Int32));
+    let (numeric, rate) =
+        (&binder.cast(price.clone(), &build_numeric_type())?, &binder.cast_to_numeric(quote("1.05"))?);
     let cases = [
         ("decimal < literal", call("<", &[price, &quote("500")])),
         ("integer IN 40 dense", build_list(integer, &mut (0..40).map(|index| (15 * index).to_string()))),
@@ -94,6 +98,22 @@ fn main() -> Result<()> {
         ("decimal + decimal", call("+", &[price, price])),
         ("decimal * decimal", call("*", &[price, price])),
         ("decimal / integer", call("/", &[price, integer])),
+        ("round(quotient, 2)", call("round", &[quotient, two])),
+        ("quotient * decimal", call("*", &[quotient, price])),
+        ("quotient * quotient", call("*", &[quotient, quotient])),
+        ("quotient < literal", call("<", &[quotient, two])),
+        ("quotient to float", binder.cast(quotient.clone(), &DataType::Float64)),
+        ("quotient to decimal", binder.cast(quotient.clone(), &DataType::Decimal128(18, 2))),
+        ("decimal to per-value", Ok(numeric.clone())),
+        ("per-value + decimal", call("+", &[numeric, price])),
+        ("numeric(38,0) * decimal", call("*", &[sum, price])),
+        ("float to numeric", binder.cast_to_numeric(float.clone())),
+        ("sqrt(decimal)", call("sqrt", &[price])),
+        ("ln(decimal)", call("ln", &[price])),
+        ("power(decimal, 2)", call("power", &[price, two])),
+        ("power(decimal, 1.05)", call("power", &[price, rate])),
+        ("abs(decimal)", call("abs", &[price])),
+        ("floor(decimal)", call("floor", &[price])),
         ("round(decimal)", call("round", &[price])),
         ("decimal to text", binder.cast(price.clone(), &DataType::Utf8View)),
         ("timestamp to date", binder.cast(timestamp.clone(), &DataType::Date32)),

@@ -50,7 +50,7 @@ pub(crate) enum Type {
     /// As a parameter, an integer or a `numeric` of either representation. As a result, a per-value `numeric`.
     Numeric,
     Float,
-    /// A float parameter to which integers and decimals do not convert.
+    /// A float parameter to which only floats convert.
     OnlyFloat,
     Text,
     Bytes,
@@ -254,7 +254,7 @@ impl Type {
                     && (self != Self::OnlyFloat || argument_type.is_floating())
             },
         );
-        (is_implicit || argument_type.is_null()).then_some((target, cost))
+        (is_implicit || argument_type.is_null() && self != Self::OnlyFloat).then_some((target, cost))
     }
 }
 

@@ -146,6 +146,11 @@ impl WideDecimal {
         self
     }
 
+    /// Returns the nearest float, which is an infinity or zero if the value is out of range.
+    pub fn to_float(&self) -> f64 {
+        self.to_string().parse().expect("a decimal's text is that of a float")
+    }
+
     /// Returns the digits of the magnitude, and the exponent of the first.
     pub(super) fn list_digits(&self) -> (Vec<u8>, i32) {
         let digits = self.unscaled.magnitude().to_radix_be(10);

@@ -15,6 +15,8 @@ use super::wide_decimal::{
 use crate::kernels::arithmetic::build_division_error;
 
 const SIGNIFICANT_DIGITS: i32 = 16;
+/// The scale of a power follows from a logarithm of this many digits, which matters if the power is near one of ten.
+const ESTIMATE_DIGITS: i32 = 8;
 const GUARD_BITS: usize = 128;
 /// An integer power of at most this many bits is computed exactly.
 const MAX_EXACT_POWER_BITS: u64 = 1 << 14;
@@ -57,8 +59,7 @@ impl WideDecimal {
     }
 
     pub fn compute_exponential(self) -> Result<Self> {
-        let digit_count =
-            self.to_string().parse::<f64>().expect("a decimal's text is that of a float") * LOG10_E;
+        let digit_count = self.to_float() * LOG10_E;
         check_digit_count(digit_count)?;
         if digit_count < f64::from(-MAX_ROUNDING_SCALE - 1) {
             return Ok(Self::new(0.into(), MAX_ROUNDING_SCALE));
@@ -105,19 +106,19 @@ impl WideDecimal {
             return Ok(self.round(integer_scale.unwrap_or(SIGNIFICANT_DIGITS)));
         }
         let base = Self::new(self.unscaled.abs(), self.scale);
-        let compute_logarithm = |digit_count: i32| -> Result<_> {
-            let bits = choose_fraction_bits(digit_count + exponent.list_digits().1.max(0))?;
-            let product = base.compute_fixed_logarithm(bits) * &exponent.unscaled;
-            Ok((product / compute_power_of_ten(exponent.scale), bits))
-        };
-        let (estimate, bits) = compute_logarithm(0)?;
-        let digit_count = (estimate >> (bits - 64)).to_f64().unwrap_or(f64::MAX) / 2f64.powi(64) * LOG10_E;
+        let estimate_scale = (ESTIMATE_DIGITS - base.estimate_logarithm_exponent()).max(0);
+        let bits = choose_fraction_bits(estimate_scale)?;
+        let estimate = Self::from_fixed_point(base.compute_fixed_logarithm(bits), bits, estimate_scale);
+        let digit_count = estimate.multiply(exponent.clone()).round(estimate_scale).to_float() * LOG10_E;
         check_digit_count(digit_count)?;
         if digit_count < f64::from(-MAX_ROUNDING_SCALE - 1) {
             return Ok(Self::new(0.into(), integer_scale.unwrap_or(MAX_ROUNDING_SCALE)));
         }
         let scale = integer_scale.unwrap_or(choose_scale(digit_count as i32, self.scale.max(exponent.scale)));
-        let (logarithm, bits) = compute_logarithm(scale + digit_count.max(0.0) as i32)?;
+        let bits =
+            choose_fraction_bits(scale + digit_count.max(0.0) as i32 + exponent.list_digits().1.max(0))?;
+        let logarithm =
+            base.compute_fixed_logarithm(bits) * &exponent.unscaled / compute_power_of_ten(exponent.scale);
         let power = Self::from_fixed_point(compute_exponential(&logarithm, bits), bits, scale);
         let is_odd = integer.is_some_and(|integer| integer.unscaled.bit(0));
         Ok(if self.unscaled.is_negative() && is_odd { power.negate() } else { power })
@@ -138,7 +139,12 @@ impl WideDecimal {
     fn estimate_logarithm_exponent(&self) -> i32 {
         let offset = self.clone().add(Self::new((-1).into(), 0));
         let is_near_one = offset.unscaled.abs() * 10 <= compute_power_of_ten(offset.scale);
-        if is_near_one { offset.list_digits().1 } else { self.estimate_logarithm().abs().log10() as i32 }
+        if is_near_one {
+            return offset.list_digits().1;
+        }
+        // PostgreSQL's scale follows from only the two leading digits in base 10,000.
+        let leading_digits = self.clone().truncate(4 * (1 - self.get_leading_group().0));
+        leading_digits.estimate_logarithm().abs().log10() as i32
     }
 
     /// Corrects a float's estimate `y` by the series of `ln(1 + z)`, where `1 + z = self / e^y`.

@@ -130,9 +130,12 @@ impl Numeric {
 
     /// Returns the nearest float, which is an infinity or zero if the value is out of range.
     pub fn to_float(&self) -> f64 {
-        match self.0 {
+        match &self.0 {
             Value::Small(value) => value.to_float(),
-            _ => self.to_string().parse().expect("the text of a numeric is that of a float"),
+            Value::Wide(value) => value.to_float(),
+            Value::NegativeInfinity => f64::NEG_INFINITY,
+            Value::Infinity => f64::INFINITY,
+            Value::NaN => f64::NAN,
         }
     }
 
