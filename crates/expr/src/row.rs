@@ -13,7 +13,7 @@ use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, error};
 
 use crate::functions::TokenCache;
-use crate::kernels::numeric::get_encoded_values;
+use crate::kernels::numeric::{NumericWriter, get_encoded_values};
 use crate::operand::{Call, Kernel, Operand, build_primitive_array};
 use crate::text_writer::{TextWriter, count_buffer_bytes};
 use crate::types::{get_scale, get_type_name};
@@ -224,13 +224,9 @@ impl RowFunction {
                 build_values!(|row| function(row)?.to_decimal(precision, scale))
             }
             Self::Numeric(function) => {
-                let mut writer = TextWriter::new(call.row_count, call.budget);
+                let mut writer = NumericWriter::new(call);
                 let nulls = visit_rows(call, rows, |row| {
-                    let value = row.map_or(Ok(Numeric::default()), function)?;
-                    match value.to_small() {
-                        Some((unscaled, scale)) => writer.write_small_numeric(Decimal::new(unscaled, scale)),
-                        None => writer.write_numeric(&value),
-                    }
+                    writer.write_value(&row.map_or(Ok(Numeric::default()), function)?)
                 })?;
                 writer.finish(nulls, call.data_type)
             }

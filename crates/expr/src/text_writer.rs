@@ -12,7 +12,7 @@ use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use crate::kernels::numeric::get_encoded_values;
-use crate::values::decimal::Decimal;
+use crate::values::decimal::{Decimal, build_overflow_error};
 use crate::values::numeric::Numeric;
 use crate::{MAX_ROW_BYTES, format};
 
@@ -218,9 +218,18 @@ impl<'a> TextWriter<'a> {
     pub fn write_small_numeric(&mut self, value: Decimal) -> Result<()> {
         match value.encode_inline() {
             Some(view) => self.views.push(view),
-            None => self.write_numeric(&Numeric::from_decimal(value.unscaled, value.scale))?,
+            None => self.write_long_decimal(value.unscaled, value.scale)?,
         }
         self.is_text = false;
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn write_long_decimal(&mut self, unscaled: i128, scale: i8) -> Result<()> {
+        self.reserve(Decimal::MAX_ENCODED_BYTES)?;
+        // A file's decimal can exceed its declared precision.
+        Decimal::try_new(unscaled, scale.into()).ok_or_else(build_overflow_error)?.encode(&mut self.data);
+        self.finish_value();
         Ok(())
     }
 

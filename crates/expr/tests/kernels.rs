@@ -6,10 +6,10 @@ use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::TimeUnit;
 use num_bigint::BigInt;
 use num_traits::Signed;
-use plimsoll_expr::{Binder, CompiledExpr, build_array, get_scalar};
+use plimsoll_expr::{Binder, CompiledExpr, Numeric, build_array, get_scalar};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Expr, Function, Scalar, get_static_scale};
 use rand::prelude::*;
 
 /// Evaluates `expr` on a batch that starts at an offset in its arrays.
@@ -85,45 +85,54 @@ fn decimal_operations_equal_those_on_big_integers() {
     for _ in 0..300_000 {
         let [left_scale, right_scale] =
             [(); 2].map(|()| *[0, 0, 1, 2, 2, 3, 6, 19, 20, 30].choose(random).unwrap());
-        let types = [left_scale, right_scale].map(|scale: i32| Decimal128(38, scale as i8));
         let [left, right] = [(); 2].map(|()| {
             let bit_count = *[45, 66, 126].choose(random).unwrap();
             draw_integer(random, bit_count)
         });
+        let types = [(left, left_scale), (right, right_scale)].map(|(unscaled, scale): (i128, i32)| {
+            Decimal128(unscaled.unsigned_abs().to_string().len().max(scale as usize) as u8, scale as i8)
+        });
         let operator = *["+", "-", "*", "/", "/", "/", "cast"].choose(random).unwrap();
         let expr = match operator {
-            "cast" => Expr::build_call(Function::Cast, vec![Expr::Column(0)], types[1].clone()),
+            "cast" => {
+                Expr::build_call(Function::Cast, vec![Expr::Column(0)], Decimal128(38, right_scale as i8))
+            }
             _ => bind_call(&types, operator, [0, 1].map(Expr::Column)),
         };
-        let Decimal128(_, scale) = expr.get_type(&types) else { panic!("{expr:?} is not a decimal") };
-        let rescale =
-            |value: BigInt, from_scale: i32| divide_rounded(value, 1, i32::from(scale) - from_scale);
-        let expected = match operator {
-            "+" => rescale(left.into(), left_scale) + rescale(right.into(), right_scale),
-            "-" => rescale(left.into(), left_scale) - rescale(right.into(), right_scale),
-            "*" => rescale(BigInt::from(left) * right, left_scale + right_scale),
-            "cast" => rescale(left.into(), left_scale),
-            _ if right == 0 => BigInt::from(10).pow(38),
-            _ => {
+        let scale = match operator {
+            "*" => left_scale + right_scale,
+            "cast" => right_scale,
+            "/" => {
                 let groups = [find_leading_group(left, left_scale), find_leading_group(right, right_scale)];
                 let weight = groups[0].0 - groups[1].0 - i32::from(groups[0].1 <= groups[1].1);
-                let rounding_scale = (16 - 4 * weight).max(left_scale).max(right_scale).min(scale.into());
-                rescale(
-                    divide_rounded(left.into(), right, rounding_scale - left_scale + right_scale),
-                    rounding_scale,
-                )
+                (16 - 4 * weight).max(left_scale).max(right_scale)
             }
+            _ => left_scale.max(right_scale),
         };
-        let is_correct = match evaluate_rows(&expr, &types, &[[left, right].map(Scalar::Integer).into()]) {
-            Ok(actual) => {
-                value_count += 1;
-                expected.abs() < BigInt::from(10).pow(38)
-                    && actual == [Scalar::Integer((&expected).try_into().unwrap())]
+        let rescale = |value: BigInt, from_scale: i32| divide_rounded(value, 1, scale - from_scale);
+        let expected = match operator {
+            "+" => Some(rescale(left.into(), left_scale) + rescale(right.into(), right_scale)),
+            "-" => Some(rescale(left.into(), left_scale) - rescale(right.into(), right_scale)),
+            "*" => Some(BigInt::from(left) * right),
+            "cast" => {
+                Some(rescale(left.into(), left_scale)).filter(|value| value.abs() < BigInt::from(10).pow(38))
             }
-            Err(error) if error.message.contains("significant digits") => expected.abs() < BigInt::from(1000),
-            Err(_) => expected.abs() >= BigInt::from(10).pow(38),
+            _ => (right != 0).then(|| divide_rounded(left.into(), right, scale - left_scale + right_scale)),
         };
-        assert!(is_correct, "{left} {operator} {right} of {types:?} is {expected}");
+        let actual =
+            match evaluate_rows(&expr, &types, &[[left, right].map(Scalar::Integer).into()]).as_deref() {
+                Ok([Scalar::Integer(unscaled)]) => {
+                    Some(BigInt::from(*unscaled)).zip(get_static_scale(&expr.get_type(&types)))
+                }
+                Ok([Scalar::Binary(bytes)]) => Numeric::decode(bytes).to_big(),
+                _ => None,
+            };
+        value_count += i32::from(actual.is_some());
+        assert_eq!(
+            actual,
+            expected.map(|unscaled| (unscaled, scale)),
+            "{left} {operator} {right} of {types:?}"
+        );
     }
     assert!(value_count > 200_000, "only {value_count} operations gave a value");
 }

@@ -79,6 +79,25 @@ fn arithmetic_equals_that_of_big_integers() {
 }
 
 #[test]
+fn float_conversions_equal_those_through_text() {
+    for value in generate_values(20_000).split_off(1) {
+        assert_eq!(value.to_float(), value.to_string().parse::<f64>().unwrap(), "{value}");
+    }
+    let mut random = StdRng::seed_from_u64(33);
+    let parse_digits = |text: String| Numeric::parse(&text).unwrap().remove_trailing_zeros().to_string();
+    for _ in 0..100_000 {
+        // Short mantissas give ties.
+        let mantissa = (random.random::<i64>() >> random.random_range(10..64)) as f64;
+        let value = mantissa * [2f64, 10.0].choose(&mut random).unwrap().powi(random.random_range(-30..20));
+        assert_eq!(Numeric::from_float(value).to_string(), parse_digits(format!("{value:.14e}")));
+        assert_eq!(
+            Numeric::from_float(value as f32).to_string(),
+            parse_digits(format!("{:.5e}", value as f32))
+        );
+    }
+}
+
+#[test]
 fn limit_is_2000_digits_on_each_side_of_the_point() {
     let largest = Numeric::parse(&format!("{0}.{0}", "9".repeat(2000))).unwrap();
     assert_eq!(encode_value(&largest).len(), Numeric::MAX_ENCODED_BYTES);

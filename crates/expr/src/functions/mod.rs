@@ -31,8 +31,8 @@ use crate::operand::Call;
 use crate::row::{Row, RowFunction};
 use crate::text_writer::TextWriter;
 use crate::types::{
-    INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_conversion_rank,
-    get_exact_digits, get_type_name, is_exact_number,
+    INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, convert_integer_to_decimal,
+    get_conversion_rank, get_exact_digits, get_type_name, is_exact_number,
 };
 use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
@@ -47,7 +47,7 @@ pub(crate) enum Type {
     Bigint,
     /// As a parameter, a decimal of any scale. As a result, a decimal of scale 0.
     Fixed,
-    /// As a parameter, an integer or a `numeric` of either representation. As a result, a per-value `numeric`.
+    /// As a parameter, a `numeric` of either representation. As a result, a per-value `numeric`.
     Numeric,
     Float,
     /// A float parameter to which only floats convert.
@@ -238,7 +238,10 @@ impl Type {
             return Some((argument_type.clone(), 1));
         }
         if self == Self::Numeric && is_exact_number(argument_type) {
-            return Some((argument_type.clone(), if argument_type.is_integer() { 3 } else { 0 }));
+            return Some((
+                convert_integer_to_decimal(argument_type),
+                if argument_type.is_integer() { 3 } else { 0 },
+            ));
         }
         let cost = match self {
             Self::Text => 1,

@@ -26,6 +26,15 @@ macro_rules! define_unary {
     };
 }
 
+/// Defines a function that cannot fail, with the same methods of `Decimal` and of `Numeric`.
+macro_rules! define_total {
+    ($name:literal, $result_type:ident, |$value:ident| $result:expr) => {
+        define_vectorized($name, &[Numeric], $result_type, |call| {
+            map_numerics(call, |[$value]| Some($result), &|[$value]| Ok($result))
+        })
+    };
+}
+
 macro_rules! define_binary {
     ($name:literal, |$left:ident, $right:ident| $result:expr) => {
         define_numeric($name, &[Numeric, Numeric], |row| {
@@ -36,20 +45,15 @@ macro_rules! define_binary {
 }
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_unary!("abs", |value| Ok(value.abs())).with_result(FirstArgument).mark_infallible(),
-    define_unary!("sign", |value| Ok(if value.is_nan() { value } else { value.get_sign().into() }))
-        .with_result(Rounded)
-        .mark_infallible(),
+    define_total!("abs", FirstArgument, |value| value.abs()).mark_infallible(),
+    define_total!("sign", Rounded, |value| value.signum()).mark_infallible(),
+    define_total!("floor", Rounded, |value| value.round_down()).mark_overflowing(),
+    define_total!("ceil", Rounded, |value| value.negate().round_down().negate()).mark_overflowing(),
     define_vectorized("round", &[Numeric, Integer], Rounded, round_numerics)
         .with_optional(1)
         .mark_overflowing(),
-    define_numeric("trunc", &[Numeric, Integer], |row| Ok(row.get_numeric(0).truncate(read_scale(row))))
+    define_vectorized("trunc", &[Numeric, Integer], Rounded, truncate_numerics)
         .with_optional(1)
-        .with_result(Rounded)
-        .mark_overflowing(),
-    define_unary!("floor", |value| Ok(value.round_down())).with_result(Rounded).mark_overflowing(),
-    define_unary!("ceil", |value| Ok(value.negate().round_down().negate()))
-        .with_result(Rounded)
         .mark_overflowing(),
     define_binary!("div", |left, right| left.divide_to_integer(right))
         .with_result(IntegerQuotient)
@@ -108,28 +112,35 @@ fn return_scale(row: &Row, value: &numeric::Numeric) -> Result<i64> {
     value.get_scale().map_or_else(|| row.return_null(), |scale| Ok(scale.into()))
 }
 
+/// Returns the scale of the result, if that is the digit at which every row is rounded.
+fn get_constant_scale(call: &Call) -> Option<i32> {
+    let scale = get_static_scale(call.data_type)?;
+    let is_scale =
+        |digits: &Operand| digits.is_scalar && get_scalar(&digits.array, 0) == Scalar::Integer(scale.into());
+    call.arguments[1..].iter().all(is_scale).then_some(scale)
+}
+
 fn round_numerics(call: &Call) -> Result<ArrayRef> {
-    let is_literal = |digits: &Operand, scale: i32| {
-        digits.is_scalar && get_scalar(&digits.array, 0) == Scalar::Integer(scale.into())
+    let Some(scale) = get_constant_scale(call) else {
+        return RowFunction::Numeric(|row| Ok(row.get_numeric(0).round(read_scale(row)))).build_kernel(true)(
+            call,
+        );
     };
-    let scale = get_static_scale(call.data_type)
-        .filter(|&scale| call.arguments[1..].iter().all(|digits| is_literal(digits, scale)));
-    match (scale, call.arguments[0].get_type(), call.data_type) {
-        (Some(scale), &DataType::Decimal128(_, source_scale), DataType::Decimal128(..))
-            if let Some(divisor) = get_power_of_ten(i32::from(source_scale) - scale)
-                && let Some(rounded) = try_round_words(
-                    &Call { arguments: &call.arguments[..1], ..*call },
-                    divisor,
-                    i128::MAX,
-                ) =>
-        {
-            Ok(rounded)
-        }
-        (Some(scale), DataType::Struct(_), DataType::Struct(_)) => {
-            map_numerics(call, |[value]| value.checked_round(scale), &|[value]| Ok(value.round(scale)))
-        }
-        _ => {
-            RowFunction::Numeric(|row| Ok(row.get_numeric(0).round(read_scale(row)))).build_kernel(true)(call)
-        }
+    if let (&DataType::Decimal128(_, source_scale), DataType::Decimal128(..)) =
+        (call.arguments[0].get_type(), call.data_type)
+        && let Some(divisor) = get_power_of_ten(i32::from(source_scale) - scale)
+        && let Some(rounded) =
+            try_round_words(&Call { arguments: &call.arguments[..1], ..*call }, divisor, i128::MAX)
+    {
+        return Ok(rounded);
     }
+    map_numerics(call, |[value]| value.checked_round(scale), &|[value]| Ok(value.round(scale)))
+}
+
+fn truncate_numerics(call: &Call) -> Result<ArrayRef> {
+    let Some(scale) = get_constant_scale(call) else {
+        return RowFunction::Numeric(|row| Ok(row.get_numeric(0).truncate(read_scale(row))))
+            .build_kernel(true)(call);
+    };
+    map_numerics(call, |[value]| value.checked_truncate(scale), &|[value]| Ok(value.truncate(scale)))
 }

@@ -1,15 +1,16 @@
 //! Kernels for per-value `numeric`s. A row whose operands and result are small needs no [`Numeric`].
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::{unwrap_numeric_array, wrap_numeric_array};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, get_static_scale, is_numeric_type};
 
-use crate::operand::{Call, Operand};
+use crate::operand::{Call, Operand, build_primitive_array};
 use crate::text_writer::TextWriter;
 use crate::types::is_lossless_cast;
-use crate::values::decimal::Decimal;
+use crate::values::decimal::{Decimal, build_overflow_error};
 use crate::values::numeric::Numeric;
 
 /// Returns the encoded values of a per-value `numeric`. Only `array` tells which rows are NULL.
@@ -51,7 +52,46 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Maps the first `N` arguments to a per-value `numeric`. `general` computes the rows for which `small` returns `None`.
+/// Builds the result of a call. Each value must fit the call's type, and have its static scale if there is one.
+pub(crate) enum NumericWriter<'a> {
+    Decimals(Vec<i128>),
+    Encoded(TextWriter<'a>),
+}
+
+impl<'a> NumericWriter<'a> {
+    pub fn new(call: &Call<'a>) -> Self {
+        match call.data_type {
+            DataType::Decimal128(..) => Self::Decimals(Vec::with_capacity(call.row_count)),
+            _ => Self::Encoded(TextWriter::new(call.row_count, call.budget)),
+        }
+    }
+
+    #[inline(always)]
+    fn write_small(&mut self, value: Decimal) -> Result<()> {
+        match self {
+            Self::Decimals(values) => values.push(value.unscaled),
+            Self::Encoded(writer) => writer.write_small_numeric(value)?,
+        }
+        Ok(())
+    }
+
+    pub fn write_value(&mut self, value: &Numeric) -> Result<()> {
+        match (value.to_small(), self) {
+            (Some((unscaled, scale)), writer) => writer.write_small(Decimal::new(unscaled, scale)),
+            (None, Self::Encoded(writer)) => writer.write_numeric(value),
+            (None, Self::Decimals(_)) => Err(build_overflow_error()),
+        }
+    }
+
+    pub fn finish(self, nulls: Option<NullBuffer>, data_type: &DataType) -> Result<ArrayRef> {
+        match self {
+            Self::Decimals(values) => Ok(build_primitive_array(values, nulls, data_type)),
+            Self::Encoded(writer) => writer.finish(nulls, data_type),
+        }
+    }
+}
+
+/// Maps the first `N` arguments to a `numeric` of either representation. `general` computes the rows for which `small` returns `None`.
 #[inline(always)]
 pub(crate) fn map_numerics<const N: usize>(
     call: &Call,
@@ -59,17 +99,16 @@ pub(crate) fn map_numerics<const N: usize>(
     general: &dyn Fn([Numeric; N]) -> Result<Numeric>,
 ) -> Result<ArrayRef> {
     let readers: [_; N] = std::array::from_fn(|index| Reader::new(&call.arguments[index]));
-    let (nulls, mut writer) = (call.combine_nulls(), TextWriter::new(call.row_count, call.budget));
+    let (nulls, mut writer) = (call.combine_nulls(), NumericWriter::new(call));
     for row in 0..call.row_count {
-        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-            writer.finish_value();
-            continue;
-        }
-        match read_small_operands(&readers, row).and_then(&small) {
-            Some(result) => writer.write_small_numeric(result)?,
-            None => {
-                writer.write_numeric(&general(readers.each_ref().map(|reader| reader.read_value(row)))?)?
-            }
+        let result = match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            true => Some(Decimal::default()),
+            false if let Some(operands) = read_small_operands(&readers, row) => small(operands),
+            false => None,
+        };
+        match result {
+            Some(result) => writer.write_small(result)?,
+            None => writer.write_value(&general(readers.each_ref().map(|reader| reader.read_value(row)))?)?,
         }
     }
     writer.finish(nulls, call.data_type)

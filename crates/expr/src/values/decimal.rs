@@ -5,6 +5,7 @@ use std::fmt;
 use arrow::datatypes::{DataType, i256};
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::division::{divide_product, divide_unsigned};
 use super::text::build_syntax_error;
 use crate::format::write_decimal;
 use crate::types::MAX_PRECISION;
@@ -43,19 +44,6 @@ pub(crate) struct Decimal {
     pub scale: i8,
 }
 
-/// Returns `value * 10^exponent` for a non-negative `exponent`.
-#[inline]
-fn shift_left(value: i256, mut exponent: i32) -> Result<i256> {
-    let mut shifted = value;
-    while exponent > 0 && shifted != i256::ZERO {
-        let step = exponent.min(MAX_PRECISION.into());
-        let power = POWERS_OF_TEN[step as usize];
-        shifted = multiply_wide(shifted, power).ok_or_else(build_overflow_error)?;
-        exponent -= step;
-    }
-    Ok(shifted)
-}
-
 /// Skips the slow test for overflow if both factors have 64 bits.
 #[inline(always)]
 fn multiply_narrow(left: i128, right: i128) -> Option<i128> {
@@ -65,55 +53,15 @@ fn multiply_narrow(left: i128, right: i128) -> Option<i128> {
     }
 }
 
-#[inline]
-fn multiply_wide(left: i256, right: i128) -> Option<i256> {
-    match left.to_i128().and_then(|left| left.checked_mul(right)) {
-        Some(product) => Some(i256::from_i128(product)),
-        None => left.checked_mul(i256::from_i128(right)),
-    }
-}
-
-/// Divides in 64 bits where it can, which is several times faster.
 #[inline(always)]
-fn divide_unsigned(dividend: u128, divisor: u128) -> u128 {
-    match (u64::try_from(dividend), u64::try_from(divisor)) {
-        (_, Ok(1)) => dividend,
-        (Ok(dividend), Ok(divisor)) => (dividend / divisor).into(),
-        _ => dividend / divisor,
-    }
-}
-
-/// Returns the rounded value of `dividend * 10^exponent / divisor`, which must fit in 38 digits.
-#[inline(always)]
-fn divide_scaled(dividend: i256, divisor: i128, exponent: i32) -> Result<i128> {
-    let scale_magnitude = |value: i128, exponent: i32| {
-        value.unsigned_abs().checked_mul(get_power_of_ten(exponent.max(0))? as u128)
-    };
-    let divide_narrow = || {
-        let divisor = scale_magnitude(divisor, -exponent)?;
-        let rounded = scale_magnitude(dividend.to_i128()?, exponent)?.checked_add(divisor / 2)?;
-        Some(divide_unsigned(rounded, divisor))
-    };
-    match divide_narrow().or_else(|| divide_wide(dividend, divisor, exponent)) {
-        Some(magnitude) if magnitude < POWERS_OF_TEN[38] as u128 => {
-            Ok(if dividend.is_negative() == (divisor < 0) { magnitude as i128 } else { -(magnitude as i128) })
-        }
-        _ => Err(build_overflow_error()),
-    }
-}
-
-/// Returns the magnitude for [`divide_scaled`], unless it overflows.
-#[inline(never)]
-fn divide_wide(dividend: i256, divisor: i128, exponent: i32) -> Option<u128> {
-    let dividend = shift_left(dividend, exponent).ok()?.wrapping_abs();
-    let Ok(divisor) = shift_left(i256::from_i128(divisor).wrapping_abs(), -exponent) else { return Some(0) };
-    dividend.checked_add(divisor >> 1u8)?.checked_div(divisor)?.to_i128().map(i128::unsigned_abs)
+fn copy_sign(magnitude: u128, sign: i128) -> i128 {
+    (magnitude as i128 ^ sign >> 127).wrapping_sub(sign >> 127)
 }
 
 /// `groups` are the results of [`Decimal::get_leading_group`] for the dividend and the divisor.
 #[inline(always)]
-pub(crate) fn choose_quotient_scale<Group: PartialOrd>(
-    groups: [(i32, Group); 2],
+pub(crate) fn choose_quotient_scale(
+    groups: [(i32, u32); 2],
     min_scale: impl Into<i32>,
     max_scale: impl Into<i32>,
 ) -> i32 {
@@ -168,11 +116,10 @@ impl Decimal {
 
     #[inline(always)]
     pub fn checked_divide_at_scale(self, divisor: Self, scale: i32) -> Option<Self> {
-        if divisor.unscaled == 0 {
-            return None;
-        }
-        let exponent = scale - i32::from(self.scale) + i32::from(divisor.scale);
-        Self::try_new(divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent).ok()?, scale)
+        let factor = get_power_of_ten(scale - i32::from(self.scale) + i32::from(divisor.scale))?;
+        let magnitude =
+            divide_product(self.unscaled.unsigned_abs(), factor as u128, divisor.unscaled.unsigned_abs())?;
+        Self::try_new(copy_sign(magnitude, self.unscaled ^ divisor.unscaled), scale)
     }
 
     #[inline(always)]
@@ -200,7 +147,7 @@ impl Decimal {
         }
         let magnitude =
             divide_unsigned(self.unscaled.unsigned_abs() + get_bias(factor as u128), factor as u128);
-        Self::try_new(if self.unscaled < 0 { -(magnitude as i128) } else { magnitude as i128 }, scale)
+        Self::try_new(copy_sign(magnitude, self.unscaled), scale)
     }
 
     pub fn remove_trailing_zeros(mut self) -> Self {
@@ -217,7 +164,7 @@ impl Decimal {
     /// Returns the unscaled value at `scale`.
     #[inline]
     pub fn rescale(self, scale: i8) -> Result<i128> {
-        divide_scaled(i256::from_i128(self.unscaled), 1, i32::from(scale) - i32::from(self.scale))
+        self.checked_round(scale.into()).map(|rounded| rounded.unscaled).ok_or_else(build_overflow_error)
     }
 
     /// Returns the unscaled value in the decimal type `data_type`.
@@ -234,13 +181,21 @@ impl Decimal {
         }
     }
 
+    pub fn abs(self) -> Self {
+        Self::new(self.unscaled.wrapping_abs(), self.scale)
+    }
+
+    pub fn signum(self) -> Self {
+        Self::new(self.unscaled.signum(), 0)
+    }
+
     pub fn negate(self) -> Self {
         Self::new(self.unscaled.wrapping_neg(), self.scale)
     }
 
     /// Returns the exponent and value of the leading digit in base 10,000.
     #[inline(always)]
-    pub fn get_leading_group(self) -> (i32, u128) {
+    pub fn get_leading_group(self) -> (i32, u32) {
         let get_power =
             |exponent: i32| POWERS_OF_TEN[exponent.clamp(0, MAX_PRECISION.into()) as usize] as u128;
         let magnitude = self.unscaled.unsigned_abs();
@@ -248,8 +203,8 @@ impl Decimal {
         let weight = ((exponent - i32::from(self.scale)) >> 2) * i32::from(magnitude != 0);
         let shift = 4 * weight + i32::from(self.scale);
         let group = match u64::try_from(magnitude) {
-            Ok(word) => (word * get_power(-shift) as u64 / (get_power(shift) as u64).max(1)).into(),
-            Err(_) => magnitude / get_power(shift),
+            Ok(word) => (word * get_power(-shift) as u64 / (get_power(shift) as u64).max(1)) as u32,
+            Err(_) => (magnitude / get_power(shift)) as u32,
         };
         (weight, group)
     }
@@ -263,22 +218,33 @@ impl Decimal {
         if self.scale == 0 {
             return self.unscaled as f64;
         }
-        // A quotient of at least 64 bits, with a sticky low bit, rounds as the exact ratio does.
+        // A quotient of at least 56 bits, with a sticky low bit, rounds as the exact ratio does.
         let magnitude = self.unscaled.unsigned_abs();
-        let divisor = 5u128.pow(self.scale as u32);
-        let shift = (64 + magnitude.leading_zeros()).saturating_sub(divisor.leading_zeros());
-        let (dividend, divisor) =
-            (i256::from_parts(magnitude, 0) << shift as u8, i256::from_parts(divisor, 0));
-        let quotient = dividend.wrapping_div(divisor);
-        let sticky = quotient.as_i128() | i128::from(quotient.wrapping_mul(divisor) != dividend);
-        (self.unscaled.signum() * sticky) as f64 * 0.5f64.powi(shift as i32 + i32::from(self.scale))
+        let divisor = POWERS_OF_TEN[self.scale as usize] as u128 >> self.scale;
+        let shift = (56 + magnitude.leading_zeros()).saturating_sub(divisor.leading_zeros());
+        let dividend = i256::from_parts(magnitude, 0) << shift as u8;
+        let quotient = match dividend.to_parts() {
+            (low, 0) => low / divisor,
+            _ => dividend.wrapping_div(i256::from_parts(divisor, 0)).to_parts().0,
+        };
+        let sticky = quotient | u128::from(quotient.wrapping_mul(divisor) != dividend.to_parts().0);
+        copy_sign(sticky, self.unscaled) as f64 * 0.5f64.powi(shift as i32 + i32::from(self.scale))
     }
-}
 
-/// Returns the digits of a float that a cast to `numeric` keeps.
-pub(crate) fn format_significant_digits<Float: Into<f64>>(value: Float) -> String {
-    let digit_count = if size_of::<Float>() == 4 { f32::DIGITS } else { f64::DIGITS };
-    format!("{:.*e}", digit_count as usize - 1, value.into())
+    /// Rounds a float of ordinary magnitude to `digit_count` significant digits, half to even.
+    pub fn from_float(value: f64, digit_count: usize) -> Option<Self> {
+        let (mantissa, exponent, sign) = num_traits::Float::integer_decode(value);
+        let round_at_scale = |scale: i32| {
+            let product = u128::from(mantissa).checked_mul(get_power_of_ten(scale)? as u128 >> scale)?;
+            let shift = Some(-i32::from(exponent) - scale).filter(|shift| (1..128).contains(shift))?;
+            let bias = (1 << (shift - 1)) - 1 + (product >> shift & 1);
+            let rounded = Self::try_new(copy_sign(product.checked_add(bias)? >> shift, sign.into()), scale);
+            rounded.filter(|_| count_digits(product >> shift) == digit_count)
+        };
+        let scale =
+            digit_count as i32 - 1 - (((i32::from(exponent) + f64::MANTISSA_DIGITS as i32 - 1) * 1233) >> 12);
+        round_at_scale(scale).or_else(|| round_at_scale(scale - 1))
+    }
 }
 
 impl fmt::Display for Decimal {

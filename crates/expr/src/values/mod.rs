@@ -4,6 +4,7 @@ pub(crate) mod array_input;
 pub(crate) mod calendar;
 pub(crate) mod datetime_input;
 pub(crate) mod decimal;
+mod division;
 pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod numeric;

@@ -58,6 +58,10 @@ impl Numeric {
         if self.is_negative() { self.negate() } else { self.clone() }
     }
 
+    pub fn signum(&self) -> Self {
+        if self.is_nan() { Self::NAN } else { self.get_sign().into() }
+    }
+
     pub fn add(&self, other: &Self) -> Self {
         self.combine_finite(other, Decimal::checked_add, WideDecimal::add).unwrap_or_else(|| match () {
             _ if other.is_finite() || self == other => self.clone(),
@@ -113,7 +117,7 @@ impl Numeric {
     /// Returns the quotient, truncated to an integer.
     pub fn divide_to_integer(&self, divisor: &Self) -> Result<Self> {
         let small = |left: Decimal, right| {
-            left.checked_align(right).map(|(left, right, _)| Decimal::new(left / right, 0))
+            left.checked_align(right).and_then(|(left, right, _)| Decimal::try_new(left / right, 0))
         };
         self.divide_with(divisor, small, WideDecimal::divide_to_integer)
     }

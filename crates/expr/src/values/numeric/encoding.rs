@@ -72,6 +72,8 @@ fn write_head(output: &mut Vec<u8>, head: u128) {
 }
 
 impl Decimal {
+    pub const MAX_ENCODED_BYTES: usize = MAX_INLINE_LENGTH + size_of::<u64>();
+
     /// Returns the `digit_count` digits of a value other than 0, padded to `width` and complemented if it is negative.
     #[inline(always)]
     fn pad_digits(self, digit_count: usize, width: usize) -> u128 {
@@ -124,7 +126,9 @@ impl Decimal {
         Self::from_padded_digits(class, padded, HEAD_DIGITS, view.swap_bytes() as u16)
     }
 
-    fn encode(self, output: &mut Vec<u8>) {
+    /// Appends at most [`Self::MAX_ENCODED_BYTES`].
+    #[inline]
+    pub fn encode(self, output: &mut Vec<u8>) {
         if let Some(view) = self.encode_inline() {
             return output.extend_from_slice(&view.to_le_bytes()[size_of::<u32>()..]);
         }

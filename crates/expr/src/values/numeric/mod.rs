@@ -13,7 +13,7 @@ use num_traits::ToPrimitive;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
-use super::decimal::{Decimal, DecimalLiteral, POWERS_OF_TEN, format_significant_digits};
+use super::decimal::{Decimal, DecimalLiteral, POWERS_OF_TEN};
 use super::text::quote_input;
 use super::wide_decimal::WideDecimal;
 use crate::row::build_range_error;
@@ -54,9 +54,14 @@ impl Numeric {
     }
 
     /// Keeps 15 significant digits of an `f64`, or 6 of an `f32`.
-    pub fn from_float(value: impl Into<f64>) -> Self {
-        let parsed = Self::parse(&format_significant_digits(value));
-        parsed.expect("every float is in the range of numeric").remove_trailing_zeros()
+    pub fn from_float<Float: Into<f64>>(value: Float) -> Self {
+        let (value, digit_count) =
+            (value.into(), if size_of::<Float>() == 4 { f32::DIGITS } else { f64::DIGITS } as usize);
+        let rounded = match Decimal::from_float(value, digit_count) {
+            Some(rounded) => Ok(Self(Value::Small(rounded))),
+            None => Self::parse(&format!("{value:.*e}", digit_count - 1)),
+        };
+        rounded.expect("every float is in the range of numeric").remove_trailing_zeros()
     }
 
     pub fn parse(text: &str) -> Result<Self> {
