@@ -51,6 +51,7 @@ EXPRESSIONS = [
     *("power(100, 0.5)", "power(10000, -0.25)", "power(9999.9999999, 0.75)", "ln(22026.466)"),
     "power(2, 0.5)",
     "power(2, 10)",
+    "round('1.25', 1)",
     "log(2, 8)",
     "width_bucket(0.3, 0, 3, 10)",
     "factorial(30)",
@@ -139,3 +140,8 @@ def test_expression(connection, postgres, expression):
 def test_more_than_2000_digits_are_refused(connection, expression):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match="more than 2000 digits"):
         connection.execute(f"SELECT {expression}")
+
+
+def test_error_names_the_sql_type(connection):
+    with pytest.raises(psycopg.errors.DatatypeMismatch, match=r"not type numeric$"):
+        connection.execute("SELECT 1 WHERE 1 / 3.0")

@@ -41,7 +41,7 @@ const REWRITES: &[(&str, &str)] = &[
     (r"(?s)(:|, got)? \[?([A-Z]\w*\(\[?)*[A-Z]\w* \{ \w+: .*|, got Literal\(.*", ""),
     (r#"\b(?:U?Int\d+|Float\d+|Boolean|Utf8)\(("[^"]*"|[^()]*)\)"#, "$1"),
 ];
-const ARROW_TYPE_PATTERN: &str = r"\b((U?Int|Float|Date)\d+|Utf8(View)?|BinaryView|Boolean|Null)\b|\b(Decimal\d+|Time64|Timestamp|Interval)\([^()]*\)";
+const ARROW_TYPE_PATTERN: &str = r"\b((U?Int|Float|Date)\d+|Utf8(View)?|BinaryView|Boolean|Null)\b|\b(Decimal\d+|Time64|Timestamp|Interval|Struct)\([^()]*\)";
 
 /// Rewrites text that DataFusion produced, so that it has SQL's type names and none of DataFusion's structures.
 pub(crate) fn translate_message(message: &str) -> String {

@@ -5,11 +5,15 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, TableReference};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Distinct, Expr, Join, Limit, LogicalPlan, SubqueryAlias, Union, lit};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, SubqueryAlias, Union, lit,
+};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
+use plimsoll_expr::is_number;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
@@ -22,7 +26,7 @@ use super::spellings::Spellings;
 use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
-use crate::scalar::{build_values, unify_plans};
+use crate::scalar::{build_logical_cast, build_values, unify_plans};
 
 /// The schemas in the names of the marks of [`Planner::mark_shared`].
 pub const CTE_MARK: &str = "CTE";
@@ -117,6 +121,16 @@ fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
         ControlFlow::<()>::Continue(())
     });
     counts
+}
+
+/// Converts a `numeric` or float argument of LIMIT or OFFSET to `bigint`.
+fn round_row_count(count: Expr) -> Expr {
+    match count.get_type(&DFSchema::empty()) {
+        Ok(data_type) if is_number(&data_type) && !data_type.is_integer() => {
+            build_logical_cast(count, &DataType::Int64)
+        }
+        _ => count,
+    }
 }
 
 fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
@@ -232,8 +246,8 @@ impl<'a> Planner<'a> {
                 }
                 Some(clause) => bail!(Syntax, "{clause} is not supported"),
             };
-            let [offset, count] =
-                [offset, count].map(|expr| expr.map(|expr| planner.plan_clause("LIMIT", expr, &[])));
+            let [offset, count] = [offset, count]
+                .map(|expr| expr.map(|expr| planner.plan_clause("LIMIT", expr, &[]).map(round_row_count)));
             result.plan = build_limit(result.plan, offset.transpose()?, count.transpose()?);
             Ok(result)
         })
