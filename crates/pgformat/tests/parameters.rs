@@ -12,9 +12,10 @@ fn array_literals_are_parsed_or_refused() {
     let expected =
         [Some("a b"), None, Some("NULL"), Some("x,\"y"), Some("")].map(|text| text.map(String::from));
     assert_eq!(list_elements(r#" { a b ,null,"NULL", "x,\"y" ,""} "#), Ok(expected.into()));
-    for malformed in ["", "{", "{a,}", "{,a}", "{\"a}", "{\"a\"b}", "{{1},{2}}"] {
+    for malformed in ["", "{", "{a,}", "{,a}", "{\"a}", "{\"a\"b}"] {
         assert_eq!(list_elements(malformed), Err(ErrorKind::InvalidText), "{malformed}");
     }
+    assert_eq!(list_elements("{{1},{2}}"), Err(ErrorKind::Unsupported));
 }
 
 /// Tries every sequence of up to six 16-bit words from a set of boundary values.
