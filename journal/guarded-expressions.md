@@ -31,3 +31,25 @@ query 47's estimated CPU time is 85 ms instead of 83.
 - Giving a subquery its own copy of a shared relation left that relation's domain with no reader to follow, and so
   with no rows. The generator found the wrong answer within 30,000 queries.
 - A filter's predicates were one `AND`, which evaluates its second operand where the first is NULL.
+
+## Outputs of views, CTEs and subqueries
+
+`sum(CASE WHEN quantity > 0 THEN unit_price END)` failed if a view computed `unit_price`, because the view's `Map` saw every row.
+
+1. Extend the optimizer pass that moved such a `Map` above joins. Rejected: decorrelation runs earlier, and had already made the
+   column a parameter, or dropped the domain because the division was hidden in a shared relation.
+2. Bind the definition where the column is read (`bind/inlining.rs`). Chosen: all existing guards apply unchanged, and that pass is deleted.
+
+The evaluator shares no subexpressions, so inlining alone repeated the work for each reference, threefold at each level of nested `CASE`s.
+`optimize/common_exprs.rs` computes such a call once again wherever some reference is unconditional. A join key stays a column, since
+join ordering, partitioning and run-time filters recognize only columns.
+
+Still open: a partial expression inside a subquery that is itself a view's output. Its join belongs to the view.
+
+## Conditions of joins
+
+- A range join needs a cell for every row. Comparing all pairs instead is quadratic, and giving a failing row no cell alone would hide
+  errors that PostgreSQL reports. So the cell uses `Try`, and a second join tests the real conditions on only the failing rows.
+- A subquery in a `LEFT JOIN`'s condition was joined to one input, and lost the guards on the other. Such a join is now bound as a lateral one,
+  which also supports a subquery that reads both inputs.
+- A volatile guard becomes a column at every level. Decorrelation puts the domain below it, so that each outer row draws its own values.

@@ -5,10 +5,10 @@ import pytest
 
 
 @pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
-def test_volatile_comparison_guards_a_subquery_inside_a_subquery(empty_cluster):
-    sql = """SELECT (SELECT sum(CASE WHEN m * (1 + random()) > 0 THEN (SELECT 10 / m) END)
-        FROM generate_series(0, 2) AS m WHERE m < n) FROM generate_series(2, 2) AS n"""
-    assert empty_cluster.fetch_value(sql) == 10
+def test_guard_protects_the_rows_of_a_subquery_that_a_view_outputs(empty_cluster):
+    sql = """SELECT sum(CASE WHEN n > 0 THEN x END) FROM
+        (SELECT n, (SELECT max(m / n) FROM generate_series(1, 4) m) AS x FROM generate_series(0, 1) n) q"""
+    assert empty_cluster.fetch_value(sql) == 4
 
 
 @pytest.mark.xfail(raises=psycopg.errors.FeatureNotSupported, strict=True, reason="a known issue")
@@ -20,30 +20,6 @@ def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
             WHERE element.oid = types.typelem
         ) SELECT oid FROM types ORDER BY 1"""
     assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
-
-
-@pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
-def test_first_bound_of_a_range_join_guards_the_second(empty_cluster):
-    sql = """SELECT count(*) FROM generate_series(1, 200) AS point
-        JOIN (SELECT n, repeat('x', n / 201) || n FROM generate_series(1, 201) AS n) AS ranges (low, high)
-        ON point >= low AND point <= high::int"""
-    assert empty_cluster.fetch_value(sql) == 200
-
-
-@pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
-def test_range_join_stays_behind_a_condition_on_both_tables(empty_cluster):
-    sql = """SELECT count(*)
-        FROM (SELECT n % 2, repeat('x', n % 2) || n FROM generate_series(1, 200) n) p (k, s)
-        JOIN (SELECT n / 1000 + 1, n, n + 1 FROM generate_series(1, 200) n) z (k, low, high)
-        ON p.k <> z.k AND p.s::int BETWEEN z.low AND z.high"""
-    assert empty_cluster.fetch_rows(sql) == [(200,)]
-
-
-@pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
-def test_simple_case_of_a_volatile_value_guards_a_subquery(empty_cluster):
-    sql = """SELECT CASE a + (random() * 0)::int WHEN 1 THEN (SELECT 10 / a) WHEN 2 THEN 0 END
-        FROM (VALUES (0), (1)) t (a) ORDER BY a"""
-    assert empty_cluster.fetch_rows(sql) == [(None,), (10,)]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")

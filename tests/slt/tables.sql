@@ -26,3 +26,11 @@ SELECT n AS event_id,
        CASE WHEN n % 9 <> 0 THEN CAST(n * 37 % 500 AS integer) END AS dwell_seconds
 FROM (SELECT CAST(high * 100 + low AS bigint) AS n
       FROM generate_series(0, 599) AS h(high), generate_series(0, 99) AS l(low)) AS series;
+
+-- Only a row whose `k` is 0 or NULL has a zero, or text that is not a number.
+CREATE TABLE t (k, a, s) AS
+VALUES (1, 2, '1'), (2, 1, '3'), (2, 3, NULL), (0, 0, 'all'), (NULL, 0, 'x'), (3, NULL, '1');
+CREATE TABLE u (k, b, s, r) AS
+VALUES (1, 1, '2', '1'), (3, 2, '3', NULL), (0, 0, 'x', 'all'), (NULL, 2, 'all', 'x');
+CREATE TABLE v (k, a, b) AS
+VALUES (1, 1, 2), (1, 3, 1), (2, 2, 2), (4, 1, NULL);

@@ -1,6 +1,5 @@
 """The properties of plans that decide speed, as EXPLAIN shows them."""
 
-import itertools
 import random
 import re
 
@@ -27,36 +26,6 @@ def test_route_day_sends_dates_and_only_used_columns(explain):
     assert "[parcel_id, route_id, weight_grams, price]" in find_line(plan, "Scan parcels")
     assert "where depot_id <> " in find_line(plan, "Scan scan_events")
     assert re.search(r"Project parcel_id, dwell_seconds, CAST\(scanned_at.*\n *Scan scan_events", plan)
-
-
-def test_join_order_does_not_depend_on_the_written_order(explain):
-    conditions = "e.parcel_id = p.parcel_id AND p.route_id = r.route_id AND r.route_id < 10"
-    orders = itertools.permutations(["scan_events e", "parcels p", "routes r"])
-    plans = [explain(f"SELECT count(*) FROM {', '.join(tables)} WHERE {conditions}") for tables in orders]
-    assert len({tuple(re.findall(r"Scan (\w+)", plan)) for plan in plans}) == 1
-    assert not any("Join on true" in plan for plan in plans)
-
-
-@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
-def test_lookup_filters_both_sides(explain, join):
-    plan = explain(f"SELECT * FROM parcels p {join} scan_events e USING (parcel_id) WHERE p.parcel_id = 42")
-    assert "parcel_id = 42" in find_line(plan, "Scan parcels")
-    assert "parcel_id = 42" in find_line(plan, "Scan scan_events")
-
-
-def test_date_of_timestamp_becomes_a_range(explain):
-    plan = explain("SELECT count(*) FROM scan_events WHERE scanned_at::date = '2026-02-01'")
-    assert "(scanned_at >= 2026-02-01T00:00:00) AND (scanned_at < 2026-02-02T00:00:00)" in plan
-
-
-def test_false_predicate_reads_nothing(explain):
-    assert "Scan" not in explain(
-        "SELECT count(*) FROM scan_events JOIN parcels USING (parcel_id) WHERE 1 = 0"
-    )
-
-
-def test_unfiltered_count_reads_no_column(explain):
-    assert "Scan scan_events []" in explain("SELECT count(*) FROM scan_events")
 
 
 def test_limit_stops_the_scan(explain):

@@ -1,9 +1,13 @@
-"""A scratch PostgreSQL 15 server on loopback, from Debian's package."""
+"""A scratch PostgreSQL 15 server on loopback, from Debian's package.
+
+`python -m harness.postgres COMMAND...` runs a command with that server's connection string in `POSTGRES_URL`.
+"""
 
 import os
 import secrets
 import shutil
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -64,3 +68,8 @@ def fetch_text_or_sqlstate(
         return sqlstate.decode()
     columns = range(result.nfields)
     return [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+
+
+if __name__ == "__main__":
+    with run_postgres() as conninfo:
+        sys.exit(subprocess.call(sys.argv[1:], env=os.environ | {"POSTGRES_URL": conninfo}))

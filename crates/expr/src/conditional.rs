@@ -1,4 +1,4 @@
-//! AND, OR, CASE and COALESCE. An argument can fail only on the rows that need its value.
+//! AND, OR, CASE, COALESCE and TRY. An argument can fail only on the rows that need its value.
 
 use std::sync::Arc;
 
@@ -15,9 +15,12 @@ use plimsoll_protocol::{Result, bail};
 
 use crate::element::{Halves, Word, match_width};
 use crate::evaluator::{Input, Node, count_peak_row_bytes};
-use crate::operand::{Operand, build_primitive_array, wrap_buffer};
+use crate::operand::{Operand, build_primitive_array, concatenate_arrays, wrap_buffer};
 use crate::properties::{is_cheap, is_infallible};
 use crate::text_writer::count_buffer_bytes;
+
+/// Bounds the memory of the arrays that TRY holds, each of which may have a single row.
+const MAX_SLICE_COUNT: usize = 64;
 
 pub(crate) struct Conditional {
     function: Function,
@@ -92,6 +95,7 @@ impl Conditional {
         match self.function {
             Function::And => self.evaluate_logic(input, false),
             Function::Or => self.evaluate_logic(input, true),
+            Function::Try => self.branches[0].evaluate_or_null(input),
             Function::Case => merge_selections(self.select_cases(input)?, input.row_count, data_type),
             _ => merge_selections(self.select_first_valid(input)?, input.row_count, data_type),
         }
@@ -151,6 +155,40 @@ fn list_columns(expr: &Expr) -> Vec<usize> {
 }
 
 impl Branch {
+    /// Gives NULL to the rows that cause a data exception, which it finds by bisection.
+    fn evaluate_or_null(&self, input: &Input) -> Result<ArrayRef> {
+        let (mut slices, mut columns) = (Vec::new(), input.columns.to_vec());
+        let null = new_null_array(&self.node.data_type, 1);
+        let (mut start, mut row_count) = (0, input.row_count);
+        while row_count > 0 {
+            for &index in &self.columns {
+                columns[index] = input.columns[index].slice(start, row_count);
+            }
+            let remaining_bytes = input.budget.get_remaining_bytes();
+            let next_row_count = match self.node.evaluate(&Input { columns: &columns, row_count, ..*input }) {
+                Err(error) if error.kind.get_sqlstate().starts_with("22") => {
+                    input.budget.release_intermediates(remaining_bytes, &null);
+                    if row_count > 1 {
+                        row_count /= 2;
+                        continue;
+                    }
+                    slices.push(null.clone());
+                    1
+                }
+                result => {
+                    slices.push(result?.into_array(row_count)?);
+                    2 * row_count
+                }
+            };
+            if slices.len() == MAX_SLICE_COUNT {
+                slices = vec![concatenate_arrays(slices)?];
+            }
+            start += row_count;
+            row_count = next_row_count.min(input.row_count - start);
+        }
+        concatenate_arrays(slices)
+    }
+
     /// Returns `None` if no bit of `rows` is set.
     fn evaluate(&self, input: &Input, rows: &BooleanBuffer) -> Result<Option<Selection>> {
         let row_count = rows.count_set_bits();

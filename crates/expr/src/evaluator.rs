@@ -53,7 +53,9 @@ impl Node {
                 Ok(Self::from_literal(build_array(std::slice::from_ref(scalar), data_type)?))
             }
             Expr::Call {
-                function: function @ (Function::And | Function::Or | Function::Case | Function::Coalesce),
+                function:
+                    function
+                    @ (Function::And | Function::Or | Function::Case | Function::Coalesce | Function::Try),
                 arguments,
                 data_type,
             } => {

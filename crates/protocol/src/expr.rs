@@ -106,6 +106,8 @@ pub enum Function {
     /// Takes (condition, value) pairs and then the ELSE value. Only the chosen value is evaluated.
     Case,
     Coalesce,
+    /// Returns its argument, or NULL in the rows for which that fails with a data exception (SQLSTATE class 22).
+    Try,
     /// Takes booleans, and returns a [mask](crate::sharing) in which bit `i` tells whether argument `i` is true.
     BuildMask,
     /// Keeps these bits of a mask.

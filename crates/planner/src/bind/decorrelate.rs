@@ -250,9 +250,13 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
     }
 
     /// An operand of a set operation has volatile values of its own for each outer row, even if only other operands
-    /// are correlated.
+    /// are correlated. So has a guard.
     fn needs_parameters(&self, relation: &Relation) -> bool {
-        self.is_correlated(relation) || self.is_in_set_operation && has_volatile_rows(relation)
+        let conditions = &self.binder.volatile_conditions;
+        self.is_correlated(relation)
+            || (self.is_in_set_operation
+                || !conditions.is_empty() && !conditions.is_disjoint(&relation.collect_columns()))
+                && has_volatile_rows(relation)
     }
 
     fn read_domain(&mut self) -> Result<(Relation, Vec<ColumnId>)> {

@@ -12,7 +12,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::{build_boolean, build_cast, build_predicate, get_call, reads_any};
+use crate::expression::{build_boolean, build_cast, build_predicate, get_call, reads_any, split_conjuncts};
 use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
@@ -20,7 +20,7 @@ use crate::simplify::simplify_expr;
 use crate::sql::get_subquery;
 
 impl Scope {
-    fn find_column(&self, column: &Column) -> Option<ColumnId> {
+    pub(super) fn find_column(&self, column: &Column) -> Option<ColumnId> {
         self.schema.maybe_index_of_column(column).map(|index| self.columns[index])
     }
 }
@@ -73,25 +73,28 @@ impl Binder<'_> {
         let lowered = lower_expr(&rewritten.data, &schema)?;
         let subqueries =
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
-        let bound = self.bind_leaves(lowered, &subqueries, inputs, &mut |binder, index, inputs| {
+        let bound = self.bind_leaves(lowered, &[], &subqueries, inputs, &mut |binder, index, inputs| {
             // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
             let leaf = &mut leaves[index];
             if let Some((_, value)) = leaf.values.iter().find(|(guard, _)| binder.guard.starts_with(guard)) {
                 return Ok(value.clone());
             }
             let value = binder.bind_leaf(leaf, scope, inputs)?;
-            let guard = if subqueries.contains(&index) { binder.guard.clone() } else { vec![] };
-            leaf.values.push((guard, value.clone()));
+            if subqueries.contains(&index) {
+                leaf.values.push((binder.guard.clone(), value.clone()));
+            }
             Ok(value)
         })?;
         Ok(simplify_expr(bound, &self.types))
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
-    /// `subqueries`, the guard has the conditions of the enclosing CASE, COALESCE, AND and OR.
+    /// `subqueries`, the guard has the conditions of the enclosing CASE, COALESCE, AND and OR. `variables` are the
+    /// bound values of the enclosing `Let`.
     fn bind_leaves(
         &mut self,
         expr: PositionalExpr,
+        variables: &[Expr],
         subqueries: &BTreeSet<usize>,
         inputs: &mut [&mut Relation],
         bind_leaf: &mut LeafBinder<Self>,
@@ -99,17 +102,28 @@ impl Binder<'_> {
         match expr {
             PositionalExpr::Column(index) => bind_leaf(self, index, inputs),
             PositionalExpr::Literal(value, data_type) => Ok(Expr::Literal(value, data_type)),
+            PositionalExpr::Call { function: Function::Variable(index), .. }
+                if let Some(column @ Expr::Column(_)) = variables.get(index) =>
+            {
+                Ok(column.clone())
+            }
             PositionalExpr::Call { function, arguments, data_type } => {
                 let has_subquery =
                     |argument: &PositionalExpr| !subqueries.is_empty() && reads_any(argument, subqueries);
                 let last_guarded_index = arguments.iter().rposition(has_subquery).unwrap_or(0);
                 let guard_length = self.guard.len();
-                let mut bound_arguments = Vec::with_capacity(arguments.len());
+                let argument_count = arguments.len();
+                let mut bound_arguments = Vec::with_capacity(argument_count);
                 for (index, argument) in arguments.into_iter().enumerate() {
-                    bound_arguments.push(self.bind_leaves(argument, subqueries, inputs, bind_leaf)?);
+                    let is_body = function == Function::Let && index + 1 == argument_count;
+                    let variables = if is_body { &bound_arguments[..] } else { variables };
+                    bound_arguments
+                        .push(self.bind_leaves(argument, variables, subqueries, inputs, bind_leaf)?);
                     if index < last_guarded_index {
-                        if matches!(function, Function::And | Function::Or | Function::Coalesce)
-                            || function == Function::Case && index % 2 == 0
+                        if matches!(
+                            function,
+                            Function::And | Function::Or | Function::Coalesce | Function::Let
+                        ) || function == Function::Case && index % 2 == 0
                         {
                             self.compute_volatile_condition(&mut bound_arguments[index], inputs);
                         }
@@ -123,10 +137,8 @@ impl Binder<'_> {
     }
 
     /// Makes a volatile `condition` a column, so that a guard can read its value without evaluating it again.
-    /// Inside a subquery, all outer rows would share that column.
     fn compute_volatile_condition(&mut self, condition: &mut Expr, inputs: &mut [&mut Relation]) {
         if let [input] = inputs
-            && self.outer_scopes.is_empty()
             && !is_deterministic(condition)
             && !has_variable(condition)
             && self.guard.iter().all(is_deterministic)
@@ -134,7 +146,9 @@ impl Binder<'_> {
             let mut value = simplify_expr(condition.clone(), &self.types);
             if !is_deterministic(&value) {
                 apply_guard(&mut value, &self.guard, &self.types);
-                *condition = Expr::Column(self.types.compute_column(input, value));
+                let column = self.types.compute_column(input, value);
+                self.volatile_conditions.insert(column);
+                *condition = Expr::Column(column);
             }
         }
     }
@@ -188,7 +202,7 @@ impl Binder<'_> {
                 "{expr} is not supported here without a cast: it is {source}, but was taken for {target}"
             );
         }
-        Ok(build_cast(Expr::Column(column), &target, &self.types))
+        Ok(build_cast(self.read_column(column), &target, &self.types))
     }
 
     pub(super) fn bind_exprs<'e>(
@@ -208,6 +222,18 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let predicate = self.bind_expr(expr, scope, inputs)?;
         plimsoll_expr::Binder::new(&self.types, "UTC").coerce_to_boolean(predicate, "a condition")
+    }
+
+    /// Returns the conjuncts of the predicate of a filter or join.
+    pub(super) fn bind_conditions(
+        &mut self,
+        expr: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<Vec<Expr>> {
+        let mut conditions = split_conjuncts(self.bind_predicate(expr, scope, inputs)?);
+        self.restore_key_columns(&mut conditions, &scope.columns);
+        Ok(conditions)
     }
 
     /// Extends `input` with the values of `exprs`, and returns their columns.

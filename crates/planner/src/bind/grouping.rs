@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, GroupingSet, lit};
@@ -112,12 +112,15 @@ fn compose_grouping_call(
 }
 
 /// Returns `call` with its computed arguments and sort keys NULL for the rows that its FILTER rejects.
-fn guard_ordered_call(call: &AggregateFunctionParams) -> AggregateFunctionParams {
+fn guard_ordered_call(
+    call: &AggregateFunctionParams,
+    is_inlined: impl Fn(&Column) -> bool,
+) -> AggregateFunctionParams {
     let mut guarded = call.clone();
     let Some(filter) = &call.filter else { return guarded };
     for expr in guarded.args.iter_mut().chain(guarded.order_by.iter_mut().map(|key| &mut key.expr)) {
         if (expr.any_column_refs() || has_subquery(expr))
-            && expr.try_as_col().is_none()
+            && expr.try_as_col().is_none_or(&is_inlined)
             && !is_volatile(filter)
         {
             *expr =
@@ -175,7 +178,9 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (name, call) = (call.func.name(), &call.params);
         if is_ordered_aggregate(name) {
-            let call = &guard_ordered_call(call);
+            let call = &guard_ordered_call(call, |name| {
+                scope.find_column(name).is_some_and(|column| self.inlined_columns.contains_key(&column))
+            });
             let input_order =
                 if call.order_by.is_empty() && !call.distinct { &calls.input_order[..] } else { &[] };
             let (function, order) = match name {

@@ -1,16 +1,16 @@
 //! Joins, and the set operations that the logical plan expresses as joins.
 
 use datafusion::common::NullEquality;
-use datafusion::logical_expr::{Distinct, Join, JoinType, LogicalPlan};
+use datafusion::logical_expr::{self as logical, Distinct, Join, JoinType, LogicalPlan};
 use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
-use super::subquery::is_single_row;
+use super::subquery::{has_subquery, is_single_row};
 use super::window::add_row_number;
 use super::{Binder, Bound, Scope};
-use crate::expression::{build_predicate, split_conjuncts};
-use crate::relation::JoinKind;
+use crate::expression::build_predicate;
+use crate::relation::{Expr, JoinKind, Operator, Relation};
 
 impl Binder<'_> {
     pub(super) fn bind_join(&mut self, join: &Join) -> Result<Bound> {
@@ -19,7 +19,7 @@ impl Binder<'_> {
         let mut right = self.bind_correlated_plan(&join.right, &left_scope, &mut left.relation, &[])?;
         let right_scope = Scope { schema: join.right.schema().clone(), columns: right.columns.clone() };
         self.outer_scopes.pop();
-        let is_lateral =
+        let mut is_lateral =
             !right.relation.collect_outer_columns().is_disjoint(&left.relation.collect_columns());
         let kind = match join.join_type {
             JoinType::Inner => JoinKind::Inner,
@@ -64,16 +64,33 @@ impl Binder<'_> {
             if kind.emits_pairs() { [&left.columns[..], &right.columns].concat() } else { left.columns };
         let scope = Scope { schema: join.schema.clone(), columns: columns.clone() };
         let (mut left, mut right) = (left.relation, right.relation);
-        if let Some(filter) = join.filter.as_ref().filter(|_| kind != JoinKind::Inner) {
-            conditions.extend(split_conjuncts(self.bind_predicate(
-                filter,
-                &scope,
-                &mut [&mut left, &mut right],
-            )?));
-        }
         if join.join_type == JoinType::Right {
             std::mem::swap(&mut left, &mut right);
         }
+        let nullable_columns = match kind {
+            JoinKind::Left => vec![right.collect_columns()],
+            JoinKind::Full => vec![left.collect_columns(), right.collect_columns()],
+            _ => vec![],
+        };
+        if let Some(filter) = join.filter.as_ref().filter(|_| kind != JoinKind::Inner) {
+            match self.bind_outer_conditions(filter, &scope, &mut left, &mut right)? {
+                Some(terms) => conditions.extend(terms),
+                None if kind == JoinKind::Full => bail!(
+                    Unsupported,
+                    "a subquery that depends on both sides of a FULL join is not supported in its ON clause"
+                ),
+                // `LEFT JOIN right ON filter` equals `LEFT JOIN LATERAL (SELECT * FROM right WHERE filter) ON true`.
+                None => {
+                    // Unlike a lateral subquery, `right` has the same volatile values for all left rows.
+                    if !right.has_only(&Operator::has_deterministic_exprs) {
+                        self.duplicate_relation(&mut right)?;
+                    }
+                    self.bind_filter(filter, &scope, &mut right)?;
+                    is_lateral = true;
+                }
+            }
+        }
+        nullable_columns.iter().for_each(|columns| self.retain_strict_definitions(columns));
         if is_lateral && conditions.is_empty() && is_single_row(&right) {
             self.join_single_row(&mut left, right)?;
         } else if is_lateral {
@@ -89,5 +106,26 @@ impl Binder<'_> {
             left.add_barrier();
         }
         Ok(Bound::new(left, columns))
+    }
+
+    /// Binds the ON clause of an outer join, joining each subquery to one input. If some subquery needs both,
+    /// returns `None` and leaves the inputs unchanged.
+    fn bind_outer_conditions(
+        &mut self,
+        filter: &logical::Expr,
+        scope: &Scope,
+        left: &mut Relation,
+        right: &mut Relation,
+    ) -> Result<Option<Vec<Expr>>> {
+        let original_inputs = has_subquery(filter).then(|| (left.clone(), right.clone()));
+        let enclosing_flag = std::mem::take(&mut self.needs_both_inputs);
+        let conditions = self.bind_conditions(filter, scope, &mut [left, right])?;
+        if std::mem::replace(&mut self.needs_both_inputs, enclosing_flag)
+            && let Some(inputs) = original_inputs
+        {
+            (*left, *right) = inputs;
+            return Ok(None);
+        }
+        Ok(Some(conditions))
     }
 }

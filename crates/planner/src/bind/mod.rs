@@ -7,6 +7,7 @@ mod exact_aggregate;
 mod expression;
 mod frame;
 mod grouping;
+mod inlining;
 mod join;
 mod named_subquery;
 mod ordered;
@@ -26,11 +27,14 @@ use tokio::runtime::Handle;
 
 pub use self::aggregate::VARIANCE_AGGREGATES;
 pub use self::exact_aggregate::derive_sum_type;
+use self::inlining::InlinedColumn;
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
-use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey};
+use crate::relation::{
+    ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
+};
 use crate::scalar::get_engine_type;
 use crate::{ParquetTable, convert_error};
 
@@ -46,6 +50,9 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         shared: vec![],
         outer_scopes: vec![],
         guard: vec![],
+        inlined_columns: HashMap::new(),
+        volatile_conditions: ColumnSet::new(),
+        needs_both_inputs: false,
         is_in_subquery: false,
         partial_shared_indexes: HashSet::new(),
         inlined_shared_indexes: HashSet::new(),
@@ -104,6 +111,11 @@ struct Binder<'a> {
     outer_scopes: Vec<Scope>,
     /// The conditions under which a row reaches the subexpression being bound. None of them is ever NULL.
     guard: Vec<Expr>,
+    inlined_columns: HashMap<ColumnId, InlinedColumn>,
+    /// The columns that hold a volatile term of a guard.
+    volatile_conditions: ColumnSet,
+    /// Whether a subquery in the outer join condition being bound, or a guard that it needs, reads both inputs.
+    needs_both_inputs: bool,
     /// Whether the plan being bound is part of an expression.
     is_in_subquery: bool,
     /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
@@ -156,6 +168,7 @@ impl Binder<'_> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
+                columns.iter().for_each(|column| _ = self.inlined_columns.remove(column));
                 self.types.add_grouping(&mut relation, columns.iter().copied().collect(), vec![]);
                 Ok(Bound::new(relation, columns))
             }
@@ -164,10 +177,14 @@ impl Binder<'_> {
             LogicalPlan::Aggregate(aggregate) => self.bind_aggregate(aggregate),
             LogicalPlan::Join(join) => self.bind_join(join),
             LogicalPlan::Union(union) => self.bind_union(union),
-            LogicalPlan::SubqueryAlias(alias) => match &*alias.input {
-                LogicalPlan::SubqueryAlias(shared) => self.bind_named_subquery(shared),
-                input => self.bind_plan(input),
-            },
+            LogicalPlan::SubqueryAlias(alias) => {
+                let item = match &*alias.input {
+                    LogicalPlan::SubqueryAlias(shared) => self.bind_named_subquery(shared)?,
+                    input => self.bind_plan(input)?,
+                };
+                self.inline_partial_outputs(&item);
+                Ok(item)
+            }
             LogicalPlan::Subquery(repeated) => self.bind_repeated_plan(repeated),
             _ => bail!(Unsupported, "{} is not supported in a query", plan.display()),
         }
@@ -254,20 +271,23 @@ impl Binder<'_> {
             Operator::ReadShared { index: self.shared.len(), columns, is_domain: false },
             vec![],
         );
-        let is_total = |operator: &Operator| match operator {
-            Operator::ReadShared { index, .. } => !self.partial_shared_indexes.contains(index),
-            _ => !operator.has_partial_exprs(&self.types),
-        };
-        if !body.has_only(&is_total) {
+        if self.has_partial_exprs(&body) {
             self.partial_shared_indexes.insert(self.shared.len());
         }
         self.shared.push(body);
         true
     }
 
+    fn has_partial_exprs(&self, relation: &Relation) -> bool {
+        !relation.has_only(&|operator| match operator {
+            Operator::ReadShared { index, .. } => !self.partial_shared_indexes.contains(index),
+            _ => !operator.has_partial_exprs(&self.types),
+        })
+    }
+
     /// Returns a relation with the same rows as `relation`, and its column for each of `relation`'s.
     fn duplicate_relation(&mut self, relation: &mut Relation) -> Result<(Relation, ColumnMap)> {
-        if !self.share_relation(relation) && !window::break_ties(relation) {
+        if !self.share_relation(relation) && !window::break_ties(relation, &self.shared) {
             bail!(
                 Unsupported,
                 "a correlated subquery with a volatile function, or with both a ranking and a row-based function \

@@ -119,8 +119,8 @@ impl Binder<'_> {
     /// Binds one of several copies of a correlated plan, so that all have the same rows.
     pub(super) fn bind_repeated_plan(&mut self, repeated: &Subquery) -> Result<Bound> {
         let mut bound = self.bind_plan(&repeated.subquery)?;
-        let is_repeatable =
-            bound.relation.collect_outer_columns().is_empty() || break_ties(&mut bound.relation);
+        let is_repeatable = bound.relation.collect_outer_columns().is_empty()
+            || break_ties(&mut bound.relation, &self.shared);
         is_repeatable.then_some(bound).ok_or_else(build_unshared_error)
     }
 
@@ -142,7 +142,7 @@ impl Binder<'_> {
                 && !self.named_subqueries.contains_key(&identity)
             {
                 let mut bound = self.bind_plan(&cte.subquery)?;
-                if !break_ties(&mut bound.relation) {
+                if !break_ties(&mut bound.relation, &self.shared) {
                     self.guard = guard.to_vec();
                     self.share_for_each_row(&mut bound.relation, outer)?;
                 }

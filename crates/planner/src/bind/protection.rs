@@ -16,7 +16,7 @@ use crate::guard::is_partial;
 use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// Whether `predicate` may be a hash join's key, without which the join would compare all pairs.
-fn is_possible_key(predicate: &Expr) -> bool {
+pub(super) fn is_possible_key(predicate: &Expr) -> bool {
     get_equality(predicate).is_some_and(|(left, right, _)| {
         [left, right].into_iter().all(|operand| !collect_columns([operand]).is_empty())
     })
@@ -174,7 +174,8 @@ impl Binder<'_> {
     fn inline_partial_reader(&mut self, reader: &mut Relation) -> Result<()> {
         while let Operator::ReadShared { index, .. } = reader.operator
             && self.partial_shared_indexes.contains(&index)
-            && break_ties(&mut self.shared[index])
+            && let (earlier, [body, ..]) = self.shared.split_at_mut(index)
+            && break_ties(body, earlier)
         {
             self.copied_operator_count =
                 add_copied_operators(self.copied_operator_count, &self.shared[index])?;

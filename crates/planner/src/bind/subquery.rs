@@ -18,7 +18,7 @@ use crate::expression::{
     build_null, build_predicate, collect_columns, decode_identity, encode_identity, negate_function,
     split_conjuncts,
 };
-use crate::guard::apply_guard;
+use crate::guard::{apply_guard, is_partial};
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::sql::get_subquery;
 
@@ -78,7 +78,7 @@ impl Binder<'_> {
             split_conjunction(predicate).into_iter().partition(|term| has_subquery(term));
         let mut predicates = Vec::new();
         for term in plain {
-            predicates.extend(split_conjuncts(self.bind_predicate(term, scope, &mut [input])?));
+            predicates.extend(self.bind_conditions(term, scope, &mut [input])?);
         }
         input.add_filter(predicates);
         for term in nested {
@@ -102,7 +102,7 @@ impl Binder<'_> {
     }
 
     /// Returns the input that has every column which `subquery` and `operand` read from `inputs`, and restricts
-    /// the guard to it.
+    /// the guard to it. Sets `needs_both_inputs` if that loses a column, or a guard of a partial expression.
     fn choose_input<'r>(
         &mut self,
         inputs: &'r mut [&mut Relation],
@@ -116,14 +116,14 @@ impl Binder<'_> {
         let columns = [left.collect_columns(), right.collect_columns()];
         let find_sides =
             |references: ColumnSet| columns.each_ref().map(|side| !side.is_disjoint(&references));
-        let index = match find_sides(&subquery.collect_outer_columns() | &collect_columns(operand)) {
-            [true, true] => bail!(
-                Unsupported,
-                "a subquery that reads both sides of an outer join is not supported in its ON clause"
-            ),
-            [false, false] => usize::from(find_sides(collect_columns(&self.guard))[1]),
-            [_, reads_right] => usize::from(reads_right),
-        };
+        let sides = find_sides(&subquery.collect_outer_columns() | &collect_columns(operand));
+        let guard_sides = find_sides(collect_columns(&self.guard));
+        let index = usize::from(if sides == [false; 2] { guard_sides[1] } else { sides[1] });
+        self.needs_both_inputs |= sides[1 - index]
+            || guard_sides[1 - index]
+                && subquery.has_only(&Operator::has_deterministic_exprs)
+                && (self.has_partial_exprs(subquery)
+                    || operand.is_some_and(|operand| is_partial(operand, &self.types)));
         self.restrict_guard(&columns[1 - index]);
         Ok(inputs[index])
     }

@@ -7,6 +7,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::frame::split_range_offsets;
+use super::inlining::collect_derived_columns;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{
@@ -116,7 +117,7 @@ fn depends_on_input_order(name: &str, frame: &Frame) -> bool {
 }
 
 /// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
-pub fn break_ties(relation: &mut Relation) -> bool {
+pub fn break_ties(relation: &mut Relation, shared: &[Relation]) -> bool {
     let needs_peers = |function: &WindowFunction| match function {
         WindowFunction::NthValue { frame, .. } | WindowFunction::LastValue { frame, .. } => {
             !counts_rows(frame)
@@ -131,10 +132,13 @@ pub fn break_ties(relation: &mut Relation) -> bool {
         _ => None,
     };
     if let Some(order) = order {
-        let columns = relation.inputs[0].collect_columns().into_iter();
+        let columns = (&relation.inputs[0].collect_columns()
+            - &collect_derived_columns(&relation.inputs[0], shared))
+            .into_iter();
         order.extend(columns.map(|column| SortKey { column, is_descending: false, nulls_first: false }));
     }
-    relation.operator.has_deterministic_exprs() && relation.inputs.iter_mut().all(break_ties)
+    relation.operator.has_deterministic_exprs()
+        && relation.inputs.iter_mut().all(|input| break_ties(input, shared))
 }
 
 impl Binder<'_> {

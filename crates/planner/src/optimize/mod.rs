@@ -2,8 +2,8 @@
 
 mod buckets;
 mod columns;
+mod common_exprs;
 mod constants;
-mod deferral;
 mod eager_aggregation;
 mod join_graph;
 mod join_order;
@@ -29,9 +29,6 @@ pub fn prepare_scans(state: &SessionState, query: &mut Query, runtime: &Handle) 
     sharing::inline_shared_relations(query, true);
     predicates::push_predicates(query);
     sharing::inline_shared_relations(query, false);
-    for relation in query.shared.iter_mut().chain([&mut query.root]) {
-        deferral::defer_partial_exprs(relation, false, &query.types);
-    }
     let shared_columns = columns::prune_columns(query);
     runtime.block_on(observe_listing(state, freeze_tables(query)))?;
     Ok(shared_columns)
@@ -62,6 +59,7 @@ pub fn optimize_query(
             rewriter.aggregate_eagerly(relation)?;
         }
         rewriter.split_into_buckets(relation, required)?;
+        relation.visit_mut(&mut |map| common_exprs::share_common_exprs(map, types, &mut estimator));
         estimator.add_shared_relation(relation.row_count);
     }
     let mut shared = (std::mem::take(&mut query.shared), shared_columns);

@@ -137,7 +137,8 @@ impl Rewriter<'_> {
                 if !kind.emits_pairs() {
                     self.reduce_to_extreme(&mut relation.inputs, &mut conditions)?;
                 }
-                if let Some(ranges) = self.find_ranges(&relation.inputs, &conditions) {
+                if let Some(mut ranges) = self.find_ranges(&relation.inputs, &conditions) {
+                    self.protect_bounds(&mut relation.inputs, &conditions, &required, &mut ranges);
                     conditions.push(self.add_cells(&mut relation.inputs, kind, &required, ranges)?);
                 }
                 relation.operator = Operator::Join { kind, conditions };

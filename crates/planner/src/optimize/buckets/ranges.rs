@@ -11,9 +11,10 @@ use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
 use crate::expression::{
-    build_bigint, build_comparison, build_named_call, get_call, reads_any, reads_only, rename_columns,
-    split_key,
+    build_bigint, build_comparison, build_connective, build_named_call, build_predicate, get_call, reads_any,
+    reads_only, rename_columns, split_key,
 };
+use crate::guard::is_partial;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::simplify::remove_widening_cast;
 
@@ -125,6 +126,45 @@ impl Rewriter<'_> {
             (has_cells && types.iter().all(|other| *other == types[0]))
                 .then(|| ranges.map(|bounds| bounds.map(Expr::clone)))
         })
+    }
+
+    /// Cells need the bounds of every row, but a bound may fail only for a pair that passes the earlier `conditions`.
+    /// This gives a row whose bound fails no cell, and tests `conditions` on all pairs of such a row instead. That
+    /// join either fails or is empty.
+    pub(super) fn protect_bounds(
+        &mut self,
+        inputs: &mut [Relation],
+        conditions: &[Expr],
+        required: &ColumnSet,
+        ranges: &mut Ranges,
+    ) {
+        let unguarded = get_call(&conditions[0]).map_or(&[][..], |(_, operands)| operands);
+        for (index, bounds) in ranges.iter_mut().enumerate() {
+            let mut failure_tests = Vec::new();
+            for bound in
+                bounds.iter_mut().filter(|bound| is_partial(bound, self.types) && !unguarded.contains(bound))
+            {
+                let outcome =
+                    build_predicate(Function::Try, [build_predicate(Function::IsNull, [bound.clone()])]);
+                failure_tests.push(build_predicate(Function::IsNull, [outcome]));
+                *bound = Expr::build_call(Function::Try, vec![bound.clone()], bound.get_type(self.types));
+            }
+            failure_tests.dedup();
+            if failure_tests.is_empty() {
+                continue;
+            }
+            let (mut failures, mut renames) = self.duplicate_relation(&mut inputs[index], required);
+            let (other_input, other_renames) = self.duplicate_relation(&mut inputs[1 - index], required);
+            renames.extend(other_renames);
+            failures
+                .add_filter(vec![rename_columns(&build_connective(Function::Or, failure_tests), &renames)]);
+            failures.row_count = 1.0;
+            let conditions = conditions.iter().map(|condition| rename_columns(condition, &renames));
+            failures.add_join(JoinKind::Inner, other_input, conditions.collect());
+            self.prune_columns(&mut failures, ColumnSet::new());
+            let smaller_index = usize::from(inputs[1].row_count <= inputs[0].row_count);
+            inputs[smaller_index].add_join(JoinKind::Anti, failures, vec![]);
+        }
     }
 
     /// Extends `inputs` with their cells, and returns the equality of those.

@@ -1,0 +1,150 @@
+//! A partial expression that a view, CTE or subquery in FROM outputs is bound where its column is read, as in
+//! PostgreSQL. Every guard of the reader then protects it, as if it were written there.
+//!
+//! The algebra has no projection, so the reader sees the expression's own inputs. The column's `Map` stays in the
+//! relation until pruning finds that nothing reads it.
+
+use std::collections::HashMap;
+
+use plimsoll_expr::is_deterministic;
+use plimsoll_protocol::expr::{Function, Scalar};
+
+use super::protection::is_possible_key;
+use super::{Binder, Bound};
+use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
+use crate::guard::{is_partial, split_operands};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::simplify::simplify_expr;
+
+/// The limit on all copies of one definition. Without it, nested views could grow an expression exponentially.
+const MAX_INLINED_NODES: usize = 4096;
+
+pub(super) struct InlinedColumn {
+    definition: Expr,
+    remaining_copy_count: usize,
+}
+
+/// PostgreSQL computes the outputs of such a query for all its rows.
+fn follows_aggregation(relation: &Relation) -> bool {
+    match relation.operator {
+        Operator::Map(_) | Operator::Filter(_) => follows_aggregation(&relation.inputs[0]),
+        _ => matches!(relation.operator, Operator::Aggregate { .. } | Operator::Window { .. }),
+    }
+}
+
+/// Returns columns that are functions of the others that `relation` emits. Reading one could make it fail.
+pub(super) fn collect_derived_columns(relation: &Relation, shared: &[Relation]) -> ColumnSet {
+    plimsoll_budget::check_budget();
+    let inherited = relation.inputs.iter().flat_map(|input| collect_derived_columns(input, shared));
+    match &relation.operator {
+        Operator::Aggregate { .. } | Operator::Union(_) => ColumnSet::new(),
+        Operator::ReadShared { index, columns, .. } => {
+            let sources = collect_derived_columns(&shared[*index], shared);
+            columns.iter().filter(|(_, source)| sources.contains(source)).map(|pair| pair.0).collect()
+        }
+        Operator::Map(definitions) => definitions
+            .iter()
+            .filter(|(_, expr)| is_deterministic(expr))
+            .map(|pair| pair.0)
+            .chain(inherited)
+            .collect(),
+        _ => inherited.collect(),
+    }
+}
+
+impl Binder<'_> {
+    /// Records the partial outputs of `item`, which is an item of FROM.
+    pub(super) fn inline_partial_outputs(&mut self, item: &Bound) {
+        let outputs = item.columns.iter().copied().collect();
+        let mut definitions = self.collect_partial_definitions(&item.relation, outputs);
+        for &column in &item.columns {
+            if let Some(definition) = definitions.remove(&column) {
+                let remaining_copy_count = MAX_INLINED_NODES / count_nodes(&definition);
+                self.inlined_columns.insert(column, InlinedColumn { definition, remaining_copy_count });
+            }
+        }
+    }
+
+    /// Returns the definitions of the partial ones among `columns`, over the other columns that `relation` emits.
+    fn collect_partial_definitions(
+        &self,
+        relation: &Relation,
+        mut columns: ColumnSet,
+    ) -> HashMap<ColumnId, Expr> {
+        plimsoll_budget::check_budget();
+        match &relation.operator {
+            Operator::Map(definitions) if !follows_aggregation(relation) => {
+                let is_requested =
+                    |(column, expr): &&(_, _)| columns.contains(column) && is_deterministic(expr);
+                let requested: Vec<_> = definitions.iter().filter(is_requested).collect();
+                columns.extend(collect_columns(requested.iter().map(|(_, expr)| expr)));
+                let mut found = self.collect_partial_definitions(&relation.inputs[0], columns);
+                for (column, expr) in requested {
+                    let definition = expr
+                        .replace_columns(&|input| found.get(&input).cloned().unwrap_or(Expr::Column(input)));
+                    if count_nodes(&definition) <= MAX_INLINED_NODES && is_partial(&definition, &self.types) {
+                        found.insert(*column, definition);
+                    }
+                }
+                found
+            }
+            Operator::Join { kind: JoinKind::Full, .. } => HashMap::new(),
+            operator @ (Operator::Filter(_) | Operator::Join { .. }) => self
+                .collect_partial_definitions(&relation.inputs[0], &columns - &operator.collect_references()),
+            Operator::ReadShared { index, columns: pairs, .. } => {
+                let renames: ColumnMap = pairs.iter().map(|&(column, source)| (source, column)).collect();
+                let sources = pairs.iter().filter(|(column, _)| columns.contains(column)).map(|pair| pair.1);
+                let found = self.collect_partial_definitions(&self.shared[*index], sources.collect());
+                found.iter().map(|(source, expr)| (renames[source], rename_columns(expr, &renames))).collect()
+            }
+            _ => HashMap::new(),
+        }
+    }
+
+    /// Returns the expression for one reference to `column`.
+    pub(super) fn read_column(&mut self, column: ColumnId) -> Expr {
+        let Some(inlined) = self.inlined_columns.get_mut(&column) else { return Expr::Column(column) };
+        let definition = inlined.definition.clone();
+        inlined.remaining_copy_count -= 1;
+        if inlined.remaining_copy_count == 0 {
+            self.inlined_columns.remove(&column);
+        }
+        definition
+    }
+
+    /// Makes the join keys in `conditions`, and all later references, read `columns` and not their definitions.
+    /// A key is computed for every row in any case, and join ordering and partitioning recognize only columns.
+    pub(super) fn restore_key_columns(&mut self, conditions: &mut [Expr], columns: &[ColumnId]) {
+        let keys = conditions.iter_mut().filter(|condition| is_possible_key(condition));
+        keys.flat_map(split_operands).for_each(|operand| self.restore_column(operand, columns));
+    }
+
+    fn restore_column(&mut self, operand: &mut Expr, columns: &[ColumnId]) {
+        let is_source = |column: &&ColumnId| {
+            self.inlined_columns.get(column).is_some_and(|inlined| inlined.definition == *operand)
+        };
+        if matches!(operand, Expr::Call { .. })
+            && let Some(&column) = columns.iter().find(is_source)
+        {
+            self.inlined_columns.remove(&column);
+            *operand = Expr::Column(column);
+        } else if let Expr::Call { function: Function::Cast, arguments, .. } = operand {
+            self.restore_column(&mut arguments[0], columns);
+        }
+    }
+
+    /// Stops inlining those of `columns` that would not be NULL in a row where an outer join sets all to NULL.
+    pub(super) fn retain_strict_definitions(&mut self, columns: &ColumnSet) {
+        let types = &self.types;
+        let replace = |column| {
+            if columns.contains(&column) { build_null(&types[column]) } else { Expr::Column(column) }
+        };
+        self.inlined_columns.retain(|column, InlinedColumn { definition, .. }| {
+            !columns.contains(column)
+                || matches!(
+                    simplify_expr(definition.replace_columns(&replace), types),
+                    Expr::Literal(Scalar::Null, _)
+                )
+        });
+    }
+}
