@@ -6,8 +6,7 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- Not re-examined: the 72 probes that [differ from PostgreSQL](../docs/sql-checks.md), and the
-  [raw message sequences](client-protocols.md) that differ.
+- Not re-examined: the [raw message sequences](client-protocols.md) that differ.
 - `'today -1'::date` gives today. Under `DMY`, `'12/003/03'` has the year 3. An interval's tie of half a microsecond can round the other way than in PostgreSQL.
 
 ## Hangs and failures
@@ -20,7 +19,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - If a bucket is full for twice `--orphan-timeout`, another coordinator may collect a live query's files, which fails it ([N5](bugs/N5-full-store-ends-live-query.md)).
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
-- A subquery in a `LEFT JOIN`'s condition is sometimes not guarded by an earlier term that has a subquery. `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.
+- `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.
 - Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.

@@ -5,6 +5,5 @@
 - **Cause.** PostgreSQL's parser drops such a cast, and the planner kept it.
 - **Fix.** The planner drops it from a column. Under grouping sets a cast to `varchar` stays, since that is another type in PostgreSQL.
 - **Failed attempt.** Dropping it from floats too made `stddev(x)::float8` round as a `numeric`, which an existing test showed.
-- **Cost.** A column that was cast to `varchar` is `text` here, so `ROLLUP (v::text, v)` of it now has one key, where PostgreSQL has two.
-- **Open.** A cast of an expression, or to `numeric` or a float, stays. These belong to [the keys that PostgreSQL rewrites](grouping-key-spellings.md).
+- **Later.** `varchar` became a type within a query, and [casts of expressions](grouping-key-spellings.md) are dropped too.
 - **Test.** `test_column_and_its_redundant_cast_are_one_grouping_key` in `tests/sql/test_postgres_values.py`.

@@ -22,12 +22,6 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@mark_known_issue(AssertionError)
-def test_regclass_that_a_full_join_merges_shows_its_name(cluster):
-    sql = "WITH ids AS (SELECT 'items'::regclass AS id) SELECT * FROM ids a FULL JOIN ids b USING (id)"
-    assert cluster.fetch_value(sql) == "items"
-
-
 @mark_known_issue((psycopg.errors.UndefinedObject, pytest.fail.Exception))
 def test_delivery_from_another_coordinator_is_cancellable(cluster):
     first, second = (flight.connect(f"grpc://127.0.0.1:{node.flight_port}") for node in cluster.coordinators)
@@ -44,8 +38,3 @@ def test_adbc_lists_schemas_under_any_database_name(cluster):
     with adbc_postgresql.connect(f"postgresql://analyst@127.0.0.1:{cluster.port}/freight") as client:
         catalogs = client.adbc_get_objects(depth="db_schemas").read_all().to_pylist()
     assert any(catalog["catalog_db_schemas"] for catalog in catalogs)
-
-
-@mark_known_issue(psycopg.errors.UndefinedFunction)
-def test_text_column_is_cast_to_regclass(cluster):
-    assert cluster.fetch_value("SELECT relname::regclass FROM pg_class WHERE relname = 'items'") == "items"

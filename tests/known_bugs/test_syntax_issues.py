@@ -20,16 +20,3 @@ def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
             WHERE element.oid = types.typelem
         ) SELECT oid FROM types ORDER BY 1"""
     assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT (SELECT r::text FROM shown) FROM (SELECT 'shown'::regclass AS r) a",
-        "SELECT r::text FROM unnest(ARRAY['shown'::regclass]) r",
-    ],
-)
-def test_text_of_a_passed_regclass_is_its_name(empty_cluster, sql):
-    empty_cluster.execute("CREATE TABLE IF NOT EXISTS shown AS SELECT 1 AS id")
-    assert empty_cluster.fetch_value(sql) == "shown"

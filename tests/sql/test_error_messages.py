@@ -49,3 +49,12 @@ def test_message_has_no_internals(empty_cluster, sql):
         empty_cluster.execute(sql)
     assert error.value.sqlstate != "XX000"
     assert not INTERNALS.search(str(error.value)), error.value
+
+
+@pytest.mark.parametrize(
+    "sql",
+    ["SELECT totalprice FROM t", "SELECT t.TotalPrice FROM t", "SELECT 1 FROM t JOIN t u USING (totalprice)"],
+)
+def test_unknown_column_gets_a_hint_about_letter_case(empty_cluster, sql):
+    with pytest.raises(psycopg.errors.UndefinedColumn, match='perhaps you meant "TotalPrice"'):
+        empty_cluster.execute(f'WITH t AS (SELECT 1 AS "TotalPrice") {sql}')

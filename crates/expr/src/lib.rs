@@ -35,7 +35,7 @@ pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant
 pub use properties::{is_deterministic, is_infallible, is_partial, is_volatile_name};
 pub use ranking::{find_tile, interpolate_interval, interpolate_percentile};
 pub use scalar::{build_array, build_numeric_array, get_scalar};
-pub use sql_type::SqlType;
+pub use sql_type::{IdType, SqlType};
 pub use text_writer::BATCH_BUDGET_BYTES;
 pub use types::{
     build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,

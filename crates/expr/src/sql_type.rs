@@ -29,12 +29,37 @@ pub enum SqlType {
     Real,
     Double,
     Text,
+    /// It differs from `text` only in that a cast between the two is not dropped.
+    Varchar,
     Bytes,
     Date,
     Time,
     Timestamp,
     TimestampTz,
     Interval,
+    Id(IdType),
+}
+
+/// The kinds of catalog object whose ids are shown as names: `regclass`, `regtype` and `regnamespace`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum IdType {
+    Relation,
+    Type,
+    Schema,
+}
+
+impl IdType {
+    pub const ALL: [Self; 3] = [Self::Relation, Self::Type, Self::Schema];
+
+    pub fn parse(type_name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|&id_type| SqlType::Id(id_type).get_name() == type_name)
+    }
+
+    /// The inverse of [`SqlType::get_logical_type`].
+    pub fn from_arrow(data_type: &DataType) -> Option<Self> {
+        let DataType::Dictionary(..) = data_type else { return None };
+        Self::ALL.into_iter().find(|&id_type| SqlType::Id(id_type).get_logical_type() == *data_type)
+    }
 }
 
 /// A set of types between which there are implicit conversions.
@@ -69,8 +94,10 @@ impl SqlType {
             Timestamp(_, None) => Self::Timestamp,
             Timestamp(_, Some(_)) => Self::TimestampTz,
             Interval(_) | Duration(_) => Self::Interval,
-            Utf8 | LargeUtf8 | Utf8View => Self::Text,
+            Utf8 | Utf8View => Self::Text,
+            LargeUtf8 => Self::Varchar,
             Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => Self::Bytes,
+            _ if let Some(id_type) = IdType::from_arrow(data_type) => Self::Id(id_type),
             Dictionary(_, value_type) => Self::from_arrow(value_type)?,
             List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
             other => bail!(Unsupported, "values of type {other} are not supported"),
@@ -94,18 +121,30 @@ impl SqlType {
             Self::Boolean => DataType::Boolean,
             Self::Smallint => DataType::Int16,
             Self::Integer => DataType::Int32,
-            Self::Bigint => DataType::Int64,
+            Self::Bigint | Self::Id(_) => DataType::Int64,
             Self::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
             Self::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
-            Self::Text => DataType::Utf8View,
+            Self::Text | Self::Varchar => DataType::Utf8View,
             Self::Bytes => DataType::BinaryView,
             Self::Date => DataType::Date32,
             Self::Time => TIME,
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
+        }
+    }
+
+    /// Returns the Arrow type that stands for this type, and no other, in a logical plan.
+    pub fn get_logical_type(self) -> DataType {
+        let build_id_type = |key_type| DataType::Dictionary(Box::new(key_type), Box::new(DataType::Int64));
+        match self {
+            Self::Varchar => DataType::LargeUtf8,
+            Self::Id(IdType::Relation) => build_id_type(DataType::UInt8),
+            Self::Id(IdType::Type) => build_id_type(DataType::UInt16),
+            Self::Id(IdType::Schema) => build_id_type(DataType::UInt32),
+            _ => self.get_physical_type(),
         }
     }
 
@@ -127,6 +166,10 @@ impl SqlType {
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Varchar => "character varying",
+            Self::Id(IdType::Relation) => "regclass",
+            Self::Id(IdType::Type) => "regtype",
+            Self::Id(IdType::Schema) => "regnamespace",
         }
     }
 

@@ -10,7 +10,7 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{get_engine_type, get_type_name, is_exact_number, is_number};
+use plimsoll_expr::{IdType, get_engine_type, get_type_name, is_exact_number, is_number};
 use plimsoll_protocol::error;
 use plimsoll_protocol::expr::build_numeric_type;
 
@@ -125,7 +125,10 @@ impl WindowUDFImpl for Declaration {
     }
 
     fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {
-        let data_type = self.derive_type(call.input_fields().first().map(|field| field.data_type()))?;
+        let data_type = match call.input_fields().first().map(|field| field.data_type()) {
+            Some(id_type) if IdType::from_arrow(id_type).is_some() => id_type.clone(),
+            argument_type => self.derive_type(argument_type)?,
+        };
         Ok(Arc::new(Field::new(call.name(), data_type, true)))
     }
 

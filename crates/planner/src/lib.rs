@@ -36,7 +36,7 @@ pub use error::convert_error;
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
-pub use plimsoll_expr::{FieldOrder, LiteralSource};
+pub use plimsoll_expr::{FieldOrder, IdType, LiteralSource};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
@@ -46,8 +46,9 @@ pub use scalar::{
     resolve_calls, type_null_columns,
 };
 pub use sql::{
-    DEFAULT_NAME, MAX_SQL_BYTES, RelationTargets, build_number, choose_name, convert_to_flow,
-    create_logical_plan, derive_name, derive_type_name, normalize_name, parse_sql,
+    CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, MAX_SQL_BYTES, RelationTargets,
+    build_number, choose_name, convert_to_flow, create_logical_plan, derive_name, derive_type_name,
+    name_item, normalize_name, parse_sql,
 };
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;

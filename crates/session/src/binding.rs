@@ -3,6 +3,7 @@
 //! A bound query therefore has exactly the types, pruning and plan of one that was written with literals.
 //! Values never pass through SQL text.
 
+use std::collections::BTreeSet;
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
@@ -148,15 +149,18 @@ impl BindingContext {
             bound_bytes: 0,
             has_relations: false,
             reads_catalog: false,
+            id_relations: BTreeSet::new(),
         };
         tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
         let (required_relations, mut described_relations) =
-            match binder.reads_catalog || !binder.has_relations {
+            match binder.reads_catalog || !binder.id_relations.is_empty() || !binder.has_relations {
                 true => pg_catalog::rewrite_query(&mut tree, &self.schemas)?,
                 false => (Vec::new(), vec![RelationPattern::Any]),
             };
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));
-        let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+        let (mut references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+        binder.id_relations.retain(|relation| !references.contains(relation));
+        references.extend(binder.id_relations);
         // A user's view can read column metadata too.
         if !references.iter().all(pg_catalog::is_builtin_relation) {
             described_relations = vec![RelationPattern::Any];
@@ -272,6 +276,8 @@ struct Binder<'a> {
     bound_bytes: usize,
     has_relations: bool,
     reads_catalog: bool,
+    /// The relations that the planner reads to convert the ids of objects.
+    id_relations: BTreeSet<TableReference>,
 }
 
 impl VisitorMut for Binder<'_> {
@@ -294,7 +300,7 @@ impl VisitorMut for Binder<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         check_budget();
         restore_qualified_column(expr);
-        self.reads_catalog |= pg_catalog::is_lookup(expr);
+        self.id_relations.extend(pg_catalog::find_id_relation(expr));
         convert_to_flow(self.bind_array_comparison(expr))
     }
 

@@ -10,7 +10,7 @@ use crate::namespace::{BUILTIN_SCHEMAS, INFORMATION_SCHEMA, USER_SCHEMA, quote_n
 const USER_PLACEHOLDER: &str = "$user";
 
 /// The schemas that one statement sees.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct VisibleSchemas {
     /// Those of `search_path` that exist, in its order.
     pub search_path: Vec<String>,

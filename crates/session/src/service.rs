@@ -125,7 +125,9 @@ impl Service {
             locations,
             memory: MemoryPools::new(config.memory_budget)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
-            planner_state: create_session_state(planner_config),
+            planner_state: create_session_state(
+                planner_config.with_extension(Arc::new(crate::pg_catalog::build_id_conversions())),
+            ),
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
             coordinator_id: rand::random(),

@@ -12,6 +12,7 @@ pub(crate) mod like;
 mod math;
 mod number_template;
 mod numeric;
+mod object_id;
 mod regex;
 mod string;
 
@@ -268,6 +269,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         string::OVERLOADS,
         binary::OVERLOADS,
         buckets::OVERLOADS,
+        object_id::OVERLOADS,
         datetime::OVERLOADS,
         datetime_template::OVERLOADS,
         exact_aggregate::OVERLOADS,
@@ -294,6 +296,7 @@ pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
             exact_aggregate::OVERLOADS,
             format_1_scale::OVERLOADS,
             buckets::OVERLOADS,
+            object_id::OVERLOADS,
             numeric::PRIVATE_OVERLOADS,
         ];
         !private.into_iter().flatten().any(|overload| overload.name == name)

@@ -17,7 +17,7 @@ use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
 use crate::simplify::simplify_expr;
-use crate::sql::get_subquery;
+use crate::sql::{get_subquery, split_id_conversion};
 
 impl Scope {
     pub(super) fn find_column(&self, column: &Column) -> Option<ColumnId> {
@@ -35,6 +35,10 @@ struct Leaf {
 
 /// Binds the leaf with an index, joining a subquery to one of the given inputs.
 type LeafBinder<'a, B> = dyn FnMut(&mut B, usize, &mut [&mut Relation]) -> Result<Expr> + 'a;
+
+fn needs_join(expr: &logical::Expr) -> bool {
+    get_subquery(expr).is_some() || split_id_conversion(expr).is_some()
+}
 
 fn has_variable(expr: &Expr) -> bool {
     get_call(expr).is_some_and(|(function, arguments)| {
@@ -54,7 +58,7 @@ impl Binder<'_> {
         let replace_leaf = |expr: logical::Expr| {
             let is_column =
                 matches!(expr, logical::Expr::Column(_) | logical::Expr::OuterReferenceColumn(..));
-            if !is_column && get_subquery(&expr).is_none() {
+            if !is_column && !needs_join(&expr) {
                 return Ok(Transformed::no(expr));
             }
             plimsoll_budget::check_budget();
@@ -71,8 +75,7 @@ impl Binder<'_> {
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
         let lowered = lower_expr(&rewritten.data, &schema)?;
-        let subqueries =
-            (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
+        let subqueries = (0..leaves.len()).filter(|&index| needs_join(&leaves[index].expr)).collect();
         let bound = self.bind_leaves(lowered, &[], &subqueries, inputs, &mut |binder, index, inputs| {
             // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
             let leaf = &mut leaves[index];
@@ -184,6 +187,9 @@ impl Binder<'_> {
         let column = match expr {
             logical::Expr::Column(name) => scope.find_column(name),
             logical::Expr::OuterReferenceColumn(_, name) => self.find_outer_column(name),
+            _ if let Some((operand, body)) = split_id_conversion(expr) => {
+                return self.bind_id_conversion(operand, body, scope, inputs);
+            }
             _ => {
                 let guard = self.guard.clone();
                 let value = self.bind_subquery_value(expr, scope, inputs)?;

@@ -6,15 +6,21 @@
 
 use std::collections::HashMap;
 
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::ToDFSchema;
+use datafusion::logical_expr as logical;
 use plimsoll_expr::is_deterministic;
+use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::protection::is_possible_key;
-use super::{Binder, Bound};
+use super::{Binder, Bound, Scope};
+use crate::convert_error;
 use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
-use crate::guard::{is_partial, split_operands};
+use crate::guard::{apply_guard, is_partial, split_operands};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::simplify::simplify_expr;
+use crate::sql::CONVERSION_OPERAND;
 
 /// The limit on all copies of one definition. Without it, nested views could grow an expression exponentially.
 const MAX_INLINED_NODES: usize = 4096;
@@ -110,6 +116,33 @@ impl Binder<'_> {
             self.inlined_columns.remove(&column);
         }
         definition
+    }
+
+    /// Binds `body`, in which the outer column [`CONVERSION_OPERAND`] stands for `operand`.
+    pub(super) fn bind_id_conversion(
+        &mut self,
+        operand: &logical::Expr,
+        body: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<Expr> {
+        let mut definition = self.bind_expr(operand, scope, inputs)?;
+        // `body` reads it many times.
+        if let [input] = inputs
+            && matches!(definition, Expr::Call { .. })
+        {
+            apply_guard(&mut definition, &self.guard, &self.types);
+            definition = Expr::Column(self.types.compute_column(input, definition));
+        }
+        let data_type = definition.get_type(&self.types);
+        let column = self.types.add_column(data_type.clone());
+        self.inlined_columns.insert(column, InlinedColumn { definition, remaining_copy_count: usize::MAX });
+        let schema = Schema::new(vec![Field::new(CONVERSION_OPERAND, data_type, true)]);
+        self.outer_scopes
+            .push(Scope { schema: schema.to_dfschema_ref().map_err(convert_error)?, columns: vec![column] });
+        let value = self.bind_expr(body, scope, inputs);
+        self.outer_scopes.pop();
+        value
     }
 
     /// Makes the join keys in `conditions`, and all later references, read `columns` and not their definitions.

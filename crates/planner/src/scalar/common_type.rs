@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
-use plimsoll_expr::{Binder, get_engine_type};
+use plimsoll_expr::{Binder, IdType, SqlType, get_engine_type};
 use plimsoll_protocol::expr::Expr as EngineExpr;
 
 use super::lower::convert_argument;
@@ -60,11 +60,20 @@ fn combine_candidates(
     combine(&Binder::new(&input_types, "UTC"), &exprs).map_err(wrap_error)
 }
 
+/// The first id or `oid` decides, which is a `bigint` here.
+pub fn find_common_id_type(candidates: &[Candidate]) -> Option<IdType> {
+    let preceding = candidates.iter().take_while(|candidate| **candidate != (DataType::Int64, None));
+    preceding.filter_map(|(data_type, _)| IdType::from_arrow(data_type)).next()
+}
+
 /// A column of only NULLs stays untyped.
 fn find_column_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
     match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
         true => Ok(DataType::Null),
-        false => find_common_type(candidates, construct),
+        false => Ok(match (find_common_type(candidates, construct)?, find_common_id_type(candidates)) {
+            (DataType::Int64, Some(id_type)) => SqlType::Id(id_type).get_logical_type(),
+            (common_type, _) => common_type,
+        }),
     }
 }
 

@@ -9,7 +9,9 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility,
 };
-use plimsoll_expr::{Binder, CompiledExpr, DateInput, FieldOrder, get_engine_type, list_function_names};
+use plimsoll_expr::{
+    Binder, CompiledExpr, DateInput, FieldOrder, SqlType, get_engine_type, list_function_names,
+};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, error};
@@ -184,6 +186,12 @@ impl ScalarUDFImpl for SqlFunction {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let expr = self.bind_for_types(call.scalar_arguments, &types).map_err(wrap_error)?;
+        if let ("cast", [_, Some(ScalarValue::Utf8(Some(target)))]) =
+            (self.name.as_str(), call.scalar_arguments)
+            && let Ok(target @ (SqlType::Varchar | SqlType::Id(_))) = SqlType::from_arrow(&target.parse()?)
+        {
+            return Ok(Arc::new(Field::new(&self.name, target.get_logical_type(), true)));
+        }
         Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
     }
 

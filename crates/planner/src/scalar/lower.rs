@@ -157,7 +157,7 @@ impl Lowering<'_> {
 }
 
 /// Returns `expr` as a literal, if it is one or is a constant of bounded size.
-fn fold_constant(expr: &Expr) -> Option<Expr> {
+pub(super) fn fold_constant(expr: &Expr) -> Option<Expr> {
     let Expr::Call { data_type, .. } = expr else {
         return matches!(expr, Expr::Literal(..)).then(|| expr.clone());
     };

@@ -5,13 +5,14 @@ use datafusion::sql::sqlparser::ast::{
     Array, ArrayElemTypeDef, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo,
     UnaryOperator,
 };
-use plimsoll_expr::build_timestamptz_type;
+use plimsoll_expr::{IdType, build_timestamptz_type};
 use plimsoll_protocol::{Result, bail};
 
+use super::literals::is_quoted;
 use super::padding::check_padded_cast;
 use super::row_comparison::list_array_elements;
-use super::syntax::{build_call, build_text};
-use crate::sql::build_number;
+use super::syntax::{build_call, build_text, remove_parentheses};
+use crate::sql::{build_number, derive_type_name};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
@@ -31,11 +32,21 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
     if let SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) = sql_type {
         return build_numeric_cast(expr, digits);
     }
+    if let SqlType::Regclass | SqlType::Custom(..) = sql_type
+        && let Some(id_type) = IdType::parse(derive_type_name(&sql_type).trim_matches('"'))
+    {
+        let operand =
+            if is_quoted(remove_parentheses(&expr)) { build_named_cast(expr, "Utf8View") } else { expr };
+        return Ok(build_named_cast(
+            operand,
+            &plimsoll_expr::SqlType::Id(id_type).get_logical_type().to_string(),
+        ));
+    }
     let target = convert_type(&sql_type)?;
     let cast = |expr| build_named_cast(expr, &target.to_string());
     Ok(match sql_type {
         SqlType::Varchar(Some(length)) | SqlType::CharacterVarying(Some(length)) => {
-            build_call("left", [cast(expr), build_number(get_length(length))])
+            cast(build_call("left", [cast(expr), build_number(get_length(length))]))
         }
         SqlType::Timestamp(Some(digit_count @ ..6), _) => {
             build_call("round timestamp", [cast(expr), build_number(digit_count)])
@@ -86,12 +97,10 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         SqlType::Float(_) | SqlType::Float8 | SqlType::Double(_) | SqlType::DoublePrecision => {
             DataType::Float64
         }
-        SqlType::Text
-        | SqlType::String(_)
-        | SqlType::Varchar(_)
-        | SqlType::CharacterVarying(_)
-        | SqlType::Char(_)
-        | SqlType::Character(_) => DataType::Utf8View,
+        SqlType::Text | SqlType::String(_) | SqlType::Char(_) | SqlType::Character(_) => DataType::Utf8View,
+        SqlType::Varchar(_) | SqlType::CharacterVarying(_) => {
+            plimsoll_expr::SqlType::Varchar.get_logical_type()
+        }
         SqlType::Bytea => DataType::BinaryView,
         SqlType::Date => DataType::Date32,
         SqlType::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {

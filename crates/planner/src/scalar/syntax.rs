@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Statement, Subscript, TrimWhereField,
+    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Subscript, TrimWhereField,
     UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -22,7 +22,7 @@ use crate::sql::build_number;
 
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
-pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
+pub fn rewrite_statement(statement: &mut impl VisitMut) -> Result<()> {
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 

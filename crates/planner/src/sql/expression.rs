@@ -14,8 +14,8 @@ use super::from::convert_name;
 use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
-    NamedValue, add_definition, build_qualifier, find_output, get_depth, is_volatile, list_references,
-    reads_definition,
+    NamedValue, add_definition, build_qualifier, find_output, format_case_hint, get_depth, is_volatile,
+    list_references, reads_definition,
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use crate::convert_error;
@@ -54,12 +54,13 @@ impl Planner<'_> {
         let mut copied_bytes = 0;
         let complete = |expr| {
             plimsoll_budget::check_budget();
-            Ok(Transformed::yes(match expr {
+            let expr = self.convert_ids(expr).map_err(wrap_error)?;
+            let expr = match expr {
                 Expr::Column(column) => {
                     let leaf = &leaves[schema.index_of_column(&column)?];
                     copied_bytes += count_text_bytes(leaf);
                     check_copied_bytes(copied_bytes).map_err(wrap_error)?;
-                    leaf.clone()
+                    return Ok(Transformed::yes(leaf.clone()));
                 }
                 Expr::Alias(alias) => *alias.expr,
                 Expr::ScalarFunction(mut call) if is_redundant_cast(&call) => call.args.swap_remove(0),
@@ -67,7 +68,12 @@ impl Planner<'_> {
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
                 _ => expr,
-            }))
+            };
+            let state = self.state;
+            match &mut self.get_level().key_forms {
+                Some(forms) => forms.normalize_node(state, expr).map(Transformed::yes),
+                None => Ok(Transformed::yes(expr)),
+            }
         };
         converted.and_then(|expr| expr.transform_up(complete).data()).map_err(convert_error)
     }
@@ -125,10 +131,15 @@ impl Planner<'_> {
             return self.resolve_name(name);
         }
         let relation = convert_name(qualifier.to_vec().into())?;
-        let column = self.spellings.find_column(self.resolve_relation(&relation)?, name)?;
-        column
-            .map(|column| column.value.clone())
-            .ok_or_else(|| error!(UndefinedColumn, "column {relation}.{name} does not exist"))
+        let columns = self.resolve_relation(&relation)?;
+        let column = self.spellings.find_column(columns, name)?;
+        column.map(|column| column.value.clone()).ok_or_else(|| {
+            error!(
+                UndefinedColumn,
+                "column {relation}.{name} does not exist{}",
+                format_case_hint(columns, name)
+            )
+        })
     }
 
     fn resolve_name(&self, name: &str) -> Result<Expr> {
@@ -154,7 +165,11 @@ impl Planner<'_> {
             None if self.resolve_relation(&TableReference::bare(name)).is_ok() => {
                 bail!(Unsupported, "the whole row of \"{name}\" is not supported as a value; name a column")
             }
-            None => bail!(UndefinedColumn, "column \"{name}\" does not exist"),
+            None => {
+                let scopes = self.levels.iter().rev().flat_map(|level| &level.scopes);
+                let hint = format_case_hint(scopes.flat_map(|scope| &scope.columns).chain(outputs), name);
+                bail!(UndefinedColumn, "column \"{name}\" does not exist{hint}")
+            }
         }
     }
 }

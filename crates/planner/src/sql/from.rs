@@ -14,7 +14,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::clauses::refuse_clauses;
 use super::query::{NamedPlan, Planner, VIEW_MARK, apply_column_aliases};
-use super::scope::{NamedValue, Scope};
+use super::scope::{NamedValue, Scope, format_case_hint};
 use super::spellings::Spellings;
 use super::syntax::normalize_name;
 use crate::convert_error;
@@ -93,8 +93,10 @@ impl Planner<'_> {
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
             let sides = [value, right_value];
             equalities.push(build_logical_call("=", sides.to_vec()));
-            merged_columns
-                .push(NamedValue { name, value: merge_values(sides, join_type).map_err(convert_error)? });
+            merged_columns.push(NamedValue {
+                name,
+                value: self.convert_ids(merge_values(sides, join_type).map_err(convert_error)?)?,
+            });
         }
         let mut scope = left.scope;
         scope.columns.splice(..0, merged_columns);
@@ -254,7 +256,11 @@ fn list_merged_names(
 /// Removes the column `name` from one side of a join, and returns it.
 fn take_column(side: &mut Scope, name: &str, spellings: &Spellings) -> Result<NamedValue> {
     let Some(found) = spellings.find_column(&side.columns, name)?.cloned() else {
-        bail!(UndefinedColumn, "column \"{name}\" of USING must exist in both sides of the join");
+        bail!(
+            UndefinedColumn,
+            "column \"{name}\" of USING must exist in both sides of the join{}",
+            format_case_hint(&side.columns, name)
+        );
     };
     side.columns.retain(|column| column.name != found.name);
     Ok(found)

@@ -10,11 +10,11 @@ use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use plimsoll_protocol::{Result, bail};
 
+use super::key_forms::normalize_logic;
 use super::limits::check_lookup_cost;
 use super::query::{Level, Planner};
 use super::scope::{
-    Definition, build_qualifier, find_column, get_depth, get_subquery, is_volatile, list_references,
-    reads_definition,
+    Definition, build_qualifier, find_column, get_depth, is_constant, list_references, reads_definition,
 };
 use super::subqueries::rewrite_row_operands;
 use super::syntax::{get_bare_name, remove_parentheses};
@@ -25,11 +25,14 @@ const MAX_GROUPING_SETS: usize = 4096;
 
 /// Each set has the indexes of its targets.
 type Sets = Vec<Vec<usize>>;
+type Keys = [(usize, Definition)];
 
 pub struct Grouping {
     /// Each key with the index of its target, in the order of first appearance in GROUP BY.
     keys: Vec<(usize, Definition)>,
     sets: Sets,
+    /// If there are several sets, `keys` after [`normalize_logic`].
+    normal_keys: Vec<(usize, Definition)>,
 }
 
 /// Expands the elements of GROUP BY to grouping sets.
@@ -114,11 +117,6 @@ fn convert_nested_call(element: ast::Expr) -> ast::Expr {
         .map_or(element, |keys| build_element(keys.into_iter().map(|key| vec![key]).collect()))
 }
 
-fn is_constant(expr: &Expr) -> bool {
-    let is_variable = |expr: &Expr| Ok(get_depth(expr).is_some() || get_subquery(expr).is_some());
-    !expr.exists(is_variable).unwrap_or(true) && !is_volatile(expr)
-}
-
 impl Planner<'_> {
     /// Returns `None` if the current query has no groups. Otherwise rewrites `targets` to read them.
     pub fn plan_grouping(
@@ -153,7 +151,7 @@ impl Planner<'_> {
             _ => bail!(Unsupported, "{group_by} is not supported"),
         };
         let level = self.get_level();
-        let mut grouping = Grouping { keys: vec![], sets };
+        let mut grouping = Grouping { keys: vec![], sets, normal_keys: vec![] };
         for &index in &key_indexes {
             plimsoll_budget::check_budget();
             let value = targets[index].clone();
@@ -169,6 +167,10 @@ impl Planner<'_> {
                 true => Definition { reference: value.clone(), value },
                 false => Definition::new(value, build_qualifier(depth, "key"), index)?,
             };
+            if grouping.sets.len() > 1 {
+                let value = normalize_logic(key.value.clone()).map_err(convert_error)?;
+                grouping.normal_keys.push((index, Definition { value, reference: key.reference.clone() }));
+            }
             grouping.keys.push((index, key));
         }
         targets.truncate(target_count);
@@ -215,19 +217,31 @@ impl Planner<'_> {
 
 impl Grouping {
     /// Returns the first target among the keys that equal `value`.
-    fn find_key(&self, value: &Expr) -> Option<&Definition> {
-        self.keys.iter().filter(|key| key.1.value == *value).min_by_key(|key| key.0).map(|key| &key.1)
+    fn find_key<'k>(keys: &'k Keys, value: &Expr) -> Option<&'k Definition> {
+        keys.iter().filter(|key| key.1.value == *value).min_by_key(|key| key.0).map(|key| &key.1)
     }
 
     /// A constant is never taken for an equal key.
-    fn substitute_keys(&self, expr: Expr) -> datafusion::common::Result<Expr> {
+    fn substitute_keys(keys: &Keys, expr: Expr) -> datafusion::common::Result<Expr> {
         let replace = |mut expr: Expr| {
             plimsoll_budget::check_budget();
-            if let Some(key) = self.find_key(&expr).filter(|_| !is_constant(&expr)) {
+            if let Some(key) = Self::find_key(keys, &expr).filter(|_| !is_constant(&expr)) {
                 return Ok(Transformed::new(key.reference.clone(), true, TreeNodeRecursion::Jump));
             }
+            // NOT IN is an operator of its own, which does not contain IN.
+            if let Expr::Not(test) = &expr
+                && matches!(&**test, Expr::ScalarFunction(call) if matches!(call.name(), "in" | "in array"))
+                && list_references(test)
+                    .into_iter()
+                    .all(|reference| Self::find_key(keys, reference).is_some())
+            {
+                let test = test
+                    .clone()
+                    .map_children(|operand| Self::substitute_keys(keys, operand).map(Transformed::yes));
+                return Ok(Transformed::new(!test?.data, true, TreeNodeRecursion::Jump));
+            }
             if let Expr::Exists(test) = &mut expr {
-                rewrite_row_operands(&mut test.subquery, &|operand| self.substitute_keys(operand))?;
+                rewrite_row_operands(&mut test.subquery, &|operand| Self::substitute_keys(keys, operand))?;
             }
             Ok(Transformed::yes(expr))
         };
@@ -236,20 +250,32 @@ impl Grouping {
 
     /// Rewrites `expr`, of the query `level`, to read the groups.
     pub fn replace_keys(&self, expr: &mut Expr, level: &Level) -> Result<()> {
-        *expr = self.substitute_keys(std::mem::take(expr)).map_err(convert_error)?;
+        // Normalizing can take apart a key that the text has, such as `p AND q` in `NOT (p AND q)`.
+        if !self.normal_keys.is_empty() {
+            let mut normal = normalize_logic(expr.clone()).map_err(convert_error)?;
+            if Self::apply_keys(&self.normal_keys, &mut normal, level).is_ok() {
+                *expr = normal;
+                return Ok(());
+            }
+        }
+        Self::apply_keys(&self.keys, expr, level)
+    }
+
+    fn apply_keys(keys: &Keys, expr: &mut Expr, level: &Level) -> Result<()> {
+        *expr = Self::substitute_keys(keys, std::mem::take(expr)).map_err(convert_error)?;
         // The keys of a window are targets, so a typed constant there does stand for an equal key.
         if let Expr::WindowFunction(call) = expr {
             let sort_keys = call.params.order_by.iter_mut().map(|key| &mut key.expr);
             for value in call.params.partition_by.iter_mut().chain(sort_keys) {
                 let is_untyped = matches!(value, Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Null, _));
-                if let Some(key) = self.find_key(value).filter(|_| !is_untyped) {
+                if let Some(key) = Self::find_key(keys, value).filter(|_| !is_untyped) {
                     *value = key.reference.clone();
                 }
             }
         }
         let is_key = |reference: &Expr| {
             plimsoll_budget::check_budget();
-            self.keys.iter().any(|key| key.1.reference == *reference)
+            keys.iter().any(|key| key.1.reference == *reference)
         };
         for reference in list_references(expr).into_iter().filter(|reference| !is_key(reference)) {
             if let Some(column) = level.inputs.iter().find(|column| column.value == *reference) {

@@ -9,12 +9,16 @@ use datafusion::sql::sqlparser::ast::{
 use super::syntax::{take_expr, visit_own_exprs};
 use crate::scalar::build_call;
 
-pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) {
+pub fn has_grouping_sets(group_by: &mut ast::GroupByExpr) -> bool {
     let mut has_sets = false;
-    visit_own_exprs(&mut select.group_by, |key| {
+    visit_own_exprs(group_by, |key| {
         has_sets |= matches!(key, Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_))
     });
-    if has_sets {
+    has_sets
+}
+
+pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) {
+    if has_grouping_sets(&mut select.group_by) {
         visit_own_exprs(&mut select.projection, rewrite_expr);
         visit_own_exprs(&mut select.distinct, rewrite_expr);
         visit_own_exprs(&mut select.group_by, rewrite_expr);
@@ -25,10 +29,10 @@ pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::Order
 }
 
 fn rewrite_expr(expr: &mut Expr) {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq};
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     match expr {
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if matches!(**right, Expr::Subquery(_)) => {}
-        Expr::AnyOp { compare_op: Eq, .. } => {}
+        Expr::AnyOp { compare_op: Eq, .. } | Expr::AllOp { compare_op: NotEq, .. } => {}
         Expr::AnyOp { left, right, .. }
         | Expr::AllOp { left, right, .. }
         | Expr::Position { expr: left, r#in: right } => {
@@ -37,12 +41,6 @@ fn rewrite_expr(expr: &mut Expr) {
         Expr::IsUnknown(operand) | Expr::IsNotUnknown(operand) | Expr::Collate { expr: operand, .. } => {
             mark_operand(operand)
         }
-        // The engine has only `text`, so the cast would be dropped as redundant.
-        Expr::Cast {
-            expr: operand,
-            data_type: ast::DataType::Varchar(_) | ast::DataType::CharacterVarying(_),
-            ..
-        } => mark_operand(operand),
         Expr::BinaryOp { left, op: Lt | LtEq | Gt | GtEq, right } if matches!(**left, Expr::Tuple(_)) => {
             [left, right].into_iter().for_each(|side| mark_operand(side))
         }

@@ -76,7 +76,7 @@ pub fn derive_name(expr: &Expr) -> Option<String> {
 
 pub fn derive_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
-    match text.split('(').next().unwrap_or_default() {
+    match text.trim_start_matches("pg_catalog.").split('(').next().unwrap_or_default() {
         "smallint" => "int2",
         "int" | "integer" => "int4",
         "bigint" => "int8",

@@ -17,6 +17,7 @@ use plimsoll_expr::is_number;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
 use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
@@ -42,6 +43,8 @@ pub struct Planner<'a> {
     /// The unqualified names that resolved to an enclosing query, past the FROM clause of a subquery.
     pub outer_names: RefCell<HashSet<String>>,
     pub spellings: Spellings,
+    /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
+    pub has_object_ids: bool,
     volatile_relation_count: usize,
 }
 
@@ -58,6 +61,8 @@ pub struct Level {
     pub outputs: Vec<NamedValue>,
     /// The clause being planned, if it precedes grouping.
     pub ungrouped_clause: Option<&'static str>,
+    /// Set after WHERE if the query has grouping sets.
+    pub key_forms: Option<KeyForms>,
     pub aggregates: Vec<Definition>,
     pub windows: Vec<Definition>,
     pub outer_references: Vec<Expr>,
@@ -150,6 +155,7 @@ impl<'a> Planner<'a> {
             query_count: 0,
             outer_names: RefCell::default(),
             spellings: Spellings::default(),
+            has_object_ids: false,
             volatile_relation_count: 0,
         }
     }

@@ -14,6 +14,11 @@ pub fn rewrite_statement(statement: &mut ast::Statement) -> Result<()> {
     scalar::rewrite_statement(statement)
 }
 
+pub fn rewrite_expr(expr: &mut ast::Expr) -> Result<()> {
+    expr.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)?;
+    scalar::rewrite_statement(expr)
+}
+
 struct Rewriter;
 
 /// Rewrites each SELECT in `body` that is not in parentheses, together with its ORDER BY.

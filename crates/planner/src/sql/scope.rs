@@ -68,6 +68,14 @@ pub fn find_output(outputs: &[NamedValue], name: &str) -> Result<Option<usize>> 
     Ok(Some(index))
 }
 
+/// Returns the end of an error message about `name`, if one of `columns` has that name in another letter case.
+pub fn format_case_hint<'a>(columns: impl IntoIterator<Item = &'a NamedValue>, name: &str) -> String {
+    let similar = columns.into_iter().find(|column| column.name.to_lowercase() == name.to_lowercase());
+    similar.map_or_else(String::new, |column| {
+        format!("; perhaps you meant \"{}\", with its letter case and double quotes", column.name)
+    })
+}
+
 pub fn build_qualifier(depth: usize, relation: impl ToString) -> TableReference {
     TableReference::partial(depth.to_string(), relation.to_string())
 }
@@ -97,7 +105,7 @@ pub fn get_subquery(expr: &Expr) -> Option<&Subquery> {
 pub fn list_references(expr: &Expr) -> Vec<&Expr> {
     let mut references = Vec::new();
     _ = expr.apply(|expr| {
-        if let Expr::OuterReferenceColumn(..) = expr {
+        if get_depth(expr).is_some() {
             references.push(expr);
         }
         references.extend(get_subquery(expr).into_iter().flat_map(|subquery| &subquery.outer_ref_columns));
@@ -113,6 +121,12 @@ pub fn is_volatile(expr: &Expr) -> bool {
         _ => get_subquery(expr).is_some_and(|subquery| is_volatile_plan(&subquery.subquery)),
     };
     expr.exists(|expr| Ok(is_match(expr))).unwrap_or(true)
+}
+
+pub fn is_constant(expr: &Expr) -> bool {
+    let is_variable =
+        |expr: &Expr| Ok(matches!(expr, Expr::OuterReferenceColumn(..)) || get_subquery(expr).is_some());
+    !expr.exists(is_variable).unwrap_or(true) && !is_volatile(expr)
 }
 
 pub fn is_volatile_plan(plan: &LogicalPlan) -> bool {

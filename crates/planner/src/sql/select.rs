@@ -7,15 +7,17 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildc
 use plimsoll_protocol::{Result, bail};
 
 use super::from::{FromItem, convert_name};
+use super::key_forms::KeyForms;
+use super::key_identity::has_grouping_sets;
 use super::limits::{check_lookup_cost, check_output_count};
 use super::query::{NamedPlan, Planner};
-use super::scope::{NamedValue, count_references, list_references, reads_definition};
+use super::scope::{NamedValue, count_references, reads_definition};
 use crate::convert_error;
 
 impl Planner<'_> {
     pub fn plan_select(
         &mut self,
-        select: ast::Select,
+        mut select: ast::Select,
         sort_keys: Vec<ast::OrderByExpr>,
     ) -> Result<NamedPlan> {
         let has_from = !select.from.is_empty();
@@ -25,6 +27,7 @@ impl Planner<'_> {
             let condition = self.plan_clause("WHERE", condition, &[])?;
             plan = self.add_filter(plan, condition)?;
         }
+        self.get_level().key_forms = has_grouping_sets(&mut select.group_by).then(KeyForms::default);
         let mut outputs = Vec::new();
         for item in select.projection {
             plimsoll_budget::check_budget();
@@ -64,14 +67,8 @@ impl Planner<'_> {
     }
 
     /// Returns the output columns of `item`, which [`super::outputs::name_item`] has named.
-    fn plan_item(&mut self, mut item: SelectItem) -> Result<Vec<NamedValue>> {
+    fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
         let is_plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
-        if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = &mut item
-            && let Some(replacements) = options.opt_replace.take()
-        {
-            let columns = self.plan_item(item)?;
-            return self.replace_columns(columns, replacements);
-        }
         let (value, name) = match item {
             SelectItem::ExprWithAlias { expr, alias } => {
                 (self.plan_expr(expr)?, super::normalize_name(&alias))
@@ -89,21 +86,5 @@ impl Planner<'_> {
             _ => bail!(Unsupported, "{item} is not supported in a SELECT list"),
         };
         Ok(vec![NamedValue { name, value }])
-    }
-
-    /// Replaces each of `columns` that one of `replacements` reads. Only rewritten queries have those, since the
-    /// dialect does not parse `* REPLACE`.
-    fn replace_columns(
-        &mut self,
-        mut columns: Vec<NamedValue>,
-        replacements: ast::ReplaceSelectItem,
-    ) -> Result<Vec<NamedValue>> {
-        for replacement in replacements.items {
-            let value = self.plan_expr(replacement.expr)?;
-            let references = list_references(&value);
-            let replaced = columns.iter_mut().filter(|column| references.contains(&&column.value));
-            replaced.for_each(|column| column.value = value.clone());
-        }
-        Ok(columns)
     }
 }

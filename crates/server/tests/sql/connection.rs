@@ -60,14 +60,10 @@ impl Connection {
     }
 }
 
-/// A column has one scale here and a scale for each value in PostgreSQL, so trailing zeros are dropped.
 fn format_value(value: Option<&str>, letter: &TypeLetter) -> String {
     match value {
         None => "NULL".into(),
         Some("") => "(empty)".into(),
-        Some(number) if letter.0 == 'N' && number.contains('.') => {
-            number.trim_end_matches('0').trim_end_matches('.').into()
-        }
         Some(text) if letter.0 == 'T' => text.replace(' ', "·").replace('\n', "\\n"),
         Some(text) => text.into(),
     }

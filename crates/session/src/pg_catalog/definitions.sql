@@ -132,10 +132,10 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name 
     c.name AS column_name, ordinal_position, NULL::text AS column_default, 'YES' AS is_nullable,
     format_type(type_id, -1) AS data_type, NULL::int AS character_maximum_length,
     NULL::int AS character_octet_length,
-    CASE typname WHEN 'numeric' THEN (type_modifier - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
+    CASE typname WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
     CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
-    CASE WHEN typname = 'numeric' THEN (type_modifier - 4) % 65536
+    CASE WHEN typname = 'numeric' THEN (nullif(type_modifier, -1) - 4) % 65536
         WHEN typname IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
     NULL::text AS collation_name, NULL::text AS domain_name, 'pg_catalog' AS udt_schema, typname AS udt_name,
@@ -221,7 +221,7 @@ CREATE FUNCTION "$parse_name" RETURN CASE WHEN $1 ~ '"\s*$'
 END;
 CREATE FUNCTION "$parse_schema" RETURN
 "$parse_name"(regexp_replace($1, '\.?\s*(?:"(?:[^"]|"")*"|[^".]*)\s*$', ''));
-CREATE FUNCTION to_regclass RETURN (
+CREATE FUNCTION "$find_relation" RETURN (
     SELECT coalesce(max("$id") FILTER (WHERE NOT "$is_folded" OR "$name" = lower("$name")), max("$id"))
     FROM pg_catalog."$relations"
     WHERE $1::text = "$id"::text
@@ -233,7 +233,7 @@ CREATE FUNCTION "$parse_type" RETURN
 CASE WHEN $1::text ~* '^\s*float\s*\(\s*(1?\d|2[0-4])\s*\)' THEN 'real'
     ELSE trim(regexp_replace(lower($1::text), '^\s*pg_catalog\.|\s*\([0-9, ]*\)', '', 'g'))
 END;
-CREATE FUNCTION to_regtype RETURN (
+CREATE FUNCTION "$find_type" RETURN (
     SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type UNION ALL SELECT 1042, 'bpchar')
         AS "$t" ("$id", "$name")
     WHERE "$parse_type"($1) IN ("$name", format_type("$id", -1), "$id"::text,
@@ -242,14 +242,15 @@ CREATE FUNCTION to_regtype RETURN (
 );
 CREATE FUNCTION regnamespaceout RETURN (
     SELECT max("$name") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
-    WHERE $1::text IN ("$id"::text, "$name")
+    WHERE "$id" = $1
 );
-CREATE FUNCTION to_regnamespace RETURN (
+CREATE FUNCTION "$find_schema" RETURN (
     SELECT max("$id") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
     WHERE "$parse_name"($1::text) IN ("$name", "$id"::text)
 );
--- These mark a column as holding ids.
-CREATE FUNCTION "$regclass", "$regtype", "$regnamespace" RETURN $1;
+CREATE FUNCTION to_regclass RETURN "$find_relation"($1)::regclass;
+CREATE FUNCTION to_regtype RETURN "$find_type"($1)::regtype;
+CREATE FUNCTION to_regnamespace RETURN "$find_schema"($1)::regnamespace;
 CREATE FUNCTION array_to_string RETURN $1::text;
 -- $2 is half of the unit.
 CREATE FUNCTION "$format_size" RETURN (($1::bigint / $2 + CASE WHEN $1::bigint < 0 THEN -1 ELSE 1 END) / 2)::text || $3;

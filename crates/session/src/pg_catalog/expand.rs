@@ -4,18 +4,15 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Select, Subscript, Value, VisitMut,
+    VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments};
+use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments, name_item};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::object_ids::{
-    convert_compared_names, convert_id_to_name, convert_listed_names, convert_output_ids, find_shown_type,
-};
 use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::binding::{build_cast, get_parameter_number, get_string_literal};
 use crate::namespace::RelationName;
@@ -29,15 +26,14 @@ const MAX_TYPE_NAME_BYTES: usize = 128;
 const UNUSED_TYPE_ID: u32 = i32::MAX as u32;
 
 /// Returns the names of the users' relations that the query casts to `regclass`, which must exist.
-pub fn expand_query(query: &mut ast::Query, schemas: &VisibleSchemas) -> Result<Vec<RelationName>> {
-    convert_output_ids(query)?;
+pub fn expand_tree(tree: &mut impl VisitMut, schemas: &VisibleSchemas) -> Result<Vec<RelationName>> {
     let mut expander = Expander {
         expanded_bytes: 0,
         comparison_depth: 0,
         required_relations: Vec::new(),
         schemas: schemas.clone(),
     };
-    query.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
+    tree.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
 }
 
 struct Expander {
@@ -54,16 +50,6 @@ pub(super) fn get_type_name(data_type: &DataType) -> Option<String> {
         DataType::Custom(name, modifiers) if modifiers.is_empty() => Some(get_base_name(name)),
         _ => None,
     }
-}
-
-/// A column holds an id, and is cast to `regclass` or `regtype` to show its name. Anything else is a name to look up.
-pub(super) fn is_column(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-/// Whether `expr` casts a column to the type of an id, and perhaps further.
-fn is_shown_id(expr: &Expr) -> bool {
-    matches!(expr, Expr::Cast { expr: operand, .. } if find_shown_type(expr).is_some() || is_shown_id(operand))
 }
 
 fn is_equality_test(expr: &Expr) -> bool {
@@ -95,49 +81,13 @@ pub(super) fn parse_user_relation(text: &str) -> Result<Option<RelationName>> {
 impl VisitorMut for Expander {
     type Break = Error;
 
-    /// A column that a macro replaces keeps the name of its function or operand.
+    /// An output keeps its name when macros replace its parts. A subquery passes its own on.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && (matches!(expr, Expr::Function(_))
-                    && DEFINITIONS.macros.contains_key(&get_column_name(expr))
-                    || is_shown_id(expr))
-            {
-                let alias = Ident::with_quote('"', get_column_name(expr));
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-            }
-        }
+        select.projection.iter_mut().for_each(name_item);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        match expr {
-            Expr::Cast { expr: operand, data_type, .. }
-                if matches!(
-                    data_type,
-                    DataType::Text | DataType::Varchar(_) | DataType::CharacterVarying(_)
-                ) || get_type_name(data_type).is_some_and(|name| name == "name") =>
-            {
-                convert_id_to_name(operand)
-            }
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-                [left, right].into_iter().for_each(|operand| convert_id_to_name(operand))
-            }
-            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } => {
-                convert_compared_names(vec![left, right])
-            }
-            Expr::InList { .. } => convert_to_flow(convert_listed_names(expr))?,
-            Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
-                if ["concat", "concat_ws", "format"].contains(&get_base_name(name).as_str()) =>
-            {
-                for argument in &mut list.args {
-                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = argument {
-                        convert_id_to_name(value);
-                    }
-                }
-            }
-            _ => {}
-        }
         self.comparison_depth += usize::from(is_equality_test(expr));
         ControlFlow::Continue(())
     }
@@ -199,20 +149,15 @@ impl Expander {
 
     fn translate_cast(&mut self, operand: &Expr, data_type: &mut DataType) -> Result<Option<Expr>> {
         let Some(type_name) = get_type_name(data_type) else { return Ok(None) };
-        let is_column = is_column(operand);
-        let arguments = std::slice::from_ref(operand);
         let sql_type = match type_name.as_str() {
             "regclass" => {
                 if let Some(text) = get_string_literal(operand) {
                     self.required_relations.extend(parse_user_relation(text)?);
                 }
-                return self.expand_macro(if is_column { "regclassout" } else { "to_regclass" }, arguments);
+                return Ok(None);
             }
             "regtype" if let Some(text) = get_string_literal(operand) => {
                 return self.expand_type_name(operand, text);
-            }
-            "regtype" => {
-                return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
             }
             "regnamespace" => {
                 let is_known = |text: &str| {
@@ -226,8 +171,7 @@ impl Expander {
                 if let Some(text) = get_string_literal(operand).filter(|text| !is_known(text)) {
                     bail!(UndefinedSchema, "schema \"{text}\" does not exist");
                 }
-                return self
-                    .expand_macro(if is_column { "regnamespaceout" } else { "to_regnamespace" }, arguments);
+                return Ok(None);
             }
             "oid" => "bigint",
             "char" => "varchar(1)",

@@ -6,7 +6,6 @@
 
 mod column_filter;
 mod expand;
-mod id_columns;
 mod object_ids;
 mod prune;
 
@@ -23,7 +22,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
 
-pub use self::object_ids::is_lookup;
+pub use self::object_ids::{build_id_conversions, find_id_relation};
 use crate::RelationPattern;
 use crate::namespace::{INFORMATION_SCHEMA, RelationName, SYSTEM_SCHEMA};
 use crate::parser::tokens::{Tokens, split_statements};
@@ -144,7 +143,7 @@ pub fn rewrite_query(
 ) -> Result<(Vec<RelationName>, Vec<RelationPattern>)> {
     prune::prune_query(query);
     let described_relations = column_filter::find_described_relations(query);
-    Ok((expand::expand_query(query, schemas)?, described_relations))
+    Ok((expand::expand_tree(query, schemas)?, described_relations))
 }
 
 /// Returns the last part of `name`.
