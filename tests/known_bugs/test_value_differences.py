@@ -8,8 +8,8 @@ import pytest
 @pytest.mark.parametrize(
     "sql",
     [
-        """SELECT a BETWEEN 1 AND 2 FROM (VALUES (1)) AS v (a)
-            GROUP BY GROUPING SETS ((a), (a >= 1)) HAVING grouping(a) = 0""",
+        """SELECT a + 0.5 FROM (VALUES (1), (2)) AS v (a)
+            GROUP BY GROUPING SETS ((a), (a::numeric)) HAVING grouping(a) = 0""",
     ],
 )
 def test_value_matches_postgres(empty_cluster, postgres, sql):
