@@ -206,7 +206,7 @@ impl<'a> WindowReader<'a> {
             }
             report_progress()
         };
-        let input = scanner.open_input(&row_group, self.scratch, None)?;
+        let input = scanner.open_input(&row_group, self.scratch, None, &mut None)?;
         scanner.read_row_group(&row_group, &input, self.scratch, matches, &mut 0, &mut spill_batch)?;
         Ok(SpilledGroup {
             types: scanner.types.clone(),

@@ -1,6 +1,7 @@
 //! Reads the bytes of one row group, from exactly the file version that the split names.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use plimsoll_protocol::scan::{BlockChecksums, RowGroup};
@@ -21,12 +22,16 @@ pub enum Input<'a> {
 
 pub struct LocalFile<'a> {
     storage: &'a TableStorage,
-    file: MountedFile,
+    file: Rc<MountedFile>,
     checksums: Option<&'a BlockChecksums>,
     /// Holds a checksummed block of which a read needs only a part.
     block: RefCell<Vec<u8>>,
     _block_charge: Charge<'a>,
 }
+
+/// The local file that was opened last, with its URL and version. Opening takes two context switches, so consecutive row
+/// groups share it.
+pub type LastFile = Option<([Arc<str>; 2], Rc<MountedFile>)>;
 
 /// Returns the scratch with which a local file's checksums are verified.
 pub fn get_block_buffer_bytes(row_group: &RowGroup) -> usize {
@@ -39,6 +44,7 @@ impl<'a> Input<'a> {
         row_group: &'a RowGroup,
         scratch: &'a Scratch,
         streams: Option<Streams>,
+        last_file: &mut LastFile,
     ) -> Result<Self> {
         if row_group.list_chunks().next().is_none() {
             return Ok(Self::Unused);
@@ -49,14 +55,15 @@ impl<'a> Input<'a> {
         }
         let (block_bytes, mut charge) = (get_block_buffer_bytes(row_group), scratch.create_charge());
         charge.grow_to(block_bytes)?;
-        let version = row_group.version.clone();
-        let open_file = Arc::new(move |path: &_| open_version(path, &version).map(Some));
-        let file = storage
-            .read_threads
-            .access_path(get_path(&row_group.url), open_file, &|_| storage.check_wait())?;
+        let key = [row_group.url.clone(), row_group.version.clone()];
+        let file = match last_file.take().filter(|(last_key, _)| *last_key == key) {
+            Some((_, file)) => file,
+            None => open_local_file(storage, row_group)?.into(),
+        };
+        *last_file = Some((key, file.clone()));
         Ok(Self::Local(LocalFile {
             storage,
-            file: file.expect("the access opens a file"),
+            file,
             checksums: row_group.checksums.as_ref(),
             block: vec![0; block_bytes].into(),
             _block_charge: charge,
@@ -111,6 +118,14 @@ impl LocalFile<'_> {
         file.read_exact_at(output, offset, || storage.notify_before_io(), &|_| storage.check_wait())?
             .map_err(convert_io_error)
     }
+}
+
+fn open_local_file(storage: &TableStorage, row_group: &RowGroup) -> Result<MountedFile> {
+    let version = row_group.version.clone();
+    let open_file = Arc::new(move |path: &_| open_version(path, &version).map(Some));
+    let file =
+        storage.read_threads.access_path(get_path(&row_group.url), open_file, &|_| storage.check_wait())?;
+    Ok(file.expect("the access opens a file"))
 }
 
 fn convert_io_error(source: std::io::Error) -> Error {

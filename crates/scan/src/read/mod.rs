@@ -242,6 +242,7 @@ impl Scanner {
     ) -> Result<ScanOutcome> {
         let (mut inputs, ReadAhead(mut started)) =
             (VecDeque::new(), std::mem::take(&mut progress.read_ahead));
+        let mut last_file = None;
         while let unread @ [row_group, ..] = &split.row_groups[progress.row_group_index..] {
             progress.is_too_wide |= self.is_estimated_too_wide(row_group);
             if let Some(space) = self.spill_space.as_ref().filter(|_| progress.is_too_wide) {
@@ -255,7 +256,7 @@ impl Scanner {
             } else {
                 let open_count = self.count_open_row_groups(unread);
                 for next in &unread[inputs.len().min(open_count)..open_count] {
-                    inputs.push_back(self.open_input(next, scratch, started.pop_front())?);
+                    inputs.push_back(self.open_input(next, scratch, started.pop_front(), &mut last_file)?);
                 }
                 let input = inputs.pop_front().expect("the first row group is open");
                 self.read_row_group(row_group, &input, scratch, None, &mut progress.row, emit)?;
@@ -270,8 +271,9 @@ impl Scanner {
         row_group: &'a RowGroup,
         scratch: &'a Scratch,
         streams: Option<Streams>,
+        last_file: &mut input::LastFile,
     ) -> Result<Input<'a>> {
-        Input::open(&self.storage, row_group, scratch, streams)
+        Input::open(&self.storage, row_group, scratch, streams, last_file)
             .map_err(|error| name_file(&row_group.url, error))
     }
 
