@@ -28,6 +28,9 @@ A read from a hung mount cannot be interrupted. It ran on a compute thread, into
 A mount is identified by the kernel's id, so a remount has fresh threads. The old ones stay within the total, of four mounts' worth. A mount gets at most half as many as stay
 free, so with two compute threads, hung mounts take 6, 6, 4, 3, 2, 1, 1 and 1 of the 24.
 
+I guessed that one handover for each row group would not be measurable. A scan of 2,930 small row groups took 122 to 248 ms instead of 40 to 140. With one open for the consecutive
+row groups of a file, it took 189 to 248 ms beside 191 to 198 for edab888. The machine was overloaded in both comparisons, and more so in the second.
+
 Until a hang is 15 s old, its scans keep their threads and scratch, so other queries can be delayed for that long. A hung spill disk still fails every running execution of its
 worker, since any may wait for memory that a hung write holds.
 
@@ -37,3 +40,8 @@ The 15 s stall timer was redundant: a silent request fails by itself after about
 an outage, during which a request has 1 s. Probes overlap, because one that was sent into a cut link fails only after 21 s.
 
 An upload that waited behind one that timed out used to inherit the error, although it might have been small enough to pass. It now gets the same 1 s.
+
+## The deadline
+
+The coordinator first took an outage to be 10 s old when it is reported, so a query on a hung mount failed after 60.2 s. It now assumes 20 s for the store and locations. Open: the deadline counts from the last
+worker's outage, and a query with one split meets its workers in turn. On two workers whose bucket refuses every request, it fails after 75 s.
