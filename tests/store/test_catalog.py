@@ -204,13 +204,13 @@ def test_empty_export_hides_no_later_one(connection, store):
 
 
 @pytest.mark.parametrize("fault", ["deleted", "all deleted", "emptied", "truncated", "added", "nested"])
-def test_table_with_changed_files_fails_until_they_are_restored(cluster, connection, store, fault):
+def test_table_fails_until_its_files_are_restored_and_ignores_other_files(cluster, connection, store, fault):
     previous_keys = store.list_keys("tables")
     connection.execute("SET force_distribution = hash")
     connection.execute("CREATE TABLE damaged AS SELECT DISTINCT value FROM numbers")
     contents = {key: store.read_object(key) for key in store.list_keys("tables") if key not in previous_keys}
     assert len(contents) > 1
-    assert cluster.fetch_value("SELECT count(*) FROM damaged") == 300_000
+    assert cluster.fetch_value("SELECT count(value / 2) FROM damaged") == 300_000
     key = min(contents)
     directory, _, name = key.rpartition("/")
     changes, message = {
@@ -218,8 +218,8 @@ def test_table_with_changed_files_fails_until_they_are_restored(cluster, connect
         "all deleted": (dict.fromkeys(contents), f"{name} is missing"),
         "emptied": ({key: b""}, f"{name} is missing or empty"),
         "truncated": ({key: contents[key][:100]}, f"{name} has 100 bytes"),
-        "added": ({f"{directory}/copy.parquet": contents[key]}, "copy.parquet is unexpected"),
-        "nested": ({f"{directory}/copy/{name}": contents[key]}, "copy is unexpected"),
+        "added": ({f"{directory}/copy.parquet": contents[key]}, None),
+        "nested": ({f"{directory}/copy/{name}": contents[key]}, None),
     }[fault]
 
     def set_object(key, content):
@@ -228,13 +228,16 @@ def test_table_with_changed_files_fails_until_they_are_restored(cluster, connect
     for changed_key, content in changes.items():
         set_object(changed_key, content)
     for coordinator in cluster.coordinators:
+        if message is None:
+            assert coordinator.fetch_value("SELECT count(value / 2) FROM damaged") == 300_000
+            continue
         with pytest.raises(psycopg.errors.DataCorrupted, match=f'table "damaged" is corrupted: .*{message}'):
-            coordinator.fetch_value("SELECT count(*) FROM damaged")
+            coordinator.fetch_value("SELECT count(value / 2) FROM damaged")
     for changed_key in changes:
         set_object(changed_key, contents.get(changed_key))
     if fault == "nested":
         store.filesystem.delete_dir(f"{directory}/copy")
-    assert cluster.fetch_value("SELECT count(*) FROM damaged") == 300_000
+    assert cluster.fetch_value("SELECT count(value / 2) FROM damaged") == 300_000
     connection.execute("DROP TABLE damaged")
     wait_until(lambda: not store.list_keys(directory), "the files are deleted", 30)
 

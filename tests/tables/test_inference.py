@@ -221,7 +221,8 @@ def test_range_index_of_another_length_is_not_guessed(cluster, table):
 
 
 @pytest.mark.parametrize(
-    "declaration", ["", "(n double precision)", "(n bigint)", "(n integer)", "(n numeric(9,2))"]
+    "declaration",
+    ["", "(n double precision)", "(n bigint)", "(n integer)", "(n numeric(9,2))", "(n numeric)"],
 )
 def test_integers_that_pandas_stored_as_floats_are_read(cluster, table, declaration):
     write_frames(table, pd.DataFrame({"n": [3, 4]}), pd.DataFrame({"n": [5, None, -0.0]}))

@@ -117,7 +117,7 @@ def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
         assert cluster.fetch_value("SELECT sum(value) FROM numbers") == file_count * row_count
 
         def replace_during_query():
-            """Return the error, or None if the query listed its files only after the replacement."""
+            """Return whether the query had listed its files before the replacement."""
             value = next(values)
             cluster.workers[0].pause()
             with ThreadPoolExecutor(1) as executor:
@@ -125,11 +125,10 @@ def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
                 time.sleep(0.5)
                 write_part(file_count - 1, value)
                 cluster.workers[0].resume()
-                assert total.exception() or total.result() == (file_count - 1 + value) * row_count
-                return total.exception()
+                assert total.result() == (file_count - 1 + value) * row_count
+            return cluster.fetch_value("SELECT max(attempt_count) > 1 FROM system.queries")
 
-        error = wait_until(replace_during_query, "a query meets a replaced object")
-        assert (error.sqlstate, "39.parquet" in str(error)) == ("40001", True), error
+        wait_until(replace_during_query, "a query meets a replaced object")
 
 
 def test_unresponsive_s3_fails_the_query_in_time(minio, tmp_path):

@@ -87,9 +87,49 @@ def test_files_are_fixed_before_the_query_waits(cluster, data):
     days, sql = data / "days", "SELECT sum(v) FROM days"
     write_files(days, {f"day={day}/a": ONE_ROW for day in range(100, 140)})
     assert fetch_after_change(cluster, sql, lambda: write_files(days, {"day=102/b": ONE_ROW})) == 40
-    with raises_sqlstate("40001", "day=102"):
-        fetch_after_change(cluster, sql, lambda: (days / "day=102").rename(days / "day=150"))
     assert cluster.fetch_value(sql) == 41
+
+
+@pytest.mark.parametrize("change", ["move", "replace", "remove", "compact"])
+def test_query_runs_again_on_a_new_snapshot_if_a_file_changes(cluster, data, change):
+    directory = data / f"{change}_days"
+    write_files(directory, {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+
+    def change_files():
+        if change == "move":
+            (directory / "day=102").rename(directory / "day=150")
+        else:
+            (directory / "day=102/a").unlink()
+        if change in ("replace", "compact"):
+            write_files(
+                directory, {"day=102/a" if change == "replace" else "day=102/b": encode_parquet(v=[3])}
+            )
+        write_files(directory, {"day=103/b": encode_parquet(v=[100])})
+
+    sql = f"SELECT sum(v) + (SELECT count(*) FROM {directory.name} WHERE day = 103) FROM {directory.name}"
+    expected = {"move": 142, "replace": 144, "remove": 141, "compact": 144}[change]
+    assert fetch_after_change(cluster, sql, change_files) == expected
+
+
+def test_query_fails_if_a_replacement_changes_the_columns(cluster, data):
+    write_files(data, {"renamed.parquet": ONE_ROW})
+    replacement = {"renamed.parquet": encode_parquet(value=[1])}
+    with raises_sqlstate("40001", "columns"):
+        fetch_after_change(cluster, "SELECT sum(v) FROM renamed", lambda: write_files(data, replacement))
+
+
+def test_new_snapshots_are_bounded(bucket, bucket_cluster):
+    bucket.objects["tables/t/a"] = ONE_ROW
+    assert bucket_cluster.fetch_value("SELECT sum(v) FROM t") == 1
+
+    class ListedButMissingObjects(dict):
+        def get(self, _key):
+            return None
+
+    bucket.objects = ListedButMissingObjects(bucket.objects)
+    with raises_sqlstate("40001", "tables/t/a"):
+        bucket_cluster.execute("SELECT sum(v) FROM t")
+    assert bucket_cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 9
 
 
 def test_files_are_fixed_while_no_worker_is_usable(data, tmp_path):
@@ -284,8 +324,7 @@ def test_version_depends_on_the_content_and_not_on_the_inode(cluster, data):
 
     write_version(1, path)
     assert fetch_after_change(cluster, sql, lambda: write_version(1, data / ".copy")) == 1
-    with raises_sqlstate("40001", "replaced"):
-        fetch_after_change(cluster, sql, lambda: write_version(2, data / ".copy"))
+    assert fetch_after_change(cluster, sql, lambda: write_version(2, data / ".copy")) == 2
     for value in (3, 4):
         write_version(value, path)
         assert cluster.fetch_value(f"{sql} WHERE v = {value}") == value

@@ -50,7 +50,7 @@ pub use sql::{
     build_number, choose_name, convert_to_flow, create_logical_plan, derive_name, derive_type_name,
     name_item, normalize_name, parse_sql,
 };
-pub use table::{ListingObserver, ParquetTable, observe_listing};
+pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};
 use tokio::runtime::Handle;
 
 use crate::cost::CostModel;

@@ -1,8 +1,8 @@
 //! A Parquet table as DataFusion's name resolution sees it, and what a table is told about its statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
@@ -20,13 +20,14 @@ use plimsoll_table::{NameUsage, Table};
 
 use crate::expression::build_null;
 use crate::format_1_scale::restore_numeric;
-use crate::normalize_name;
 use crate::relation::{self, ColumnSet, Operator, Query, Relation};
+use crate::{convert_error, normalize_name, run_planning_task};
 
-/// A logical plan that scans this provider keeps its file list, so every attempt reads the same files.
+/// A logical plan that scans this provider keeps its snapshot, so every attempt reads the same files until
+/// [`reopen_tables`] is called.
 #[derive(Debug)]
 pub struct ParquetTable {
-    table: Arc<Table>,
+    table: Mutex<Arc<Table>>,
     schema: SchemaRef,
     /// The [marker](crate::format_1_scale) of each column that has one, by name.
     format_1_scales: BTreeMap<String, String>,
@@ -34,7 +35,7 @@ pub struct ParquetTable {
 
 impl ParquetTable {
     pub fn new(table: Arc<Table>) -> Self {
-        Self { schema: table.get_schema().clone(), table, format_1_scales: BTreeMap::new() }
+        Self { schema: table.get_schema().clone(), table: table.into(), format_1_scales: BTreeMap::new() }
     }
 
     pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {
@@ -52,8 +53,12 @@ impl ParquetTable {
         marker.and_then(|marker| restore_numeric(stored.clone(), field.data_type(), marker)).unwrap_or(stored)
     }
 
-    pub fn get_table(&self) -> &Arc<Table> {
-        &self.table
+    pub fn get_table(&self) -> Arc<Table> {
+        self.lock_table().clone()
+    }
+
+    fn lock_table(&self) -> MutexGuard<'_, Arc<Table>> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -102,6 +107,32 @@ pub async fn check_name_usage(query: &Query) -> plimsoll_protocol::Result<()> {
 pub async fn freeze_tables(query: &Query) -> plimsoll_protocol::Result<()> {
     let tables = list_table_scans(query);
     try_join_all(tables.iter().map(|scans| scans.table.freeze(&scans.specs, scans.row_limit))).await.map(drop)
+}
+
+/// Makes the next distributed plan of `plan` take a new snapshot of each table.
+pub async fn reopen_tables(
+    state: &Arc<SessionState>,
+    plan: Arc<LogicalPlan>,
+) -> plimsoll_protocol::Result<()> {
+    run_planning_task(state, move |_, runtime| {
+        let mut tables = HashMap::new();
+        let collect_table = |provider: &ParquetTable| {
+            let table = provider.get_table();
+            tables.insert(Arc::as_ptr(&table), table);
+        };
+        visit_tables(&plan, collect_table).map_err(convert_error)?;
+        let reopening = try_join_all(tables.values().map(|table| table.reopen_table()));
+        let reopened: HashMap<_, _> =
+            tables.keys().copied().zip(plimsoll_budget::wait_for_io(runtime, reopening)?).collect();
+        let replace_table = |provider: &ParquetTable| {
+            let mut table = provider.lock_table();
+            if let Some(replacement) = reopened.get(&Arc::as_ptr(&table)) {
+                *table = replacement.clone();
+            }
+        };
+        visit_tables(&plan, replace_table).map_err(convert_error)
+    })
+    .await
 }
 
 /// The arguments of [`Table::freeze`].

@@ -15,6 +15,7 @@ mod interrupt;
 mod local;
 mod locations;
 mod maintenance;
+mod managed_files;
 mod managed_table;
 mod memory;
 mod migration;

@@ -1,13 +1,11 @@
 //! A managed table's entry in the catalog, to and from what the planner reads.
 
-use std::collections::BTreeMap;
-
-use arrow::datatypes::{DataType, Schema};
-use plimsoll_planner::ParquetTable;
-use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
+use arrow::datatypes::{DataType, Schema, TimeUnit};
+use plimsoll_protocol::expr::{
+    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Column, ColumnType, DataFiles};
-use plimsoll_table::{ManagedFiles, MetadataStorage, Table};
+use plimsoll_store::{Column, ColumnType};
 
 pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
     Ok(match *data_type {
@@ -29,29 +27,29 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
     })
 }
 
+pub fn get_data_type(column_type: ColumnType) -> DataType {
+    match column_type {
+        ColumnType::Boolean => DataType::Boolean,
+        ColumnType::Smallint => DataType::Int16,
+        ColumnType::Integer => DataType::Int32,
+        ColumnType::Bigint => DataType::Int64,
+        ColumnType::Real => DataType::Float32,
+        ColumnType::DoublePrecision => DataType::Float64,
+        ColumnType::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
+        ColumnType::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
+        ColumnType::Text => DataType::Utf8View,
+        ColumnType::Bytea => DataType::BinaryView,
+        ColumnType::Date => DataType::Date32,
+        ColumnType::Time => DataType::Time64(TimeUnit::Microsecond),
+        ColumnType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+        ColumnType::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+    }
+}
+
 /// Returns the columns of a new table that has `names`, and the types of `schema`.
 pub fn build_columns(names: &[String], schema: &Schema) -> Result<Vec<Column>> {
     let columns = names.iter().zip(schema.fields()).zip(1..);
     columns
         .map(|((name, field), id)| Ok(Column::new(id, name, find_column_type(field.data_type())?)))
         .collect()
-}
-
-pub async fn open_managed_files(
-    storage: &MetadataStorage,
-    store_url: &str,
-    table_name: &str,
-    files: &DataFiles,
-) -> Result<ParquetTable> {
-    let (mut directory, mut sizes) = ("", BTreeMap::new());
-    for file in files.iter() {
-        let name;
-        (directory, name) = file.key.rsplit_once('/').unwrap_or_default();
-        sizes.insert(name.to_owned(), file.byte_count);
-    }
-    let files =
-        ManagedFiles { sizes: Some(&sizes), has_checksums: files.iter().all(|file| file.has_checksums) };
-    Table::open_with_files(storage, &format!("{store_url}/{directory}"), table_name, files)
-        .await
-        .map(ParquetTable::new)
 }

@@ -2,6 +2,7 @@
 //! coordinator can answer it alone.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
@@ -10,7 +11,7 @@ use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_wid
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
     format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
-    run_planning_task,
+    reopen_tables, run_planning_task,
 };
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -229,7 +230,12 @@ impl Execution<'_> {
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
-        let replan = |shape: ClusterShape, _snapshot_index: u32| async move {
+        let opened_snapshot_index = &AtomicU32::new(0);
+        let replan = |shape: ClusterShape, snapshot_index: u32| async move {
+            if snapshot_index != opened_snapshot_index.load(Ordering::Relaxed) {
+                reopen_tables(state, plan.clone()).await?;
+                opened_snapshot_index.store(snapshot_index, Ordering::Relaxed);
+            }
             let planned_shape =
                 ClusterShape { worker_count: shape.worker_count.max(min_worker_count), ..shape };
             let (mut planned, budget) =

@@ -34,7 +34,6 @@ use plimsoll_table::Table;
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
-use crate::managed_table::open_managed_files;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
@@ -237,11 +236,13 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
         match &relation.definition {
-            Definition::Managed { variable_scales, .. } => {
+            Definition::Managed { columns, variable_scales, .. } => {
                 let files = self.get_namespace().await?.catalog.get_files(relation.id);
-                let table =
-                    open_managed_files(&service.storage, service.store.get_url(), name, &files).await?;
-                Ok(Arc::new(table.with_variable_scales(variable_scales)))
+                Ok(Arc::new(
+                    service
+                        .open_managed_files(Some(relation.id), name, columns, variable_scales, files)
+                        .await?,
+                ))
             }
             Definition::External { location, columns, has_column_list } => {
                 self.open_external_table(location, columns, *has_column_list).await

@@ -17,7 +17,6 @@ use plimsoll_planner::{ParquetTable, convert_error};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, Outcome};
-use plimsoll_table::{ManagedFiles, Table};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
@@ -152,9 +151,8 @@ impl Session {
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
         write_parquet(&mut table.upload, rows, reservation).await?;
-        let (url, files) = (table.finish().await?, ManagedFiles { sizes: None, has_checksums: true });
-        let table = Table::open_with_files(&service.storage, &url, "temporary copy", files).await?;
-        Ok(ParquetTable::new(table))
+        let files = Arc::new(vec![Arc::new(table.finish().await?)]);
+        service.open_managed_files(None, "temporary copy", &[], &Default::default(), files).await
     }
 }
 

@@ -23,6 +23,7 @@ use crate::identity::Credentials;
 use crate::local::LocalExecutor;
 use crate::locations::Locations;
 use crate::maintenance::WrittenActivity;
+use crate::managed_files::FileGroupCache;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
 use crate::{Identity, RelationInfo, wait_for_storage};
@@ -88,6 +89,7 @@ pub struct Service {
     pub(crate) cluster: Cluster,
     pub(crate) store: Store,
     pub(crate) storage: MetadataStorage,
+    pub(crate) file_groups: FileGroupCache,
     pub(crate) locations: Arc<Locations>,
     pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
@@ -140,6 +142,7 @@ impl Service {
             cluster,
             store,
             storage,
+            file_groups: FileGroupCache::default(),
         });
         // A wrong --data fails the start, not the first query.
         if let Some(url) = &service.locations.data {

@@ -177,7 +177,7 @@ impl TableColumn {
     fn locate_range<'a>(&self, index: &'a RangeIndex) -> Result<Placement<'a>> {
         let Self { name, data_type, .. } = self;
         match index {
-            RangeIndex { matches_row_count: true, .. } if data_type.is_numeric() => {
+            RangeIndex { matches_row_count: true, .. } if plimsoll_expr::is_number(data_type) => {
                 Ok(Placement::Range(index))
             }
             // Every frame has a default index, which is no data.

@@ -20,6 +20,7 @@ const CONCURRENT_FOOTER_READS: usize = 128;
 #[derive(Clone, Debug)]
 pub struct File {
     pub url: Arc<str>,
+    /// It is empty in a managed table, whose files never change.
     pub version: Arc<str>,
     pub bytes: u64,
     pub(crate) partition: Partition,
@@ -69,6 +70,22 @@ impl File {
 
     fn get_fetcher(&self, storage: &MetadataStorage) -> Arc<Fetcher> {
         storage.caches.footers.get_fetcher(self.get_directory_url())
+    }
+
+    /// Returns the file with the version by which the storage knows it.
+    pub(crate) async fn resolve_version(&self, storage: &MetadataStorage) -> Result<Self> {
+        if self.origin == Origin::External {
+            return Ok(self.clone());
+        }
+        match storage.describe_file(&self.url).await? {
+            Some(FileEntry { bytes, version, .. }) if bytes == self.bytes => {
+                Ok(Self { version, ..self.clone() })
+            }
+            Some(FileEntry { bytes, .. }) => {
+                bail!(SourceChanged, "the file has {bytes} bytes instead of {}", self.bytes)
+            }
+            None => bail!(SourceChanged, "the file is missing"),
+        }
     }
 
     pub(crate) async fn read_checksums(&self, storage: &MetadataStorage) -> Result<Option<BlockChecksums>> {

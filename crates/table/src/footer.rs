@@ -117,6 +117,10 @@ impl FooterCache {
         self.footers.get(&file.get_id())
     }
 
+    pub fn remove_footer(&self, file: &File) {
+        self.footers.remove(&file.get_id());
+    }
+
     /// Concurrent calls for one file version share a read, also if the storage fails it.
     pub async fn load_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
         let key = file.get_id();
@@ -131,7 +135,12 @@ impl FooterCache {
                 }
             })
         };
-        self.footers.get_or_insert_async(&key, reading).await
+        let footer = self.footers.get_or_insert_async(&key, reading).await?;
+        // A file of an earlier release gains its checksums later.
+        if file.origin != Origin::External && footer.checksums.is_none() {
+            self.footers.remove(&key);
+        }
+        Ok(footer)
     }
 
     async fn read_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
@@ -142,7 +151,8 @@ impl FooterCache {
             permit = table_reads.acquire() => permit,
         };
         let file_bytes = file.bytes;
-        let (checksums, is_managed) = (file.read_checksums(storage).await?, file.origin != Origin::External);
+        let (resolved, checksums) = tokio::join!(file.resolve_version(storage), file.read_checksums(storage));
+        let (file, checksums, is_managed) = (&resolved?, checksums?, file.origin != Origin::External);
         let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
         let tail = read_verified_range(storage, file, checksums.as_ref(), tail_range).await?;
         let version = add_checksum(&file.url, &file.version, &tail);

@@ -33,7 +33,7 @@ pub use combination::{CombinedScans, ScanFiles};
 pub use directory::DataDirectory;
 pub use estimate::ScanEstimate;
 pub use file::{File, FileId};
-pub use managed::ManagedFiles;
+pub use managed::ManagedTable;
 pub use snapshot::{FileGroup, SnapshotDifference, TableSnapshot};
 pub use source::{SnapshotRequest, TableSource};
 pub use statistics::ColumnStatistics;

@@ -1,16 +1,19 @@
-//! A table whose files Plimsoll wrote, and which the catalog records.
+//! A table whose columns and files the catalog records, so that its snapshot needs no listing.
+//!
+//! The catalog has each file's size, but not the version that the storage gives it, which a restore changes. That
+//! version is cached with the footer. If it turns out to be stale, the table is reopened, which examines its files.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
-use futures::TryStreamExt;
-use plimsoll_protocol::{Result, bail};
-use plimsoll_storage::block_checksums::get_checksum_path;
-use plimsoll_storage::{Entries, FileEntry, normalize_url};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_storage::{FileEntry, normalize_url};
 
 use crate::column::{FieldId, TableColumn, TableDefinition};
-use crate::directory::{describe_damaged_files, infer_file_columns, is_data_file, remove_hidden_entries};
+use crate::directory::{describe_damaged_files, infer_file_columns};
 use crate::file::{Origin, load_footers};
 use crate::partition::Partition;
 use crate::snapshot::{FileGroup, TableSnapshot};
@@ -18,98 +21,106 @@ use crate::source::{SnapshotRequest, TableSource};
 use crate::{MetadataStorage, Table};
 
 const SAMPLED_FILE_LIMIT: usize = 256;
-
-/// What the catalog records of a managed table's files. Earlier releases recorded less.
-#[derive(Clone, Copy)]
-pub struct ManagedFiles<'a> {
-    /// The bytes of each file, by name.
-    pub sizes: Option<&'a BTreeMap<String, u64>>,
-    pub has_checksums: bool,
-}
+const CONCURRENT_LISTINGS: usize = 64;
 
 #[derive(Clone)]
+pub struct ManagedTable {
+    pub name: String,
+    /// It identifies the table, and is not accessed.
+    pub url: String,
+    /// If there are none, they are inferred from the files.
+    pub columns: Vec<TableColumn>,
+    /// Each is from [`FileGroup::from_managed_files`].
+    pub groups: Vec<Arc<FileGroup>>,
+    /// Tells whether a later commit has removed one of the files, which may then have been deleted.
+    pub has_removed_file: Arc<dyn Fn() -> BoxFuture<'static, Result<bool>> + Send + Sync>,
+}
+
 struct ManagedSource {
     storage: MetadataStorage,
+    table: ManagedTable,
     snapshot: TableSnapshot,
-    estimated_row_count: f64,
+    estimated_row_count: OnceLock<f64>,
+}
+
+impl FileGroup {
+    /// `files` are the name and the size of each file in the directory `url`.
+    pub fn from_managed_files<'a>(
+        storage: &MetadataStorage,
+        url: &str,
+        files: impl Iterator<Item = (&'a str, u64)>,
+        has_checksums: bool,
+    ) -> Result<Arc<Self>> {
+        let files =
+            files.map(|(name, bytes)| FileEntry { name: name.into(), bytes, version: Arc::default() });
+        let origin = Origin::Managed { has_checksums };
+        Ok(Self::create_shared(storage, &normalize_url(url)?, Partition::default(), origin, files.collect()))
+    }
 }
 
 impl Table {
-    /// Opens a managed table. It fails unless the directory has exactly `files`.
-    pub async fn open_with_files(
-        storage: &MetadataStorage,
-        url: &str,
-        table_name: &str,
-        files: ManagedFiles<'_>,
-    ) -> Result<Arc<Self>> {
-        let url = normalize_url(url)?;
-        let mut entries = storage.list_directory(&url).await?.unwrap_or_default();
-        let differences = list_differences(&mut entries, files);
-        if let Some(first) = differences.first() {
-            bail!(
-                DataCorrupted,
-                "table \"{table_name}\" is corrupted: {first} in {url} (entries that differ from the catalog: {}); restore the directory from a backup",
-                differences.len()
-            );
+    pub async fn open_managed(storage: &MetadataStorage, table: ManagedTable) -> Result<Arc<Self>> {
+        let mut source = ManagedSource::new(storage, table);
+        if source.table.columns.is_empty() {
+            let columns = source.infer_columns().await?;
+            source = ManagedSource::new(storage, ManagedTable { columns, ..source.table });
         }
-        if entries.files.is_empty() {
-            bail!(UndefinedTable, "there is no Parquet file at {url}");
-        }
-        let origin = Origin::Managed { has_checksums: files.has_checksums };
-        let group = FileGroup::create_shared(storage, &url, Partition::default(), origin, entries.files);
-        let definition =
-            TableDefinition { url, columns: Vec::new(), time_zone: "UTC".into(), may_lack_columns: false };
-        let mut snapshot = TableSnapshot::new(definition.into(), [group]);
-        let (sampled_files, weights) = snapshot.sample_files(SAMPLED_FILE_LIMIT);
-        let sample: Vec<_> = load_footers(storage, sampled_files.into_iter()).try_collect().await?;
-        let convert_column = |column: TableColumn| {
-            TableColumn::new(FieldId::ExactName(column.name.clone()), &column.name, column.data_type)
-        };
-        Arc::make_mut(&mut snapshot.definition).columns =
-            infer_file_columns(&sample).into_iter().map(convert_column).collect();
-        let row_counts =
-            sample.iter().zip(weights).map(|((_, footer), weight)| footer.get_row_count() as f64 * weight);
-        Ok(Self::from_source(
-            Arc::new(ManagedSource {
-                storage: storage.clone(),
-                snapshot,
-                estimated_row_count: row_counts.sum(),
-            }),
-            None,
-        ))
+        Ok(Self::from_source(Arc::new(source), None))
     }
 }
 
-/// Reduces `entries` to the data files, and describes each entry that differs from `expected`.
-fn list_differences(entries: &mut Entries, expected: ManagedFiles) -> Vec<String> {
-    let has_file =
-        |files: &[FileEntry], name: &str| files.binary_search_by(|file| (*file.name).cmp(name)).is_ok();
-    let checksum_files = Vec::from_iter(entries.files.extract_if(.., |file| !is_data_file(file)));
-    remove_hidden_entries(entries);
-    let mut differences = Vec::new();
-    if let Some(file_sizes) = expected.sizes {
-        let added_files =
-            entries.files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
-        let added = added_files.chain(entries.directories.iter().map(String::as_str));
-        differences.extend(describe_damaged_files(&entries.files, file_sizes));
-        differences.extend(added.map(|name| format!("{name} is unexpected")));
+impl ManagedSource {
+    fn new(storage: &MetadataStorage, table: ManagedTable) -> Self {
+        let (url, columns) = (table.url.clone(), table.columns.clone());
+        let definition = TableDefinition { url, columns, time_zone: "UTC".into(), may_lack_columns: false };
+        let snapshot = TableSnapshot::new(definition.into(), table.groups.iter().cloned());
+        Self { storage: storage.clone(), table, snapshot, estimated_row_count: OnceLock::new() }
     }
-    // The checksums are the only record of the files of a table from the first release.
-    for file in checksum_files.iter().filter(|_| expected.sizes.is_none()) {
-        if let Some(name) = file.name.strip_prefix('_').and_then(|name| name.strip_suffix(".crc"))
-            && !has_file(&entries.files, name)
-        {
-            differences.push(format!("file {name} is missing or empty"));
+
+    async fn infer_columns(&self) -> Result<Vec<TableColumn>> {
+        self.check_files().await?;
+        let (files, _) = self.snapshot.sample_files(SAMPLED_FILE_LIMIT);
+        let sample: Vec<_> = load_footers(&self.storage, files.into_iter()).try_collect().await?;
+        if sample.is_empty() {
+            bail!(
+                DataCorrupted,
+                "table \"{}\" has neither columns nor files; restore it from a backup",
+                self.table.name
+            );
         }
+        let convert_column = |TableColumn { name, data_type, .. }| {
+            TableColumn::new(FieldId::ExactName(name.clone()), &name, data_type)
+        };
+        Ok(infer_file_columns(&sample).into_iter().map(convert_column).collect())
     }
-    for name in
-        entries.files.iter().filter(|_| expected.has_checksums).map(|file| get_checksum_path(&file.name))
-    {
-        if !has_file(&checksum_files, &name) {
-            differences.push(format!("file {name} is missing"));
+
+    /// Fails if a file is missing or has another size.
+    async fn check_files(&self) -> Result<()> {
+        let describe_damage = |group: Arc<FileGroup>| async move {
+            let mut entries = self.storage.list_directory(&group.url).await?.unwrap_or_default();
+            entries.files.retain(|file| file.bytes > 0);
+            let sizes =
+                BTreeMap::from_iter(group.files.iter().map(|file| (file.name.to_string(), file.bytes)));
+            let damage = describe_damaged_files(&entries.files, &sizes).next();
+            Result::<_>::Ok(damage.map(|damage| format!("{damage} in {}", group.url)))
+        };
+        let mut outcomes =
+            stream::iter(self.table.groups.clone()).map(describe_damage).buffered(CONCURRENT_LISTINGS);
+        while let Some(outcome) = outcomes.try_next().await? {
+            let (Some(damage), name) = (outcome, &self.table.name) else { continue };
+            if (self.table.has_removed_file)().await? {
+                bail!(
+                    SourceChanged,
+                    "table \"{name}\" was changed or dropped during the query, and {damage}"
+                );
+            }
+            bail!(
+                DataCorrupted,
+                "table \"{name}\" is corrupted: {damage}; restore the directory from a backup"
+            );
         }
+        Ok(())
     }
-    differences
 }
 
 #[async_trait]
@@ -123,14 +134,27 @@ impl TableSource for ManagedSource {
     }
 
     fn get_estimated_row_count(&self) -> f64 {
-        self.estimated_row_count
+        self.estimated_row_count.get().copied().unwrap_or_default()
     }
 
     async fn take_snapshot(&self, _request: &SnapshotRequest<'_>) -> Result<TableSnapshot> {
+        let (files, weights) = self.snapshot.sample_files(SAMPLED_FILE_LIMIT);
+        let (mut footers, mut row_count) =
+            (load_footers(&self.storage, files.into_iter()).zip(stream::iter(weights)), 0.0);
+        while let Some((outcome, weight)) = footers.next().await {
+            match outcome {
+                // The scan fails too, and reopens the table.
+                Err(error) if error.kind == ErrorKind::SourceChanged => {}
+                outcome => row_count += outcome?.1.get_row_count() as f64 * weight,
+            }
+        }
+        self.estimated_row_count.get_or_init(|| row_count);
         Ok(self.snapshot.clone())
     }
 
     async fn reopen_source(&self) -> Result<Arc<dyn TableSource>> {
-        Ok(Arc::new(self.clone()))
+        self.snapshot.iterate_files().for_each(|file| self.storage.caches.footers.remove_footer(&file));
+        self.check_files().await?;
+        Ok(Arc::new(Self::new(&self.storage, self.table.clone())))
     }
 }

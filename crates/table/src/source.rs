@@ -19,7 +19,7 @@ pub trait TableSource: Send + Sync {
 
     fn get_definition(&self) -> &Arc<TableDefinition>;
 
-    /// Returns the approximate rows of all partitions.
+    /// Returns the approximate rows of all partitions, once a snapshot has been taken.
     fn get_estimated_row_count(&self) -> f64;
 
     /// Fails if any file has a column that the definition lacks, and that a natural join or an outer name of `usage`

@@ -218,7 +218,8 @@ impl Binder<'_> {
         let Some(table) = provider.downcast_ref::<ParquetTable>() else {
             return self.inline_scan(plan, scan.table_name.table());
         };
-        let fields = table.get_table().get_schema().fields();
+        let opened_table = table.get_table();
+        let fields = opened_table.get_schema().fields();
         let indexes = scan.projection.clone().unwrap_or_else(|| (0..fields.len()).collect());
         let columns = Vec::from_iter(
             indexes.iter().map(|&index| (self.types.add_column(fields[index].data_type().clone()), index)),
@@ -228,7 +229,7 @@ impl Binder<'_> {
             .map(|&(column, index)| table.restore_value(Expr::Column(column), &fields[index]))
             .collect();
         let scan = Scan {
-            table: table.get_table().clone(),
+            table: opened_table.clone(),
             table_name: scan.table_name.table().into(),
             columns,
             predicates: vec![],

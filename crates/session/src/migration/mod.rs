@@ -10,14 +10,16 @@ use plimsoll_protocol::Result;
 use plimsoll_store::{Column, DataFiles, OutputNaming, RelationConverter, Store};
 
 use crate::Service;
-use crate::managed_table::{build_columns, open_managed_files};
+use crate::managed_table::build_columns;
 
 const CHECKSUM_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 impl RelationConverter for Service {
     async fn infer_columns(&self, table_name: &str, files: &DataFiles) -> Result<Vec<Column>> {
-        let schema =
-            open_managed_files(&self.storage, self.store.get_url(), table_name, files).await?.schema();
+        let schema = self
+            .open_managed_files(None, table_name, &[], &Default::default(), files.clone())
+            .await?
+            .schema();
         build_columns(&Vec::from_iter(schema.fields().iter().map(|field| field.name().clone())), &schema)
     }
 

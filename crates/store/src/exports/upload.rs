@@ -19,9 +19,9 @@ use plimsoll_storage::{
 };
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::Store;
 use crate::exports::conditional_upload::ConditionalUploadConnector;
 use crate::results::part_file::get_attempt_prefix;
+use crate::{DataFile, Store};
 
 pub(crate) const STAGING_NAME_PREFIX: &str = ".plimsoll-";
 const CHUNK_BYTES: usize = 8 << 20;
@@ -291,14 +291,14 @@ pub struct TemporaryTable<'a> {
 }
 
 impl TemporaryTable<'_> {
-    /// Returns the URL of the directory.
-    pub async fn finish(self) -> Result<String> {
+    pub async fn finish(self) -> Result<DataFile> {
         let Self { mut upload, store, prefix } = self;
         upload.flush().await?;
         let content = encode_checksums(&upload.checksums.take().unwrap_or_default());
+        let (key, byte_count) = (format!("{prefix}/{TEMPORARY_FILE_NAME}"), upload.byte_count);
         upload.finish(Ok(())).await?;
-        store.put_new(&get_checksum_path(&format!("{prefix}/{TEMPORARY_FILE_NAME}")), content.into()).await?;
-        Ok(format!("{}/{prefix}", store.url))
+        store.put_new(&get_checksum_path(&key), content.into()).await?;
+        Ok(DataFile { key, byte_count, has_checksums: true })
     }
 }
 

@@ -77,9 +77,22 @@ pub async fn remove_aliases(directory: &Directory, entries: &mut Entries) -> Res
 /// A dangling or cyclic link is its own target here, and fails when it is listed.
 async fn resolve_targets(directory: &Directory, names: Vec<String>) -> Result<LinkTargets> {
     let parent = Path::new(directory.get_canonical_url().trim_start_matches(FILE_SCHEME)).to_owned();
+    // Most links point into the same few directories, each of which is resolved once.
+    let mut canonical_parents = HashMap::new();
+    let mut resolve_target = move |link: &Path| {
+        let target = link.parent()?.join(link.read_link().ok()?);
+        let (Some(parent), Some(name)) = (target.parent(), target.file_name()) else {
+            return link.canonicalize().ok();
+        };
+        let parent = canonical_parents
+            .entry(parent.as_os_str().to_owned())
+            .or_insert_with(|| parent.canonicalize().ok());
+        let target = parent.as_ref()?.join(name);
+        if target.symlink_metadata().ok()?.is_symlink() { target.canonicalize().ok() } else { Some(target) }
+    };
     let resolve_link = move |name: String| {
         let link = parent.join(&name);
-        (name, format!("{FILE_SCHEME}{}", link.canonicalize().unwrap_or(link).display()))
+        (name, format!("{FILE_SCHEME}{}", resolve_target(&link).unwrap_or(link).display()))
     };
     let access = run_file_access(&directory.url, move || names.into_iter().map(resolve_link).collect());
     limit_file_request(&directory.url, access).await?

@@ -26,10 +26,10 @@ use arrow::datatypes::Field;
 use async_trait::async_trait;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_storage::normalize_url;
 
 pub use self::data_directory::DataDirectory;
 pub(crate) use self::inference::infer_file_columns;
-pub(crate) use self::names::{is_data_file, remove_hidden_entries};
 use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
 pub(crate) use self::stream_log::describe_damaged_files;
@@ -137,7 +137,8 @@ impl DirectorySource {
             _ => {}
         }
         let keys = partition_keys::infer_partition_columns(storage, &root, &sample).await?;
-        let definition = inference::build_definition(&root.url, &sample, is_partial, keys, declaration)?;
+        let definition =
+            inference::build_definition(&normalize_url(url)?, &sample, is_partial, keys, declaration)?;
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
         unseen_names.retain(|name| !sample.iter().any(|file| has_column(file, name)));
         let sampled_row_count: f64 = sample.iter().map(|(_, footer)| footer.get_row_count() as f64).sum();

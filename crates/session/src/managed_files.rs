@@ -1,0 +1,121 @@
+//! Opens managed tables. The snapshots of one table share the groups of the files that no commit has changed.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use plimsoll_planner::ParquetTable;
+use plimsoll_protocol::Result;
+use plimsoll_store::{Column, DataFile, DataFiles, RelationId};
+use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
+
+use crate::Service;
+use crate::managed_table::get_data_type;
+
+/// The files with which each table was last opened.
+#[derive(Default)]
+pub struct FileGroupCache(Mutex<HashMap<RelationId, Arc<GroupedFiles>>>);
+
+#[derive(Default)]
+struct GroupedFiles {
+    files: DataFiles,
+    /// Consecutive runs of `files`.
+    groups: Vec<Arc<FileGroup>>,
+}
+
+/// Returns the directory and the name.
+fn split_key(file: &DataFile) -> (&str, &str) {
+    file.key.rsplit_once('/').unwrap_or_default()
+}
+
+impl Service {
+    /// `relation_id` is `None` if the files are not in the catalog. Without `columns`, the files decide.
+    pub(crate) async fn open_managed_files(
+        &self,
+        relation_id: Option<RelationId>,
+        name: &str,
+        columns: &[Column],
+        variable_scales: &BTreeMap<String, String>,
+        files: DataFiles,
+    ) -> Result<ParquetTable> {
+        let groups = match relation_id {
+            Some(relation_id) => self.load_groups(relation_id, &files)?,
+            None => self.build_groups(&files, &GroupedFiles::default())?,
+        };
+        let store = self.store.clone();
+        let has_removed_file = move || {
+            let (store, files) = (store.clone(), files.clone());
+            let search = async move {
+                let Some(relation_id) = relation_id else { return Ok(false) };
+                let committed_files = store.read_catalog().await?.get_files(relation_id);
+                let committed_keys = HashSet::<_>::from_iter(committed_files.iter().map(|file| &file.key));
+                Ok(files.iter().any(|file| !committed_keys.contains(&file.key)))
+            };
+            search.boxed()
+        };
+        let convert_column = |column: &Column| {
+            TableColumn::new(
+                FieldId::ExactName(column.stored_name.clone()),
+                &column.name,
+                get_data_type(column.sql_type),
+            )
+        };
+        let table = ManagedTable {
+            name: name.into(),
+            url: format!("{}#{:?}", self.store.get_url(), relation_id.unwrap_or_else(RelationId::generate)),
+            columns: columns.iter().map(convert_column).collect(),
+            groups,
+            has_removed_file: Arc::new(has_removed_file),
+        };
+        let rename_scale = |(stored_name, scale): (&String, &String)| {
+            let column = columns.iter().find(|column| column.stored_name == *stored_name);
+            let name = column.map(|column| &column.name).or(columns.is_empty().then_some(stored_name))?;
+            Some((name.clone(), scale.clone()))
+        };
+        let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?);
+        Ok(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()))
+    }
+
+    fn load_groups(&self, relation_id: RelationId, files: &DataFiles) -> Result<Vec<Arc<FileGroup>>> {
+        let previous = self.file_groups.0.lock().get(&relation_id).cloned().unwrap_or_default();
+        if Arc::ptr_eq(&previous.files, files) {
+            return Ok(previous.groups.clone());
+        }
+        let (groups, mut tables) = (self.build_groups(files, &previous)?, self.file_groups.0.lock());
+        // Only this cache still holds the files of a table that was dropped.
+        tables.retain(|_, grouped| Arc::strong_count(&grouped.files) > 1);
+        tables.insert(relation_id, Arc::new(GroupedFiles { files: files.clone(), groups: groups.clone() }));
+        Ok(groups)
+    }
+
+    fn build_groups(
+        &self,
+        mut files: &[Arc<DataFile>],
+        previous: &GroupedFiles,
+    ) -> Result<Vec<Arc<FileGroup>>> {
+        let (mut previous_runs, mut previous_files) = (HashMap::new(), &previous.files[..]);
+        for group in &previous.groups {
+            let run = previous_files.split_off(..group.files.len()).expect("the groups cover the files");
+            previous_runs.insert(Arc::as_ptr(&run[0]), (run, group));
+        }
+        let mut groups = Vec::new();
+        while let Some(first) = files.first() {
+            let group = match previous_runs.get(&Arc::as_ptr(first)) {
+                Some(&(run, group)) if files.starts_with(run) => group.clone(),
+                _ => {
+                    let (directory, _) = split_key(first);
+                    let run = files.iter().take_while(|file| {
+                        (split_key(file).0, file.has_checksums) == (directory, first.has_checksums)
+                    });
+                    let sizes = run.map(|file| (split_key(file).1, file.byte_count));
+                    let url = format!("{}/{directory}", self.store.get_url());
+                    FileGroup::from_managed_files(&self.storage, &url, sizes, first.has_checksums)?
+                }
+            };
+            files = &files[group.files.len()..];
+            groups.push(group);
+        }
+        Ok(groups)
+    }
+}
