@@ -1,6 +1,6 @@
 //! The types in which files store columns, and the conversions between them and a table's types.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::neq;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
@@ -197,6 +197,7 @@ pub fn is_convertible(format: &ColumnFormat, table_type: &DataType) -> bool {
     let scales = get_static_scale(&stored_type).zip(get_static_scale(table_type));
     widen_types(&stored_type, table_type).as_ref() == Some(table_type)
         || may_round(&stored_type, table_type)
+        || stored_type.is_floating() && *table_type == build_numeric_type()
         || scales.is_some_and(|(stored, table)| stored <= table)
         || (&stored_type, table_type) == (&DataType::Utf8View, &DataType::BinaryView)
         // INT96 does not say whether it is an instant or a local time.
@@ -232,6 +233,12 @@ pub fn convert_array(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> 
     }
     if is_numeric_type(array.data_type()) {
         return convert_array(convert_from_numerics(&array, &DataType::Utf8View)?, data_type);
+    }
+    if is_numeric_type(data_type) && array.data_type().is_floating() {
+        // This is the shortest text that identifies each float.
+        let texts = convert_array(array, &DataType::Utf8View)?;
+        let texts = texts.as_string_view().iter().map(|text| text.map(|text| text.trim_end_matches(".0")));
+        return convert_to_numerics(&StringViewArray::from_iter(texts), data_type);
     }
     if is_numeric_type(data_type) {
         return convert_to_numerics(&array, data_type);

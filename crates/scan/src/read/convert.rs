@@ -29,6 +29,7 @@ pub fn get_formatted_bytes(format: &ColumnFormat, data_type: &DataType) -> Optio
     match (&format.stored_type, data_type) {
         _ if is_uuid(format) => Some(64),
         (DataType::Decimal256(..), DataType::Utf8View | DataType::Struct(_)) => Some(192),
+        (stored_type, DataType::Struct(_)) if stored_type.is_floating() => Some(256),
         (_, DataType::Struct(_)) => Some(64),
         (stored_type, DataType::Utf8View) if stored_type.is_temporal() => Some(96),
         _ => None,
