@@ -35,6 +35,8 @@ IDENTITY_QUERIES = [
     "SELECT x::text, n FROM amounts JOIN days ON x = n",
     "SELECT a.id, b.id FROM amounts a JOIN amounts b ON a.x BETWEEN b.x / 3 AND b.x",
     "SELECT id, (SELECT max(a.x::text || n) FROM days) FROM amounts a",
+    """SELECT n, (WITH first AS (SELECT x FROM amounts WHERE id > n ORDER BY x LIMIT 1)
+        SELECT a.x::text = b.x::text FROM first a, first b) FROM days""",
     "SELECT n FROM days WHERE EXISTS (SELECT 1 FROM many_zeros WHERE atan2(y, n - 20) < -3)",
 ]
 

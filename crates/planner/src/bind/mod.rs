@@ -288,7 +288,7 @@ impl Binder<'_> {
 
     /// Returns a relation with the same rows as `relation`, and its column for each of `relation`'s.
     fn duplicate_relation(&mut self, relation: &mut Relation) -> Result<(Relation, ColumnMap)> {
-        if !self.share_relation(relation) && !window::break_ties(relation, &self.shared) {
+        if !self.share_relation(relation) && !window::break_ties(relation, &self.shared, &mut self.types) {
             bail!(
                 Unsupported,
                 "a correlated subquery with a volatile function, or with both a ranking and a row-based function \

@@ -120,7 +120,7 @@ impl Binder<'_> {
     pub(super) fn bind_repeated_plan(&mut self, repeated: &Subquery) -> Result<Bound> {
         let mut bound = self.bind_plan(&repeated.subquery)?;
         let is_repeatable = bound.relation.collect_outer_columns().is_empty()
-            || break_ties(&mut bound.relation, &self.shared);
+            || break_ties(&mut bound.relation, &self.shared, &mut self.types);
         is_repeatable.then_some(bound).ok_or_else(build_unshared_error)
     }
 
@@ -142,7 +142,7 @@ impl Binder<'_> {
                 && !self.named_subqueries.contains_key(&identity)
             {
                 let mut bound = self.bind_plan(&cte.subquery)?;
-                if !break_ties(&mut bound.relation, &self.shared) {
+                if !break_ties(&mut bound.relation, &self.shared, &mut self.types) {
                     self.guard = guard.to_vec();
                     self.share_for_each_row(&mut bound.relation, outer)?;
                 }

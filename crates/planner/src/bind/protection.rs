@@ -175,7 +175,7 @@ impl Binder<'_> {
         while let Operator::ReadShared { index, .. } = reader.operator
             && self.partial_shared_indexes.contains(&index)
             && let (earlier, [body, ..]) = self.shared.split_at_mut(index)
-            && break_ties(body, earlier)
+            && break_ties(body, earlier, &mut self.types)
         {
             self.copied_operator_count =
                 add_copied_operators(self.copied_operator_count, &self.shared[index])?;

@@ -117,7 +117,7 @@ fn depends_on_input_order(name: &str, frame: &Frame) -> bool {
 }
 
 /// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
-pub fn break_ties(relation: &mut Relation, shared: &[Relation]) -> bool {
+pub fn break_ties(relation: &mut Relation, shared: &[Relation], types: &mut ColumnTypes) -> bool {
     let needs_peers = |function: &WindowFunction| match function {
         WindowFunction::NthValue { frame, .. } | WindowFunction::LastValue { frame, .. } => {
             !counts_rows(frame)
@@ -132,13 +132,17 @@ pub fn break_ties(relation: &mut Relation, shared: &[Relation]) -> bool {
         _ => None,
     };
     if let Some(order) = order {
-        let columns = (&relation.inputs[0].collect_columns()
-            - &collect_derived_columns(&relation.inputs[0], shared))
-            .into_iter();
-        order.extend(columns.map(|column| SortKey { column, is_descending: false, nulls_first: false }));
+        let input = &mut relation.inputs[0];
+        let columns = Vec::from_iter(&input.collect_columns() - &collect_derived_columns(input, shared));
+        order.extend(columns.iter().map(|&column| SortKey {
+            column,
+            is_descending: false,
+            nulls_first: false,
+        }));
+        order.extend(types.compute_tie_breakers(input, &columns));
     }
     relation.operator.has_deterministic_exprs()
-        && relation.inputs.iter_mut().all(|input| break_ties(input, shared))
+        && relation.inputs.iter_mut().all(|input| break_ties(input, shared, types))
 }
 
 impl Binder<'_> {
