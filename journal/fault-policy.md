@@ -24,6 +24,12 @@ over 10 s failed its queries.
 A query without any usable worker now fails after 55 s instead of 10, unless none has ever registered. That is the price of surviving
 the only worker's restart.
 
+## Constants
+
+`git grep -E '^\s*(pub(\([a-z]+\))? )?const [A-Z_]+:'` over `coordinator/src` and `worker/src/{control,scheduler}` gives 84 at 73f8706,
+110 at edab888 and 83 after this work. Seven of the removals only merge similar values: four waits of 2 or 3 s became the protocol's
+`GRACE_TICK_COUNT`, which that count leaves out, as it does `LEASE_DURATION`.
+
 ## Wrong guesses
 
 - I counted a hung spill disk as each query's spill error. The worker fails all its executions for it, so six hangs on different

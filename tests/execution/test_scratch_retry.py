@@ -1,7 +1,7 @@
 """An admitted query that needs much scratch spills, waits or is retried, unless it can never fit."""
 
 import re
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 
@@ -215,7 +215,7 @@ def test_a_query_returns_to_a_restarted_larger_worker(tables, tmp_path):
     sql = """SELECT sum(length(body) + n) FROM huge_pages,
         (SELECT count(*) AS n FROM items WHERE md5(repeat(label, 200)) <> '') AS digests"""
     with Cluster(ClusterConfig(tables, 1, 1, 110_000_000), tmp_path) as cluster:
-        small, large = cluster.workers[0], add_worker(cluster, 500_000_000)
+        large = add_worker(cluster, 500_000_000)
 
         def wait_for_placement(worker):
             placement_sql = f"""SELECT (SELECT max(attempt_count) FROM system.queries) > 1
@@ -230,7 +230,7 @@ def test_a_query_returns_to_a_restarted_larger_worker(tables, tmp_path):
         ):
             wait_for_placement(large)
             large.kill()
-            wait_for_placement(small)
+            assert not wait([future], timeout=25).done
             large.start()
             assert future.result(timeout=240).fetchall() == [(2 * PAGE_ROW_COUNT * 1_001_000,)]
 

@@ -2,19 +2,15 @@
 //! same name, or a collector has ended the query.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use plimsoll_protocol::ErrorKind;
-use plimsoll_protocol::control::{ConnectionId, WorkerMessage};
+use plimsoll_protocol::control::{ConnectionId, GRACE_TICK_COUNT, TICK_INTERVAL, WorkerMessage};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, StageEvent};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::result::ResultPart;
 use tokio::time::timeout;
 
 use crate::cluster::Shared;
-
-/// The publication and the verification deal with a store that takes longer.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Passes a worker's `message` to the scheduler. One that reports stored parts becomes a storage error of that worker
 /// if the last of them does not exist.
@@ -32,7 +28,8 @@ pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, mes
                 shared.update_state(|state, _| state.scheduler.find_result_attempt(execution_id, stage))?;
             shared.store.find_missing_part_error(target, attempt_id, &part).await
         };
-        let failure = timeout(CHECK_TIMEOUT, check).await.ok().flatten().map(|error| {
+        // The publication and the verification deal with a store that takes longer.
+        let failure = timeout(GRACE_TICK_COUNT * TICK_INTERVAL, check).await.ok().flatten().map(|error| {
             WorkerMessage::Event(execution_id, StageEvent::Failed { error, stage: Some(stage) })
         });
         deliver(&shared, failure.unwrap_or(message));

@@ -35,6 +35,8 @@ use crate::result::ResultSpec;
 use crate::speed::Speeds;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// The ticks for which heartbeats and metrics may be late or atypical without a fault. No decision rests on fewer.
+pub const GRACE_TICK_COUNT: u32 = 4;
 pub const LEASE_TICK_COUNT: u32 = 20;
 pub const LEASE_DURATION: Duration = TICK_INTERVAL.saturating_mul(LEASE_TICK_COUNT);
 

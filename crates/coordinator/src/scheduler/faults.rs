@@ -15,7 +15,8 @@ const MIN_EXCLUSION: Duration = Duration::from_secs(8);
 /// If it recurs within `RECURRENCE_WINDOW` of the exclusion's end, the next lasts this many times as long.
 const EXCLUSION_FACTOR: u32 = 4;
 const RECURRENCE_WINDOW: Duration = Duration::from_secs(120);
-const MAX_EXCLUSION: Duration = Duration::from_secs(960);
+/// The longest exclusion, and how long a lost worker stays listed.
+pub const FAULT_RETENTION: Duration = Duration::from_secs(600);
 
 /// What has failed on a worker.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,13 +102,13 @@ impl FaultLog {
             .filter(|(other, fault)| is_recurrence(get_pair(**other)) && fault.is_recent(now))
             .map(|(_, fault)| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
             .fold(min_duration, Duration::max)
-            .min(MAX_EXCLUSION);
+            .min(FAULT_RETENTION);
         self.faults.insert(key, Fault { reported_at: now, duration, is_active: true, reports });
     }
 
     /// Excludes the process that replaces one of a crash loop, until it has run twice as long as its predecessor.
     pub fn record_crash_loop(&mut self, worker_id: WorkerId, previous_uptime: Duration, now: Duration) {
-        let duration = (MIN_EXCLUSION + 2 * previous_uptime).min(MAX_EXCLUSION);
+        let duration = (MIN_EXCLUSION + 2 * previous_uptime).min(FAULT_RETENTION);
         let fault = Fault { reported_at: now, duration, is_active: true, reports: None };
         self.faults.insert((worker_id, Component::Process), fault);
     }

@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{LEASE_DURATION, LEASE_TICK_COUNT, TICK_INTERVAL};
+use plimsoll_protocol::control::{GRACE_TICK_COUNT, LEASE_DURATION, LEASE_TICK_COUNT, TICK_INTERVAL};
 
 /// A worker is *silent*, and gets no new executions, once a heartbeat has been unanswered for this long.
-pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MIN_SILENCE_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(GRACE_TICK_COUNT);
 /// A delay shows a fault of its worker from this multiple of the cluster's recent delays.
 const DELAY_FACTOR: u32 = 3;
 

@@ -16,12 +16,10 @@ use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
 use serde::Serialize;
 
 use super::buckets::NodeProcess;
+use super::faults::FAULT_RETENTION;
 use super::heartbeat::Heartbeats;
 use super::placement::{Capacity, Requirements};
 use super::speed::SpeedMonitor;
-
-/// How long a lost worker stays listed.
-const LOST_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -284,7 +282,7 @@ impl Membership {
         self.members.values_mut().for_each(Member::advance_tick);
         self.lost.retain(|_, lost| {
             lost.unhealthy_duration += TICK_INTERVAL;
-            now < lost.lost_at + LOST_RETENTION
+            now < lost.lost_at + FAULT_RETENTION
         });
     }
 

@@ -9,16 +9,13 @@ use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
 use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
 
-use super::retry::MAX_DETECTION_DURATION;
+use super::retry::{FAULT_TIMEOUT, MAX_DETECTION_DURATION};
 
 /// Smaller differences are noise, or are evened out by the splits that workers pull.
 const SLOW_RATIO: f64 = 0.6;
 const OUTLIER_RATIO: f64 = 0.3;
-/// A worker is slow if `SLOW_SAMPLE_COUNT` of its last `SAMPLE_COUNT` samples were. A pause affects only one.
-const SLOW_SAMPLE_COUNT: usize = 3;
+/// A worker is slow if most of this many last samples were. A pause affects only one.
 const SAMPLE_COUNT: usize = 5;
-/// How long a worker's last rate counts for the median.
-const RATE_RETENTION: Duration = Duration::from_secs(60);
 /// The least median of a resource that only one of several workers has used. Beside it, a spill disk is an outlier if
 /// an access of 256 KiB takes over 0.1 s.
 const NOMINAL_RATES: Rates = [0.0, (16 << 20) as f64, 0.0];
@@ -89,11 +86,11 @@ impl SpeedMonitor {
         slow_samples.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         if sample.0 < SLOW_RATIO {
             self.slowness_start_time.get_or_insert(now);
-        } else if self.samples.len() - slow_samples.len() >= SLOW_SAMPLE_COUNT {
+        } else if self.samples.len() - slow_samples.len() > SAMPLE_COUNT / 2 {
             self.slowness_start_time = None;
         }
         let convert_ratio = |ratio: f64| ((ratio * f64::from(FULL_WEIGHT)) as Weight).max(1);
-        match slow_samples.get(SLOW_SAMPLE_COUNT - 1) {
+        match slow_samples.get(SAMPLE_COUNT / 2) {
             Some(&(ratio, resource_index)) if ratio < OUTLIER_RATIO => {
                 self.samples.clear();
                 self.weight = 1;
@@ -111,7 +108,7 @@ impl SpeedMonitor {
     }
 }
 
-/// Of two middle values it returns the higher, so that two workers are enough.
+/// A worker's last rate counts for [`FAULT_TIMEOUT`]. Of two middle values it returns the higher, so that two workers are enough.
 pub fn compute_median_rates<'a>(
     monitors: impl Iterator<Item = &'a SpeedMonitor> + Clone,
     now: Duration,
@@ -119,7 +116,7 @@ pub fn compute_median_rates<'a>(
     std::array::from_fn(|index| {
         let samples = monitors.clone().filter_map(|monitor| monitor.rates[index]);
         let mut rates =
-            Vec::from_iter(samples.filter(|(_, time)| now < *time + RATE_RETENTION).map(|(rate, _)| rate));
+            Vec::from_iter(samples.filter(|(_, time)| now < *time + FAULT_TIMEOUT).map(|(rate, _)| rate));
         rates.sort_unstable_by(f64::total_cmp);
         let is_incomparable = rates.len() == 1 && monitors.clone().nth(1).is_some();
         let min_median = if is_incomparable { NOMINAL_RATES[index] } else { 0.0 };

@@ -3,11 +3,11 @@
 //! Those workers become *occupied*, and new executions of all coordinators leave them out. Meanwhile the execution
 //! ranks last, so that it delays neither those nor the ones that already share its workers.
 
-use plimsoll_protocol::control::ConnectionId;
+use plimsoll_protocol::control::{ConnectionId, GRACE_TICK_COUNT};
 use plimsoll_protocol::execution::ExecutionMetrics;
 
-const WINDOW_TICK_COUNT: u32 = 4;
-/// A partition is busy if it uses this much CPU time in a window, and idle with `1 / IDLE_DIVISOR` of the busiest's.
+/// A partition is busy if it uses this much CPU time in a window of [`GRACE_TICK_COUNT`] ticks, and
+/// idle with `1 / IDLE_DIVISOR` of the busiest's.
 const BUSY_CPU_MICROSECONDS: u64 = 400_000;
 const IDLE_DIVISOR: u64 = 8;
 /// If more than this fraction of the workers are busy, rounded, the execution only has an uneven end.
@@ -31,7 +31,7 @@ impl StragglerMonitor {
         self.tick_count += 1;
         self.cpu_microseconds.resize(metrics.len(), 0);
         let totals = metrics.iter().map(|metrics| metrics.cpu_microseconds).zip(&mut self.cpu_microseconds);
-        (self.tick_count.is_multiple_of(WINDOW_TICK_COUNT))
+        (self.tick_count.is_multiple_of(GRACE_TICK_COUNT))
             .then(|| totals.map(|(total, previous)| total - std::mem::replace(previous, total)).collect())
     }
 

@@ -6,14 +6,11 @@
 //! - A starved execution or small request preempts *underestimated* executions: those that have overrun the priority
 //!   with which they were admitted. A preempted query is admitted again with a lower one.
 
-use plimsoll_protocol::control::Precedence;
+use plimsoll_protocol::control::{GRACE_TICK_COUNT, Precedence};
 use plimsoll_protocol::execution::{ExecutionId, FULL_SPILL_INDEX_SHARE, Priority, QueryClass};
 
 use super::slots::{Slot, Slots, include_scratch};
 use crate::scheduler::MAX_SHORT_CPU_TIME;
-
-/// The consecutive ticks for which a slot must be starved before it preempts.
-const STARVATION_TICK_COUNT: u32 = 4;
 
 impl Slot {
     /// Anticipates the demotion of a short query, which needs more CPU time than it may get among many like it.
@@ -63,7 +60,7 @@ impl Slots {
     /// Returns the underestimated executions that hold what a starved slot needs: the capacity for small requests, or
     /// a thread with its scratch.
     pub(super) fn list_starving_others(&self) -> Vec<ExecutionId> {
-        let starved = self.list_slots().filter(|slot| slot.starved_tick_count >= STARVATION_TICK_COUNT);
+        let starved = self.list_slots().filter(|slot| slot.starved_tick_count >= GRACE_TICK_COUNT);
         let mut candidates =
             Vec::from_iter(self.iterate_preemptible().filter(|slot| slot.is_underestimated()));
         candidates.sort_by_key(|slot| slot.metrics.cpu_microseconds);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use plimsoll_protocol::bucket_map::NodeId;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
+    ConnectionId, CoordinatorMessage, ExecutionStart, GRACE_TICK_COUNT, LEASE_TICK_COUNT, WorkerMessage,
+    WorkerStatus,
 };
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
@@ -16,9 +17,6 @@ use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 
 use super::slots::Slots;
-
-/// After this many silent ticks, a coordinator's executions no longer keep others from starting.
-const SILENT_TICK_COUNT: u32 = 6;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -195,7 +193,7 @@ impl ControlState {
 
     fn update_slots(&mut self) {
         self.set_status(self.status.clone());
-        let is_silent = |connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT;
+        let is_silent = |connection| self.leases[&connection].silent_tick_count > GRACE_TICK_COUNT;
         self.effects.extend(self.slots.decide_grants(is_silent));
     }
 }
