@@ -95,6 +95,7 @@ def test_query_fails_at_its_fourth_crash_beside_a_later_query(data, tmp_path):
                 _, later = start_query(
                     cluster, stack, "SELECT count(md5(repeat(value::text, 100))) FROM numbers", "bob"
                 )
+                wait([later], timeout=1.5)
             worker.kill()
             worker.start()
         assert "failed 4 times" in str(future.exception(60))

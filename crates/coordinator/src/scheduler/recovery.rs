@@ -378,8 +378,12 @@ impl Scheduler {
 
     /// Applies the retry policy to each query.
     fn interrupt_queries(&mut self, query_ids: Vec<QueryId>, mut interruption: Interruption) {
+        // A refusal ends no attempt, so a restart keeps its deadline.
+        let is_refusal = matches!(interruption.symptom, Symptom::Refusal(_));
         if interruption.separates_members() {
-            tracing::warn!(member_count = query_ids.len(), error = %interruption.error, "retrying the members of a shared pass alone");
+            if !is_refusal {
+                tracing::warn!(member_count = query_ids.len(), error = %interruption.error, "retrying the members of a shared pass alone");
+            }
             // The text could describe another user's query.
             interruption.error.message = "the query could not finish in a shared pass".into();
         }
@@ -404,12 +408,14 @@ impl Scheduler {
                 }
             };
             self.workload.set_phase(query_id, Phase::Unplaced);
-            // A refusal ends no attempt, so a restart keeps its deadline.
-            if matches!(symptom, Symptom::Refusal(_)) {
+            if is_refusal && !interruption.separates_members() {
                 continue;
             }
             let query = self.workload.get_query_mut(query_id);
-            (query.restart, query.statistics.retry_reason) = (restart, Some(error.message.clone()));
+            query.statistics.retry_reason = Some(error.message.clone());
+            if !is_refusal {
+                query.restart = restart;
+            }
             if is_demoted {
                 query.reset_origin(self.clock.convert_time(now));
             }
