@@ -121,6 +121,8 @@ QUERIES = [
     "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
     "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
     "SELECT x::text FROM stored_values",
+    "SELECT id FROM contracts JOIN (SELECT id::numeric(9,2) FROM contracts) AS c USING (id)",
+    "SELECT fee FROM contracts JOIN (SELECT fee / 1 AS fee FROM contracts) AS c USING (fee)",
     "SELECT id FROM contracts ORDER BY id LIMIT 10 / 4.0 OFFSET 1.5",
 ]
 VARIANCE_ARGUMENTS = ["revenue", "-revenue::numeric(38,20)", "token", "token * 1e19", "fee / 7 + 1000000000"]

@@ -270,14 +270,18 @@ fn take_column(side: &mut Scope, name: &str, spellings: &Spellings) -> Result<Na
 fn merge_values([left, right]: [Expr; 2], join_type: JoinType) -> datafusion::common::Result<Expr> {
     let either = build_logical_call("coalesce", vec![left.clone(), right.clone()]);
     let common_type = either.get_type(&DFSchema::empty())?;
+    let get_type =
+        |value: &Expr| value.get_type(&DFSchema::empty()).ok().and_then(|own| get_engine_type(&own).ok());
     let has_common_type = |value: &Expr| {
-        let data_type = value.get_type(&DFSchema::empty()).ok().and_then(|own| get_engine_type(&own).ok());
-        data_type.is_some_and(|data_type| get_type_name(&data_type) == get_type_name(&common_type))
+        get_type(value).is_some_and(|data_type| get_type_name(&data_type) == get_type_name(&common_type))
     };
+    // Equal values can differ in scale. PostgreSQL prefers a side that needs neither a cast nor another precision.
+    let is_unconverted =
+        |value: &Expr| get_type(value).as_ref() == Some(&common_type) && !common_type.is_decimal();
     let value = match join_type {
         JoinType::Full => return Ok(either),
         JoinType::Right => right,
-        JoinType::Inner if !has_common_type(&left) => right,
+        JoinType::Inner if is_unconverted(&right) && !is_unconverted(&left) => right,
         _ => left,
     };
     Ok(if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) })
