@@ -33,3 +33,5 @@ The second fix checks the mount of each linked directory. The tester of the late
 A fourth was an open lead: a coordinator started on a store that 7eb0671 had left under the bare mount point. That release writes no `probe`, so its store passed for a restored backup.
 A backup now replaces a recorded mount only if it has `catalog_head` or `checkpoint`, which 7eb0671 never writes. To restore a backup of 7eb0671 there, an operator deletes the record, as the
 error says. The test is the case `a store of 7eb0671` of `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start`.
+
+**Fixed** by `plimsoll init`: see [store-creation.md](../store-creation.md). `tests/store/test_store_creation.py` replaces the script.

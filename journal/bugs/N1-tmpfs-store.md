@@ -4,4 +4,4 @@
 - **Symptom.** With the store in `/dev/shm` and each worker in a cgroup of its cap, one large `CREATE TABLE AS` gets every worker killed in turn. No resident set exceeds the cap.
 - **Cause.** The kernel charges a tmpfs page to the process that wrote it, for as long as the file exists, and cannot evict it.
 - **Not fixed.** A worker cannot move that charge. Refusing such a store, as spill directories are refused, would stop the clusters of 73f8706 that use one outside cgroups.
-- **Test.** `tests/known_bugs/N1_tmpfs_store_kills_worker_in_cgroup.py`, which is expected to fail.
+- **Fixed** by a refusal ([store-creation.md](../store-creation.md)), which `tests/store/test_store_creation.py` tests.

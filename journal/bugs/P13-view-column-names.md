@@ -19,3 +19,5 @@ Reading 502 generated views with the binaries of 73f8706, and again after an upg
 **No fix is possible for the rest.** 73f8706 has served the other views under the new names, and the catalog does not record which release their users have seen. `CREATE OR REPLACE VIEW` with aliases repairs such a view.
 
 **Tests.** `test_view_that_needs_the_names_of_7eb0671_has_them` in `tests/store/test_store_upgrade.py`, and `tests/known_bugs/P13_upgrade_renames_view_columns.py`, which is expected to fail.
+
+**Fixed** by the migration: see [catalog-format-2.md](../catalog-format-2.md). `test_view_of_7eb0671_keeps_the_names_that_it_last_had` replaces the script.

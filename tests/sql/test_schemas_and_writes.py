@@ -3,6 +3,8 @@
 import psycopg
 import pytest
 
+from harness.session import raises_sqlstate
+
 SCHEMAS = """
 CREATE SCHEMA sales
 CREATE SCHEMA sales
@@ -84,6 +86,90 @@ TABLE outer_view
 TABLE staged
 DROP TABLE revenue CASCADE
 """
+INSERTS = """
+CREATE TABLE claims (id int, amount numeric(6,2), note text NULL, day date, exact numeric)
+CREATE TABLE claims (id int)
+CREATE TABLE IF NOT EXISTS claims (id int)
+CREATE TABLE invalid (id int, id text)
+CREATE TABLE invalid (id nothing)
+CREATE TABLE invalid (id int, note)
+SELECT count(*), max(note), sum(exact) FROM claims
+INSERT INTO claims VALUES (1, 1.005, 'a', '2026-01-02', 1.50), ('2', '3', 4, timestamp '2026-03-04 05:06', 2)
+INSERT INTO claims VALUES (2.5), (3.5::float8), (DEFAULT), ((SELECT max(id) + 10 FROM claims))
+INSERT INTO claims (note, id) VALUES (true, 5), (1.10, 6), ('007', 7), (date '2026-01-01', 8), (NULL, 9)
+INSERT INTO claims AS c (id, day, exact) (SELECT '20', '2026-05-06', 1 / 3.0)
+INSERT INTO claims (id) WITH n AS (VALUES (30), (31)) SELECT * FROM n ORDER BY 1 DESC LIMIT 1
+INSERT INTO claims (SELECT id + 100, amount * 2, note FROM claims)
+INSERT INTO claims (id, day) SELECT n, '2026-07-08' FROM generate_series(40, 45) n ORDER BY n LIMIT 1
+INSERT INTO claims DEFAULT VALUES
+INSERT INTO claims SELECT * FROM claims WHERE false
+INSERT INTO claims VALUES (1), (2147483648)
+INSERT INTO claims VALUES (1, 9999.995)
+INSERT INTO claims VALUES ('one')
+INSERT INTO claims VALUES ('1'::text)
+INSERT INTO claims VALUES (true)
+INSERT INTO claims (day) VALUES (1)
+INSERT INTO claims SELECT note FROM claims
+INSERT INTO claims SELECT 1 / (n - 5000) FROM generate_series(1, 5000) n
+INSERT INTO claims VALUES (1, 2, 3, NULL, 5, 6)
+INSERT INTO claims (id, note) VALUES (1)
+INSERT INTO claims (id) SELECT 1, 2
+INSERT INTO claims (id, id) VALUES (1, 2)
+INSERT INTO claims (missing) VALUES (1)
+INSERT INTO missing VALUES (1)
+INSERT INTO missing.claims VALUES (1)
+INSERT INTO claims
+SELECT * FROM claims ORDER BY 1, 2, 3
+SELECT id FROM claims WHERE exact = 1.5 OR note = '007' ORDER BY 1
+SELECT data_type, numeric_precision FROM information_schema.columns WHERE table_name = 'claims'
+    ORDER BY ordinal_position
+SELECT is_insertable_into FROM information_schema.tables WHERE table_name = 'claims'
+BEGIN
+INSERT INTO claims VALUES (-1)
+SAVEPOINT before
+TRUNCATE claims
+INSERT INTO claims VALUES (-2)
+SELECT id FROM claims
+ROLLBACK TO before
+COMMIT
+SELECT count(*), min(id) FROM claims
+BEGIN READ ONLY
+INSERT INTO claims VALUES (1)
+ROLLBACK
+CREATE TABLE others (a bool, b int2, c bigint,
+    d real, e float(53), f bytea, g time, h timestamp, i timestamptz)
+INSERT INTO others VALUES ('t', 1, 2, 0.1, 0.1, 'x', timestamp '2026-01-01 03:04', date '2026-01-01', NULL)
+INSERT INTO others (c, e, i) SELECT 1, 2, '2026-01-01 03:04+02'
+SELECT a, b, c, d, e, f, g, h, i AT TIME ZONE 'UTC' FROM others ORDER BY 1
+TRUNCATE claims, missing
+TRUNCATE TABLE ONLY claims, others RESTART IDENTITY CASCADE
+SELECT (SELECT count(*) FROM claims), (SELECT count(*) FROM others)
+DROP TABLE claims, others
+"""
+COLUMNS = """
+CREATE TABLE sites AS SELECT 1 AS id, 'Bern' AS city, 'secret' AS code
+ALTER TABLE sites DROP COLUMN code, ADD COLUMN code varchar, ADD "Code" int
+INSERT INTO sites VALUES (2, 'Chur'::varchar, 'new'::varchar(5), 7)
+SELECT * FROM sites ORDER BY 1
+SELECT id FROM sites WHERE code IS NULL
+ALTER TABLE sites RENAME city TO swapped
+ALTER TABLE sites RENAME COLUMN code TO city
+ALTER TABLE sites RENAME swapped TO code
+INSERT INTO sites (id, code, city) VALUES (3, 'Sion', 'third')
+SELECT id, city, code FROM sites WHERE code > 'C' ORDER BY 1
+ALTER TABLE sites ADD id int
+ALTER TABLE sites ADD IF NOT EXISTS id text, DROP IF EXISTS missing
+ALTER TABLE sites ADD extra int, DROP missing
+ALTER TABLE sites RENAME city TO code
+ALTER TABLE sites RENAME missing TO other
+CREATE VIEW cities AS SELECT city FROM sites
+ALTER TABLE sites DROP city
+ALTER TABLE sites ADD amount numeric
+ALTER TABLE cities ADD extra int
+TRUNCATE cities
+SELECT * FROM sites ORDER BY 1
+DROP TABLE sites CASCADE
+"""
 
 
 def run_statement(connection, sql):
@@ -98,7 +184,9 @@ def run_statement(connection, sql):
     return cursor.statusmessage, rows
 
 
-@pytest.mark.parametrize("script", [SCHEMAS, RENAMES], ids=["schemas", "renames"])
+@pytest.mark.parametrize(
+    "script", [SCHEMAS, RENAMES, INSERTS, COLUMNS], ids=["schemas", "renames", "inserts", "columns"]
+)
 def test_script_has_the_outcomes_of_postgres(empty_cluster, postgres, script):
     statements = script.strip().replace("\n    ", " ").splitlines()
     with empty_cluster.connect() as connection:
@@ -106,3 +194,34 @@ def test_script_has_the_outcomes_of_postgres(empty_cluster, postgres, script):
     assert not (differences := [str(outcome) for outcome in outcomes if outcome[1] != outcome[2]]), "\n".join(
         differences
     )
+
+
+@pytest.mark.parametrize("source", ["VALUES ($1, $2, $3)", "SELECT $1, $2, $3"])
+def test_parameters_get_the_types_of_their_columns(connection, source):
+    connection.execute("CREATE OR REPLACE TABLE typed (id bigint, day date, amount numeric(6,2))")
+    connection.pgconn.prepare(b"s", f"INSERT INTO typed {source}".encode())
+    description = connection.pgconn.describe_prepared(b"s")
+    assert [description.param_type(index) for index in range(3)] == [20, 1082, 1700]
+    assert connection.pgconn.exec_prepared(b"s", [b"1", None, b"2.345"]).command_status == b"INSERT 0 1"
+    assert run_statement(connection, "TABLE typed")[1] == [[b"1", None, b"2.35"]]
+
+
+@pytest.mark.parametrize(
+    ("sql", "name"),
+    [
+        ("CREATE TABLE t (id int NOT NULL)", "NOT NULL"),
+        ("CREATE TABLE t (id int DEFAULT 1)", "DEFAULT"),
+        ("CREATE TABLE t (id int, PRIMARY KEY (id))", "PRIMARY KEY"),
+        ("CREATE TABLE t (id serial)", "serial"),
+        ("CREATE TABLE t (name varchar(3))", "VARCHAR"),
+        ("CREATE TABLE t (at timestamp(0))", "TIMESTAMP"),
+        ("CREATE SCHEMA s AUTHORIZATION ada", "AUTHORIZATION"),
+        ("INSERT INTO t VALUES (1) RETURNING id", "RETURNING"),
+        ("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", "ON CONFLICT"),
+        ("ALTER TABLE t ALTER COLUMN id TYPE text", "ALTER COLUMN"),
+        ("ALTER TABLE t ADD UNIQUE (id)", "UNIQUE"),
+    ],
+)
+def test_what_is_not_enforced_is_refused_by_name(connection, sql, name):
+    with raises_sqlstate("0A000", name):
+        connection.execute(sql)

@@ -46,9 +46,9 @@ pub use scalar::{
     resolve_calls, type_null_columns,
 };
 pub use sql::{
-    CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, MAX_SQL_BYTES, RelationTargets,
-    build_number, choose_name, convert_to_flow, create_logical_plan, derive_name, derive_type_name,
-    name_item, normalize_name, parse_sql,
+    CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
+    RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
+    derive_type_name, name_item, normalize_name, parse_sql,
 };
 pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};
 use tokio::runtime::Handle;

@@ -1,12 +1,14 @@
 //! `ALTER TABLE` and `ALTER VIEW`.
 
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Catalog, Change, Definition, Relation, RelationKey};
+use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey};
 
 use crate::Identity;
-use crate::command::{AlterRelation, Alteration};
+use crate::command::{AlterRelation, Alteration, ColumnChange, ColumnDeclaration};
 use crate::definition::{get_dependencies, get_owned_relation, is_view};
+use crate::managed_table::find_column_type;
 use crate::query::Execution;
+use crate::table_writes::{find_column_index, get_writable_columns};
 
 impl Execution<'_> {
     pub async fn alter_relation(&self, command: &AlterRelation) -> Result<()> {
@@ -14,12 +16,56 @@ impl Execution<'_> {
         let Some(key) = namespace.find_changeable_relation(&command.name, command.if_exists).await? else {
             return Ok(());
         };
-        let Alteration::Rename(new_name) = &command.alteration;
-        let new_key = RelationKey { name: new_name.clone(), ..key };
+        match &command.alteration {
+            Alteration::Rename(new_name) => self.rename_relation(key, new_name, command.is_view).await,
+            Alteration::ChangeColumns(changes) => self.change_columns(key, changes).await,
+        }
+    }
+
+    async fn change_columns(&self, key: RelationKey, changes: &[ColumnChange]) -> Result<()> {
+        let mut typed_changes = Vec::new();
+        for change in changes {
+            let mut new_column = None;
+            if let ColumnChange::Add { column, .. } = change {
+                let schema = self.describe_declarations(std::slice::from_ref(column)).await?;
+                // Files can still have a dropped or renamed column of this name.
+                let stored_name = format!("{}_{:016x}", column.name, rand::random::<u64>());
+                new_column = Some(Column {
+                    stored_name,
+                    ..Column::new(0, &column.name, find_column_type(schema.field(0).data_type())?)
+                });
+            }
+            typed_changes.push((change.clone(), new_column));
+        }
+        self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
+            let original = get_owned_relation(catalog, identity, &key)?;
+            let (previous_columns, mut relation) =
+                (get_writable_columns(&key.name, original)?, original.clone());
+            if let Definition::Managed { columns, last_column_id, .. } = &mut relation.definition {
+                for (change, new_column) in &typed_changes {
+                    *last_column_id += u32::from(new_column.is_some());
+                    let new_column =
+                        new_column.clone().map(|column| Column { id: *last_column_id, ..column });
+                    apply_column_change(&key.name, columns, change, new_column)?;
+                }
+                if columns.is_empty() {
+                    bail!(Unsupported, "table \"{}\" must keep at least one column", key.name);
+                }
+                if !columns.starts_with(previous_columns) {
+                    check_no_dependent_view(catalog, &key)?;
+                }
+            }
+            Ok(vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }])
+        })
+        .await
+    }
+
+    async fn rename_relation(&self, key: RelationKey, new_name: &str, is_view_required: bool) -> Result<()> {
+        let namespace = self.resolver.get_namespace().await?;
+        let new_key = RelationKey { name: new_name.into(), ..key };
         if let Some(source) = namespace.find_read_only_source(&new_key).await? {
             bail!(DuplicateTable, "relation \"{new_name}\" already exists in {source}");
         }
-        let is_view_required = command.is_view;
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             let relation = get_owned_relation(catalog, identity, &key)?;
             if is_view_required && !is_view(&relation.definition) {
@@ -53,4 +99,47 @@ fn plan_rename(catalog: &Catalog, key: &RelationKey, new_key: &RelationKey) -> R
         }
     }
     Ok(changes)
+}
+
+/// `new_column` is the one that `change` adds.
+fn apply_column_change(
+    table_name: &str,
+    columns: &mut Vec<Column>,
+    change: &ColumnChange,
+    new_column: Option<Column>,
+) -> Result<()> {
+    let has_column = |name: &str| columns.iter().any(|column| column.name == name);
+    match change {
+        ColumnChange::Add { column, if_not_exists: true } if has_column(&column.name) => {}
+        ColumnChange::Drop { name, if_exists: true } if !has_column(name) => {}
+        ColumnChange::Add { column: ColumnDeclaration { name, .. }, .. }
+        | ColumnChange::Rename { new_name: name, .. }
+            if has_column(name) =>
+        {
+            bail!(DuplicateColumn, "table \"{table_name}\" already has a column \"{name}\"")
+        }
+        ColumnChange::Add { .. } => columns.extend(new_column),
+        ColumnChange::Drop { name, .. } => _ = columns.remove(find_column_index(table_name, columns, name)?),
+        ColumnChange::Rename { name, new_name } => {
+            let index = find_column_index(table_name, columns, name)?;
+            columns[index].name = new_name.clone();
+        }
+    }
+    Ok(())
+}
+
+/// A view's text is resolved for each query, so the name of a missing column could silently mean another table's.
+fn check_no_dependent_view(catalog: &Catalog, key: &RelationKey) -> Result<()> {
+    match catalog
+        .list_relations()
+        .find(|(_, view)| get_dependencies(&view.definition).any(|used| used == key))
+    {
+        Some((view_key, _)) => bail!(
+            DependentObjects,
+            "cannot drop or rename a column of \"{}\" while view \"{}\" reads that table; drop the view first",
+            key.name,
+            view_key.name
+        ),
+        None => Ok(()),
+    }
 }

@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_budget::{PlanningBudget, check_budget};
 use plimsoll_pgformat::{Parameter, Type};
-use plimsoll_planner::{convert_error, convert_to_flow, normalize_name};
+use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Dependency, Role};
@@ -50,6 +50,8 @@ pub struct BoundQuery {
     required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
     pub dependencies: Option<Vec<Dependency>>,
+    /// Set if it is the query of an `INSERT`.
+    pub insertion_target: Option<InsertionTarget>,
 }
 
 impl Statement {
@@ -172,6 +174,7 @@ impl BindingContext {
             described_relations,
             required_relations,
             dependencies: None,
+            insertion_target: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
     }

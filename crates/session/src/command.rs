@@ -46,6 +46,12 @@ pub enum Command {
         columns: Vec<(String, String)>,
         has_column_list: bool,
     },
+    CreateEmptyTable {
+        target: NewRelation,
+        columns: Vec<ColumnDeclaration>,
+    },
+    Insert(Insertion),
+    Truncate(Vec<RelationName>),
     Alter(AlterRelation),
     Drop(DropRelations),
     CreateSchema {
@@ -106,6 +112,27 @@ pub struct AlterRelation {
 #[derive(Clone, Debug)]
 pub enum Alteration {
     Rename(String),
+    ChangeColumns(Vec<ColumnChange>),
+}
+
+#[derive(Clone, Debug)]
+pub enum ColumnChange {
+    Add { column: ColumnDeclaration, if_not_exists: bool },
+    Drop { name: String, if_exists: bool },
+    Rename { name: String, new_name: String },
+}
+
+#[derive(Clone, Debug)]
+pub struct ColumnDeclaration {
+    pub name: String,
+    pub sql_type: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Insertion {
+    pub table: RelationName,
+    pub column_names: Vec<String>,
+    pub query: Query,
 }
 
 #[derive(Clone, Debug)]
@@ -158,6 +185,7 @@ impl Command {
             | Self::Explain { query, .. }
             | Self::CopyToClient { query, .. }
             | Self::CopyToFile { query, .. }
+            | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
             Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
             _ => None,

@@ -3,20 +3,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use parking_lot::Mutex;
-use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, DataFiles, Definition, Dependency, Relation, RelationId, RelationKey, Role, SpanKind,
+    Catalog, Change, Definition, Dependency, Relation, RelationId, RelationKey, Role, SpanKind,
 };
 
 use crate::binding::BindingMode;
-use crate::command::{Command, DropRelations, NewRelation, Query};
+use crate::command::{ColumnDeclaration, Command, DropRelations, NewRelation, Query};
 use crate::export::check_parquet_types;
 use crate::managed_table::build_columns;
 use crate::namespace::RelationName;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
+use crate::table_writes::WrittenFiles;
 use crate::{Identity, pg_catalog};
 
 pub fn is_view(definition: &Definition) -> bool {
@@ -129,6 +130,13 @@ impl Execution<'_> {
             Command::CopyToFile { query, location, format } => {
                 self.copy_to_file(query, location, format.as_ref()).await
             }
+            Command::CreateEmptyTable { target, columns } => {
+                self.create_empty_table(target, columns).await.map(|()| "CREATE TABLE".into())
+            }
+            Command::Insert(insertion) => {
+                self.insert_rows(insertion).await.map(|row_count| format!("INSERT 0 {row_count}"))
+            }
+            Command::Truncate(names) => self.truncate_tables(names).await.map(|()| "TRUNCATE TABLE".into()),
             Command::Alter(command) => {
                 let tag = if command.is_view { "ALTER VIEW" } else { "ALTER TABLE" };
                 self.alter_relation(command).await.map(|()| tag.into())
@@ -194,26 +202,44 @@ impl Execution<'_> {
         if !self.check_new_name(target, false).await? {
             return Ok("CREATE TABLE AS".into());
         }
-        let service = &self.session.service;
         let plan = self.prepare_for_parquet(self.plan_logically(query).await?).await?;
         let schema = self.describe_plan(&plan).await?;
         check_parquet_types(&schema)?;
-        let spec = ResultSpec {
-            target: ResultTarget::Table,
-            column_names: get_column_names(&schema, &target.column_names)?,
-            quota_bytes: service.config.table_quota.as_u64(),
-        };
-        let definition =
-            Definition::from_columns(build_columns(&spec.column_names, &schema)?, Default::default());
-        let begin = Change::BeginWrite { query_id: self.handle.get_id().to_string() };
-        service.store.update_catalog(|_| Ok(vec![begin.clone()])).await?;
-        let manifest = self.run_plan(&plan, spec).await?.manifest;
-        self.handle.begin_span(SpanKind::Verification);
-        let files = service.store.verify_table(&manifest).await?;
-        Ok(match self.add_relation(target, definition, Some(files)).await? {
-            true => format!("SELECT {}", manifest.get_row_count()),
-            false => "CREATE TABLE AS".into(),
-        })
+        let columns = build_columns(&get_column_names(&schema, &target.column_names)?, &schema)?;
+        let written = self.write_files(&plan, &columns).await?;
+        let row_count = written.row_count;
+        Ok(
+            match self
+                .add_relation(target, Definition::from_columns(columns, Default::default()), Some(written))
+                .await?
+            {
+                true => format!("SELECT {row_count}"),
+                false => "CREATE TABLE AS".into(),
+            },
+        )
+    }
+
+    async fn create_empty_table(
+        &self,
+        target: &NewRelation,
+        declarations: &[ColumnDeclaration],
+    ) -> Result<()> {
+        if self.check_new_name(target, false).await? {
+            let schema = self.describe_declarations(declarations).await?;
+            let columns = build_columns(&get_column_names(&schema, &[])?, &schema)?;
+            self.add_relation(target, Definition::from_columns(columns, Default::default()), None).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless a table can store the declared types.
+    pub async fn describe_declarations(&self, declarations: &[ColumnDeclaration]) -> Result<Schema> {
+        let mut fields = Vec::new();
+        for ColumnDeclaration { name, sql_type } in declarations {
+            fields.push(self.resolver.build_field(name, sql_type).await?);
+        }
+        let schema = Schema::new(fields);
+        check_parquet_types(&schema).map(|()| schema)
     }
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
@@ -227,14 +253,14 @@ impl Execution<'_> {
         }
     }
 
-    /// `files` are those that this statement has written. Returns false if `IF NOT EXISTS` has discarded the relation.
+    /// Returns false if `IF NOT EXISTS` has discarded the relation.
     async fn add_relation(
         &self,
         target: &NewRelation,
         definition: Definition,
-        files: Option<DataFiles>,
+        written: Option<WrittenFiles>,
     ) -> Result<bool> {
-        let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
+        let target = target.clone();
         let namespace = self.resolver.get_namespace().await?;
         let (key, id) = (namespace.locate_new_relation(&target.name)?, RelationId::generate());
         let data_tables =
@@ -242,16 +268,10 @@ impl Execution<'_> {
         let data_tables = BTreeSet::from_iter(data_tables.cloned());
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
-        let is_row_count_final = self.session.transaction.is_some() && files.is_some();
+        let is_row_count_final = self.session.transaction.is_some() && written.is_some();
         let latest_outcome = outcome.clone();
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             let name = &key.name;
-            if files.is_some() && !catalog.pending_query_ids.contains(&query_id) {
-                bail!(
-                    SourceChanged,
-                    "the files of \"{name}\" were collected while the coordinator was unresponsive"
-                );
-            }
             let dependents = find_dependents(catalog, BTreeSet::from([key.clone()]));
             for used in get_dependencies(&definition) {
                 if dependents.contains(used) {
@@ -279,11 +299,13 @@ impl Execution<'_> {
                 };
                 changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
                 changes.extend(catalog.get_relation(&key).and_then(|replaced| build_file_removal(replaced)));
-                changes.extend(files.clone().map(|files| Change::AddFiles { relation_id: id, files }));
+                changes.extend(
+                    written
+                        .iter()
+                        .map(|written| Change::AddFiles { relation_id: id, files: written.files.clone() }),
+                );
             }
-            if files.is_some() {
-                changes.push(Change::EndWrite { query_id: query_id.clone(), is_committed: is_added });
-            }
+            changes.extend(written.as_ref().map(|written| written.plan_end(catalog, is_added)).transpose()?);
             Ok(changes)
         };
         self.change_catalog(plan_changes).await.map(|()| *outcome.lock())

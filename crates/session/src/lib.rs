@@ -35,6 +35,7 @@ mod service;
 mod settings;
 mod startup;
 mod system_tables;
+mod table_writes;
 mod timeline;
 mod tokens;
 mod transaction;

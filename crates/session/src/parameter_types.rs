@@ -12,7 +12,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 
 use crate::binding::{BindingMode, count_parameters};
 use crate::resolver::{Purpose, Resolver};
-use crate::{Session, Statement};
+use crate::{Command, Session, Statement};
 
 /// The columns of a result whose precision and scale may depend on the value of a parameter.
 #[derive(Clone, Debug, Default)]
@@ -93,7 +93,14 @@ impl Session {
         let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
         let array_numbers: HashSet<_> =
             query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
-        let mut inferred = match async { resolver.plan_query(query?).await }.await {
+        let planning = async {
+            let mut query = query?;
+            if let Command::Insert(insertion) = &statement.command {
+                query.insertion_target = Some(resolver.resolve_insertion(&self.identity, insertion).await?.2);
+            }
+            resolver.plan_query(query).await
+        };
+        let mut inferred = match planning.await {
             Ok(plan) => run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?,
             Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
             // A query that cannot be planned with placeholders may well be with values.

@@ -300,7 +300,7 @@ impl<'a> Resolver<'a> {
             if !targets.is_empty() {
                 Arc::make_mut(&mut state).config_mut().set_extension(Arc::new(RelationTargets(targets)));
             }
-            create_logical_plan(&state, query.statement).await
+            create_logical_plan(&state, query.statement, query.insertion_target).await
         }
         .boxed()
     }
@@ -416,10 +416,10 @@ impl<'a> Resolver<'a> {
         Ok(Arc::new(ParquetTable::new(table.clone()).with_variable_scales(table.get_variable_scales())))
     }
 
-    async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
+    pub async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
         let query =
             self.bind_sql(&format!("SELECT CAST(NULL AS {sql_type})"), &[], BindingMode::View).await?;
-        let plan = create_logical_plan(&self.state, query.statement).await?;
+        let plan = create_logical_plan(&self.state, query.statement, None).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
 }

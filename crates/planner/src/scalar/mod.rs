@@ -7,6 +7,7 @@
 //! 2. [`resolve_types`] converts the remaining operators, and applies the session's time zone and clock.
 //! 3. [`lower_expr`] binds the calls to the engine's expressions.
 
+mod assignment;
 mod call_identity;
 mod coercion;
 mod common_type;
@@ -26,6 +27,7 @@ mod syntax;
 
 use std::sync::Arc;
 
+pub use assignment::{assign_columns, assign_value};
 pub use call_identity::{CallIdentity, identify_call};
 pub use common_type::{build_values, find_common_id_type, type_null_columns, unify_default, unify_plans};
 use datafusion::common::DataFusionError;

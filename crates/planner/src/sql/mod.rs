@@ -4,6 +4,7 @@ mod clauses;
 mod expression;
 mod from;
 mod grouping;
+mod insertion;
 mod key_forms;
 mod key_identity;
 mod limits;
@@ -33,6 +34,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use from::RelationTargets;
+pub use insertion::InsertionTarget;
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
 pub use object_ids::{CONVERSION_OPERAND, IdConversion, IdConversions, split_id_conversion};
 pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, name_item};
@@ -101,12 +103,20 @@ fn expand_table_commands(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 pub async fn create_logical_plan(
     state: &Arc<SessionState>,
     statement: Statement,
+    insertion_target: Option<InsertionTarget>,
 ) -> Result<Arc<LogicalPlan>> {
-    run_planning_task(state, move |state, runtime| plan_statement(state, runtime, statement).map(Arc::new))
-        .await
+    run_planning_task(state, move |state, runtime| {
+        plan_statement(state, runtime, statement, insertion_target).map(Arc::new)
+    })
+    .await
 }
 
-fn plan_statement(state: &SessionState, runtime: &Handle, statement: Statement) -> Result<LogicalPlan> {
+fn plan_statement(
+    state: &SessionState,
+    runtime: &Handle,
+    statement: Statement,
+    insertion_target: Option<InsertionTarget>,
+) -> Result<LogicalPlan> {
     let Statement::Statement(mut statement) = statement else {
         bail!(Internal, "{statement} is not a query")
     };
@@ -114,7 +124,10 @@ fn plan_statement(state: &SessionState, runtime: &Handle, statement: Statement) 
     rewrite::rewrite_statement(&mut statement)?;
     let ast::Statement::Query(query) = *statement else { bail!(Internal, "{statement} is not a query") };
     let mut planner = query::Planner::new(state, runtime);
-    let query = planner.plan_query(*query)?;
+    let query = match insertion_target {
+        Some(target) => planner.plan_insertion(*query, target)?,
+        None => planner.plan_query(*query)?,
+    };
     let query::NamedPlan { plan, names, .. } = planner.convert_output_ids(query)?;
     name_usage.outer_names = planner.outer_names.take();
     crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;

@@ -17,6 +17,7 @@ use plimsoll_expr::is_number;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+use super::insertion::InsertionTarget;
 use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
 use super::scope::{
@@ -46,6 +47,8 @@ pub struct Planner<'a> {
     /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
     pub has_object_ids: bool,
     volatile_relation_count: usize,
+    /// The table whose columns the next VALUES list is assigned to.
+    pub values_target: Option<InsertionTarget>,
 }
 
 /// The state of one query.
@@ -156,6 +159,7 @@ impl<'a> Planner<'a> {
             outer_names: RefCell::default(),
             spellings: Spellings::default(),
             has_object_ids: false,
+            values_target: None,
             volatile_relation_count: 0,
         }
     }
@@ -322,8 +326,14 @@ impl<'a> Planner<'a> {
         if rows.iter().any(|row| row.len() != rows[0].len()) {
             bail!(Syntax, "VALUES lists must all be the same length");
         }
+        let target = self.values_target.take();
+        let fields = target.as_ref().map(|target| target.list_fields(rows[0].len())).transpose()?;
         let rows = rows.into_iter().map(|row| {
-            row.content.into_iter().map(|entry| self.plan_clause("VALUES", entry, &[])).collect::<Result<_>>()
+            let plan_entry = |(index, entry): (usize, _)| match &fields {
+                Some(fields) => self.plan_inserted_value(entry, fields[index]),
+                None => self.plan_clause("VALUES", entry, &[]),
+            };
+            row.content.into_iter().enumerate().map(plan_entry).collect::<Result<_>>()
         });
         Ok(NamedPlan::from_field_names(build_values(rows.collect::<Result<_>>()?).map_err(convert_error)?))
     }

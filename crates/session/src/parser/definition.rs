@@ -4,9 +4,10 @@ use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::Role;
 
+use super::tables::{parse_alteration, parse_column_declaration};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
-use crate::command::{AlterRelation, Alteration, Command, DropRelations, NewRelation, UserCommand};
+use crate::command::{AlterRelation, Command, DropRelations, NewRelation, UserCommand};
 use crate::namespace::RelationName;
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
@@ -51,18 +52,18 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     }))
 }
 
-fn parse_cascade(tokens: &mut Tokens) -> bool {
+pub fn parse_cascade(tokens: &mut Tokens) -> bool {
     tokens.take_any(&["cascade", "restrict"]) == Some("cascade")
 }
 
 /// No table inherits from another, so `ONLY` changes nothing.
-fn parse_table_name(tokens: &mut Tokens) -> Result<RelationName> {
+pub fn parse_table_name(tokens: &mut Tokens) -> Result<RelationName> {
     tokens.take_words("only");
     tokens.parse_relation_name()
 }
 
 /// Returns the error for the clause that is next in the statement `verb`.
-fn refuse_clause(tokens: &mut Tokens, verb: &str) -> Error {
+pub fn refuse_clause(tokens: &mut Tokens, verb: &str) -> Error {
     if tokens.is_at_end() {
         return tokens.build_error("a clause");
     }
@@ -79,13 +80,6 @@ fn parse_create_schema(tokens: &mut Tokens) -> Result<Command> {
     Ok(Command::CreateSchema { name, if_not_exists })
 }
 
-fn parse_alteration(tokens: &mut Tokens, verb: &str) -> Result<Alteration> {
-    match tokens.take_words("rename to") {
-        true => tokens.parse_identifier().map(Alteration::Rename),
-        false => Err(refuse_clause(tokens, verb)),
-    }
-}
-
 fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
     let or_replace = tokens.take_words("or replace");
     let Some(kind) = tokens.take_any(&["table", "view", "external table"]) else { return Ok(None) };
@@ -95,12 +89,14 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
     if kind == "external table" {
         return parse_external_table(tokens, target).map(Some);
     }
-    match tokens.parse_list(Tokens::parse_identifier) {
-        Err(_) if kind == "table" => bail!(
-            Unsupported,
-            "CREATE TABLE with column types is not supported; use CREATE TABLE AS or CREATE EXTERNAL TABLE"
-        ),
-        column_names => target.column_names = column_names?,
+    if kind == "table" {
+        let columns = tokens.parse_list(parse_column_declaration)?;
+        if columns.iter().any(|column| !column.sql_type.is_empty()) {
+            return Ok(Some(Command::CreateEmptyTable { target, columns }));
+        }
+        target.column_names = columns.into_iter().map(|column| column.name).collect();
+    } else {
+        target.column_names = tokens.parse_list(Tokens::parse_identifier)?;
     }
     tokens.expect_words("as")?;
     let query = parse_query(tokens.take_rest())?;

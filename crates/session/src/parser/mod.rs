@@ -4,6 +4,7 @@ mod control;
 mod copy;
 mod definition;
 pub mod spelling;
+mod tables;
 pub mod tokens;
 
 use std::sync::Arc;
@@ -93,7 +94,7 @@ fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result
 }
 
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
-    for parse in [control::parse_command, definition::parse_command] {
+    for parse in [control::parse_command, definition::parse_command, tables::parse_command] {
         if let Some(command) = parse(tokens)? {
             return Ok(command);
         }

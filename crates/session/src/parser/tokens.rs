@@ -68,7 +68,16 @@ impl<'a> Tokens<'a> {
 
     /// `words` are keywords or punctuation, separated by spaces.
     pub fn starts_with(&self, words: &str) -> bool {
-        let mut texts = self.tokens[self.index..].iter().map(|(_, bytes)| &self.source[bytes.clone()]);
+        self.has_words_at(self.index, words)
+    }
+
+    /// Returns whether `words` are among the remaining tokens.
+    pub fn contains_words(&self, words: &str) -> bool {
+        (self.index..self.tokens.len()).any(|index| self.has_words_at(index, words))
+    }
+
+    fn has_words_at(&self, index: usize, words: &str) -> bool {
+        let mut texts = self.tokens[index..].iter().map(|(_, bytes)| &self.source[bytes.clone()]);
         words.split(' ').all(|word| texts.next().is_some_and(|text| text.eq_ignore_ascii_case(word)))
     }
 

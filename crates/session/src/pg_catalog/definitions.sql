@@ -119,7 +119,8 @@ FROM pg_catalog.pg_namespace LEFT JOIN system.schemas ON schema_id = oid;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
-    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type, 'NO' AS is_insertable_into
+    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+    CASE kind WHEN 'table' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM system.relations;
 
 CREATE VIEW information_schema.views AS
