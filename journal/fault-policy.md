@@ -15,7 +15,7 @@ over 10 s failed its queries.
 | Who moves waiting queries | One reconciliation, when the caller takes the effects and something has changed | A call at the end of each handler, which callers had to remember |
 | A peer reports a crash before its connection closes | The report is held for 0.5 to 1 s. A crash or a drain then shows as itself | Restarting at once and reclassifying later, which was a second path into the crash count. Holding delays only the restart after a cut |
 | The deadline | 55 s from the fault's start, with the age that the worker reports | Four waits of 10 to 40 s, each counted from the detection. An upload takes up to 42 s to time out, so their sum could be 82 s |
-| Many reports of one outage | A report whose access began by the previous report is the same fault, until the deadline | Failing at the deadline regardless: two workers' upload timeouts of 42 s would fail a query |
+| Many reports of one outage | A report whose access has hung since its attempt began is the same fault, until the deadline | Failing at the deadline regardless: two workers' upload timeouts of 42 s would fail a query |
 | A store or location outage | Only queries that have met it avoid the worker | Leaving out every worker that reports one: with 47 of 48, a new query would be stuck on the last |
 | The wait for a silent worker | As long as the execution had run, from 2 to 10 s, which costs at most twice the better choice. The heartbeat carries it to the exchange | The coordinator's timeout alone: peers gave up after 2.4 s, so the execution failed anyway |
 | A slow worker | New executions avoid it at once. A running one moves after as long as it had run, and later the milder the slowness is | Deciding by progress, which was 0.34 at 62 of 64 s |
@@ -38,6 +38,10 @@ the only worker's restart.
   and the burst took the room anyway. The check now also applies to what is really free.
 - I expected exclusions to keep a query off a full disk. In seeds 300 to 3,000 of the simulation, one query that preemptions had delayed met the
   same disk after each exclusion, and failed at its fourth error. A query now avoids a worker on which it has had two.
+- A restart met the deadline only in name for a query of one split, which visited one blocked worker after another for 75 s. If two workers have
+  reported the outage and the next attempt uses no CPU at the deadline, the query now fails.
+- Fair CPU shares alone did not replace the burst limit. A burst took all 48 running queries of its user, whose cheap query on other columns
+  then queued for 6.1 s. The last of the 48 is now kept from the burst.
 
 ## Open
 

@@ -97,10 +97,7 @@ def test_large_worker_reads_large_ranges(bucket, tmp_path):
         assert bucket.count_requests("GET", "tables/large/") <= 24
 
 
-@pytest.mark.parametrize(
-    "worker_count",
-    [1, pytest.param(2, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))],
-)
+@pytest.mark.parametrize("worker_count", [1, 2])
 def test_bucket_that_refuses_every_request_fails_a_query_within_a_minute(bucket, tmp_path, worker_count):
     """The query has one split, so its workers notice the outage in turn."""
     with start_bucket_cluster(bucket, tmp_path, worker_count=worker_count) as cluster:

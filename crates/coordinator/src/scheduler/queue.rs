@@ -2,8 +2,8 @@
 //!
 //! Users take turns within each class. A query's age counts from its submission, or from its user's last turn if
 //! that is later, and the next query is the one whose age most exceeds its *delay*. So every wait is bounded, and
-//! a burst delays only its own user. If that user may start only one more query, a short one on columns that none of the running
-//! ones reads goes first, so the burst does not delay that user's other work either.
+//! a burst delays only its own user. The last query that a user may start is no short one on the columns of a running
+//! one, so the burst does not delay that user's other work either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -56,8 +56,7 @@ impl User {
         if class == QueryClass::Short && self.running.len() + 1 == max_running_count {
             entry = entries
                 .iter()
-                .find(|other| self.running.values().all(|running| *running != other.fingerprint))
-                .unwrap_or(entry);
+                .find(|other| self.running.values().all(|running| *running != other.fingerprint))?;
         }
         Some((*entry, (entry.rank - entry.delay).max(*last_turn_time)))
     }

@@ -31,6 +31,16 @@ pub fn build_no_worker_error() -> Error {
     )
 }
 
+/// Returns the error of a query that is blocked once more at the deadline of an outage that several workers have reported. Its
+/// present worker would report that too late. A later wait for storage is no evidence of the same outage.
+fn find_outage_error(history: &History, run: &Run, now: Duration) -> Option<Error> {
+    let is_due = history.find_shared_outage_age(now)?.checked_sub(FAULT_TIMEOUT)? < 2 * MIN_SILENCE_TIMEOUT;
+    let cause = history.find_last_error(Symptom::is_fault)?;
+    (is_due && !run.is_computing(now) && run.describe_wait(now).is_none()).then(|| {
+        Error::new(cause.kind, format!("{cause}; no worker has reached the storage within {FAULT_TIMEOUT:?}"))
+    })
+}
+
 impl Scheduler {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
         let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
@@ -438,6 +448,10 @@ impl Scheduler {
         for query_id in Vec::from_iter(self.workload.queries.keys().copied()) {
             let query = &self.workload.queries[&query_id];
             if let Some((run, _)) = self.workload.find_run(query) {
+                if let Some(error) = find_outage_error(query.get_history(), run, now) {
+                    self.end_query(query_id, Err(error), now);
+                    continue;
+                }
                 // The last metrics before a crash may be as old as a responsive worker's can be.
                 if run.get_duration(now) > 2 * MIN_SILENCE_TIMEOUT
                     && query
@@ -475,13 +489,15 @@ impl Scheduler {
             Phase::Blocked(obstacle) => Some(obstacle),
             _ => None,
         };
+        let history = query.get_history();
         let has_expired = query.restart.as_ref().is_some_and(Restart::has_expired)
+            || obstacle == Some(Obstacle::StorageOutage)
+                && history.find_shared_outage_age(now) >= Some(FAULT_TIMEOUT)
             || obstacle.is_some()
                 && self.has_worker_wait_expired(query.get_requirements(), now - query.submitted_at);
         if !has_expired {
             return None;
         }
-        let history = query.get_history();
         match (obstacle, &query.restart) {
             (Some(Obstacle::NoWorker), None) => Some(build_no_worker_error()),
             (Some(Obstacle::NoWorker), Some(restart)) => Some(error!(

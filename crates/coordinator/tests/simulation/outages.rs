@@ -87,3 +87,27 @@ fn queries_outlast_an_outage_of_the_only_worker() {
         check_all_succeeded(&world);
     }
 }
+
+#[test]
+fn a_narrow_query_that_meets_an_outage_on_each_worker_in_turn_ends_within_a_minute() {
+    for (hung_count, expected_error) in [(3, None), (4, Some(ErrorKind::Io))] {
+        let mut world = start_world(1, 8);
+        let statement = Statement { resource: Some(MOUNT), width: 1, ..build_long_statement(20) };
+        let query_id = submit_queries(&mut world, 1, "ann", statement)[0];
+        let deadline = world.environment.now + Duration::from_secs(60);
+        // A worker notices an outage only once it accesses the storage.
+        for attempt_index in 0..hung_count {
+            while world.records[&query_id].starts.len() <= attempt_index {
+                world.step();
+            }
+            world.inject_fault(
+                Fault::HangStorage(world.records[&query_id].starts[attempt_index].1[0], MOUNT),
+                HOUR,
+            );
+        }
+        world.check_final_state();
+        let record = &world.records[&query_id];
+        assert_eq!(record.response.clone().unwrap().err().map(|error| error.kind), expected_error);
+        assert!(expected_error.is_none() || record.ended_at < Some(deadline));
+    }
+}

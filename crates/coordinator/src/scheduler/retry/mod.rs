@@ -114,11 +114,11 @@ impl Interruption {
         Self { symptom, error, noticed_at: now, age, attempt: Attempt::default() }
     }
 
-    /// Whether this is a further report of the outage that caused `previous`.
+    /// Whether this is a further report of the outage that caused `previous`: it has blocked the attempt from its start.
     fn continues_outage(&self, previous: &Self) -> bool {
         !self.age.is_zero()
             && self.symptom.get_resource() == previous.symptom.get_resource()
-            && self.noticed_at.saturating_sub(self.age) <= previous.noticed_at + RETRY_DELAY
+            && self.age + RETRY_DELAY >= self.attempt.duration
     }
 
     /// Whether another member of the query's group may be the cause, so that the query must run alone to find out.
@@ -131,6 +131,16 @@ impl Interruption {
     fn is_storage_error(&self) -> bool {
         matches!(self.symptom, Symptom::Storage { resource, cause, .. } if (resource, cause) != (Resource::SpillDisk, Cause::Unresponsive))
             && !self.separates_members()
+    }
+
+    fn get_storage_reporter(&self) -> Option<WorkerId> {
+        let Symptom::Storage { reporter_id, .. } = self.symptom else { return None };
+        reporter_id.filter(|_| self.is_storage_error())
+    }
+
+    /// Returns the time since the fault began to affect the query.
+    fn compute_query_age(&self, now: Duration) -> Duration {
+        self.age.min(self.attempt.duration) + (now - self.noticed_at)
     }
 
     fn is_crash(&self) -> bool {
@@ -265,10 +275,7 @@ impl History {
         requirements.resources =
             self.interruptions.iter().filter_map(|entry| entry.symptom.get_resource()).collect();
         let mut seen_ids = BTreeSet::new();
-        let reporter_ids = self.iterate_storage_errors().filter_map(|entry| match entry.symptom {
-            Symptom::Storage { reporter_id, .. } => reporter_id,
-            _ => None,
-        });
+        let reporter_ids = self.get_snapshot_entries().iter().filter_map(Interruption::get_storage_reporter);
         requirements.failed_worker_ids =
             reporter_ids.filter(|worker_id| !seen_ids.insert(*worker_id)).collect();
         requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
@@ -331,6 +338,15 @@ impl History {
         BTreeSet::from_iter(reporter_ids).len() > 1
     }
 
+    /// If the last interruptions are one outage of storage that several workers share, returns how long it has affected the query.
+    pub fn find_shared_outage_age(&self, now: Duration) -> Option<Duration> {
+        let outage =
+            self.interruptions.chunk_by(|previous, next| next.continues_outage(previous)).next_back()?;
+        let reporter_ids =
+            BTreeSet::from_iter(outage.iter().filter_map(|entry| entry.get_storage_reporter()));
+        (reporter_ids.len() > 1).then(|| outage[0].compute_query_age(now))
+    }
+
     pub fn find_last_error(&self, predicate: impl Fn(Symptom) -> bool) -> Option<&Error> {
         self.interruptions.iter().rfind(|entry| predicate(entry.symptom)).map(|entry| &entry.error)
     }
@@ -373,8 +389,7 @@ fn is_scratch_retried(scratch: ScratchDemand, shortage_count: usize) -> bool {
 fn find_reached_limit<'a>(reports: impl Iterator<Item = &'a Interruption>, limit: usize) -> Option<usize> {
     let reports = Vec::from_iter(reports);
     let count_faults = |outage: &[&Interruption]| {
-        let (first, last) = (outage[0], outage[outage.len() - 1]);
-        let duration = first.age.min(first.attempt.duration) + (last.noticed_at - first.noticed_at);
+        let duration = outage[0].compute_query_age(outage[outage.len() - 1].noticed_at);
         if duration < FAULT_TIMEOUT { 1 } else { outage.len() }
     };
     let outages = reports.chunk_by(|previous, next| next.continues_outage(previous));
