@@ -1,6 +1,7 @@
 """`COPY` writes the format that a file's name states, or refuses the name."""
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
@@ -25,6 +26,8 @@ def cluster(data, exports, tmp_path_factory):
         ("a.csv.gz", "", "gzip", ","),
         ("b.CSV", "", None, ","),
         ("c.tsv.zst", "", "zstd", "\t"),
+        ("g.csv.tmp", "", None, ","),
+        ("h.csv.gz.2026-03-01", "", "gzip", ","),
         ("d.txt", "", None, "\t"),
         ("e.gz", "(FORMAT csv, DELIMITER ';')", "gzip", ";"),
         ("f.json", "(FORMAT text)", None, "\t"),
@@ -43,3 +46,9 @@ def test_name_of_another_format_is_refused(cluster, exports, name):
     with raises_sqlstate("0A000"):
         cluster.execute(f"COPY (SELECT 1 AS one) TO '{name}'")
     assert not (exports / name).exists()
+
+
+@pytest.mark.parametrize("name", ["a", "a.2026.03", "a.parquet.gzip", "a.parquet.snappy", "a.parquet.tmp"])
+def test_parquet_is_written_under_its_usual_names(cluster, exports, name):
+    cluster.execute(f"COPY (SELECT 1 AS one) TO '{name}'")
+    assert pq.ParquetFile(exports / name).read().to_pydict() == {"one": [1]}

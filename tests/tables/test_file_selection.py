@@ -67,9 +67,26 @@ def test_similar_names_of_data_are_read(cluster, table):
     assert cluster.fetch_value(f"SELECT sum(v) FROM {table.name}") == len(names)
 
 
-def test_file_that_may_be_a_copy_is_refused(cluster, table):
-    create_entries(table, ["a.parquet", "a.parquet.1"])
-    with raises_sqlstate("0A000", "a.parquet.1"):
+@pytest.mark.parametrize("original", ["A.PARQUET", "a.pq", "a.parquet.gzip", "000000_0"])
+@pytest.mark.parametrize("suffix", [".6eF5b5da", "#1", ".part"])
+def test_staging_file_is_skipped_with_any_extension(cluster, table, original, suffix):
+    create_entries(table, [original, original + suffix])
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(1,)]
+
+
+@pytest.mark.parametrize("name", ["_day=1", "_old_day=1"])
+def test_partition_with_an_underscore_before_its_key_is_skipped(cluster, table, name):
+    create_entries(table, ["day=1/_shard=2/a", f"{name}/_shard=2/a"])
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(1, 1, 2)]
+
+
+@pytest.mark.parametrize(
+    ("original", "name"),
+    [("a.parquet", "a.parquet.1"), ("a.parquet.gzip", "a.parquet.gzip.1"), ("cpu.load/a", "cpu.temp/a")],
+)
+def test_file_that_may_be_a_copy_is_refused(cluster, table, original, name):
+    create_entries(table, [original, name])
+    with raises_sqlstate("0A000", name.removesuffix("/a")):
         cluster.execute(f"TABLE {table.name}")
 
 

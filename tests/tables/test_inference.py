@@ -108,10 +108,11 @@ def test_unsampled_directory_with_rows_decides_the_type(cluster, table):
     assert cluster.fetch_rows(f"SELECT count(*), min(batch) FROM {table.name}") == [(61, "100")]
 
 
-def test_partition_that_may_be_a_staged_copy_is_refused(cluster, table):
-    for batch in (9, 11, "12_tmp"):
+@pytest.mark.parametrize("value", ["12_tmp", "11.tmp-42", "11~"])
+def test_partition_that_may_be_a_staged_copy_is_refused(cluster, table, value):
+    for batch in (9, 11, value):
         write_file(table / f"batch={batch}/a", id=[1])
-    with raises_sqlstate("42804", "batch=12_tmp"):
+    with raises_sqlstate("42804", f"batch={value}"):
         cluster.execute(f"SELECT max(batch) FROM {table.name}")
 
 
@@ -138,6 +139,11 @@ MOMENTS = [datetime(2026, 2, 10), datetime(2026, 2, 10, 9, 30, 0, 250000)]
         ([time(9, 30), time(10, 0, 0, 500)], pa.time64("us"), "09:30"),
         ([9.0, 10.25], pa.float64(), "9"),
         ([Decimal("9.50"), Decimal("10.00")], pa.decimal128(6, 2), "9.5"),
+        ([1e-10, 1e-7], pa.float64(), "1e-10"),
+        ([float("-inf"), 9.5], pa.float64(), "-Infinity"),
+        ([9, 2**64 - 1], pa.uint64(), "9"),
+        ([Decimal("9.5"), Decimal(10)], pa.decimal128(38, 18), "9.5"),
+        ([Decimal(0), Decimal(10)], pa.decimal128(12, 8), "0"),
         ([False, True], pa.bool_(), "f"),
     ],
 )
@@ -156,6 +162,9 @@ def test_partition_has_the_type_that_was_written(cluster, table, writer, values,
         ["01.50", "02.50"],
         ["16:10", "21:09"],
         ["12E3", "7"],
+        ["1.5", "1E5"],
+        ["3e-1", "4e-2"],
+        ["inf", "nan"],
         ["2026-02-10 00:00:00", "2026-02-10 00:00:00Z"],
         ["2026-02-10 00:00:00.000000001"],
     ],
@@ -246,3 +255,70 @@ def test_integers_and_floats_are_never_rounded_to_each_other(cluster, table):
 def test_column_without_values_has_no_say_in_the_type(cluster, table, value):
     write_frames(table, *(pd.DataFrame({"note": values}) for values in ([], [float("nan")], [value])))
     assert cluster.fetch_rows(f"TABLE {table.name} ORDER BY 1") == [(value,), (None,)]
+
+
+@pytest.mark.parametrize("range_level", [0, 1])
+@pytest.mark.parametrize("attributes", [{}, {"threshold": float("nan")}])
+def test_range_level_of_a_multi_index_is_a_column(cluster, table, range_level, attributes):
+    frames = []
+    for parcel_ids in ([1, 2, 3], [5, 8, 9]):
+        frame = pd.DataFrame({"parcel_id": parcel_ids, "depot": list("aab"), "grams": [5, 6, 9]})
+        frames.append(frame.set_index("parcel_id").set_index("depot", append=True).swaplevel(0, range_level))
+        frames[-1].attrs = attributes
+    write_frames(table, *frames, row_group_size=2)
+    assert "parcel_id" not in pq.read_schema(table / "0.parquet").names
+    rows = cluster.fetch_rows(f"SELECT parcel_id, grams FROM {table.name} WHERE depot = 'b' ORDER BY 1")
+    assert rows == [(3, 9), (9, 9)]
+
+
+def test_range_index_does_not_change_a_column_of_similar_name(cluster, table):
+    write_frames(table, pd.DataFrame({"id": [5, 9]}, pd.RangeIndex(1, 3, name="ID")))
+    assert cluster.fetch_rows(f'SELECT id, "ID" FROM {table.name} ORDER BY 1') == [(5, 1), (9, 2)]
+    pd.DataFrame({"id": [0.1]}, dtype="float32").rename_axis("id").to_parquet(table / "0.parquet")
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(0.1,)]
+
+
+@pytest.mark.parametrize("null_type", [pa.null(), pa.timestamp("us")])
+def test_stored_nulls_take_precedence_if_stored_values_do(cluster, table, null_type):
+    write_file(table / "at=2026-02-10/a", at=[MOMENTS[1]])
+    write_file(table / "at=2026-02-10/b", at=pa.array([None], null_type))
+    assert cluster.fetch_rows(f"TABLE {table.name} ORDER BY 1") == [(MOMENTS[1],), (None,)]
+
+
+@pytest.mark.parametrize("scale", [6, 18, 30])
+@pytest.mark.parametrize("value_type", [Decimal, float])
+def test_floats_and_decimals_keep_their_digits(cluster, table, scale, value_type):
+    texts = ["-2.5", "0.000001", "0.1", "19.99", "1234.56", "7654321.07"]
+    write_file(table / "a", n=pa.array(map(Decimal, texts), pa.decimal128(38, scale)))
+    write_file(table / "b", n=[*map(float, texts), None])
+    declaration = f"(n numeric(38,{scale}))" if value_type is Decimal else ""
+    cluster.execute(f"CREATE OR REPLACE EXTERNAL TABLE prices {declaration} LOCATION '{table}'")
+    rows = cluster.fetch_rows("SELECT n, count(*) FROM prices GROUP BY n ORDER BY n")
+    assert rows == [*((value_type(text), 2) for text in texts), (None, 1)]
+
+
+@pytest.mark.parametrize("value", [0.125, 1e-300, 1000.0, 1e300, float("nan")])
+def test_float_that_a_decimal_cannot_hold_is_refused(cluster, table, value):
+    write_file(table / "a", n=[value])
+    cluster.execute(f"CREATE OR REPLACE EXTERNAL TABLE prices (n numeric(5,2)) LOCATION '{table}'")
+    with raises_sqlstate("22000", "declare the column as double precision"):
+        cluster.execute("TABLE prices")
+
+
+@pytest.mark.parametrize("writer", PARTITION_WRITERS)
+def test_partition_of_nan_is_a_float(cluster, table, writer):
+    PARTITION_WRITERS[writer](pa.table({"id": [0, 1, 2], "key": [9.0, 10.0, float("nan")]}), table)
+    assert cluster.fetch_rows(f"SELECT id FROM {table.name} ORDER BY key") == [(0,), (1,), (2,)]
+
+
+def test_missing_column_does_not_repeat_one_that_differs_in_case(cluster, table):
+    write_file(table / "a", t=[1], T=[2])
+    write_file(table / "b", t=[3])
+    write_file(table / "c", T=[4])
+    assert cluster.fetch_rows(f"TABLE {table.name} ORDER BY 1") == [(1, 2), (3, None), (None, 4)]
+
+
+def test_range_index_does_not_type_a_partition_key_of_its_name(cluster, table):
+    frame = pd.DataFrame({"grams": [5], "depot": ["north"]}).rename_axis("depot")
+    frame.to_parquet(table, partition_cols=["depot"])
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(5, "north")]

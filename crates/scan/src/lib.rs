@@ -3,6 +3,7 @@
 //! A coordinator reduces each file's metadata to a [`Footer`], and describes the row groups that a query needs as
 //! splits. A worker's [`Scanner`] turns those into batches, page by page. Both skip rows with a [`prune::Pruner`].
 
+mod cast;
 mod conjunct;
 mod duration;
 mod metadata;

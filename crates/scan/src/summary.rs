@@ -15,7 +15,7 @@ use plimsoll_protocol::{Result, bail, error};
 use crate::duration::list_duration_units;
 use crate::metadata::{ChunkMetadata, FileMetadata, SchemaElement, Statistics};
 use crate::prune::compare_scalars;
-use crate::range_index::RangeIndex;
+use crate::range_index::{RangeIndex, list_range_indexes};
 use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
 use crate::writer::{Statistic, Writer};
@@ -37,7 +37,7 @@ pub struct Footer {
     pub checksums: Option<BlockChecksums>,
     /// By column name. The planner interprets the values.
     pub variable_scales: BTreeMap<String, String>,
-    pub range_index: Option<RangeIndex>,
+    pub range_indexes: Box<[RangeIndex]>,
 }
 
 impl Footer {
@@ -45,13 +45,13 @@ impl Footer {
         self.row_groups.last().map_or(0, |last| last.first_row_position.saturating_add(last.row_count))
     }
 
-    /// Returns the name of the range index, if that counts as one of the file's columns.
-    pub fn get_range_column_name(&self) -> Option<&str> {
-        self.range_index.as_ref().filter(|index| index.matches_row_count)?.name.as_deref()
-    }
-
+    /// Returns the names of the stored columns, and then of the range indexes that count as columns.
     pub fn list_column_names(&self) -> impl Iterator<Item = &str> {
-        self.columns.iter().map(|column| column.name.as_str()).chain(self.get_range_column_name())
+        let indexes = self.range_indexes.iter().filter(|index| index.is_named && index.matches_row_count);
+        self.columns
+            .iter()
+            .map(|column| column.name.as_str())
+            .chain(indexes.map(|index| index.column_name.as_str()))
     }
 }
 
@@ -236,8 +236,8 @@ pub fn summarize_file(
         extend_chunks(&mut summaries, data_end);
     }
     let variable_scales = metadata.properties.iter().filter_map(parse_variable_scale).collect();
-    let range_index = RangeIndex::parse(metadata, total_row_count);
-    Ok(Footer { version, columns, row_groups: summaries, checksums: None, variable_scales, range_index })
+    let range_indexes = list_range_indexes(metadata, &columns, total_row_count).into();
+    Ok(Footer { version, columns, row_groups: summaries, checksums: None, variable_scales, range_indexes })
 }
 
 /// Makes room in each chunk for an uncounted dictionary page header, up to the start of the next chunk.

@@ -2,7 +2,6 @@
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::neq;
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
 use arrow::util::display::array_value_to_string;
 use plimsoll_expr::{convert_from_numerics, convert_to_numerics, get_scalar, get_type_name, is_exact_number};
@@ -13,6 +12,7 @@ use plimsoll_protocol::expr::{
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
+use crate::cast::cast_array;
 use crate::metadata::SchemaElement;
 use crate::prune::compare_scalars;
 use crate::writer::Writer;
@@ -146,9 +146,7 @@ impl Annotation {
 /// Returns the type of a column that some files store as `left` and others as `right`. pandas stores integers as
 /// floats in the files that have a NULL, so an integer that no float holds fails only the scans that read it.
 pub fn merge_types(left: &DataType, right: &DataType) -> Option<DataType> {
-    let is_integer = |data_type| matches!(get_exact_digits(data_type), Some((_, 0)));
-    let is_mixed = is_integer(left) && right.is_floating() || left.is_floating() && is_integer(right);
-    widen_types(left, right).or(is_mixed.then_some(DataType::Float64))
+    widen_types(left, right).or_else(|| may_round(left, right).then_some(DataType::Float64))
 }
 
 /// Returns whether a cast between two engine types may round, since exactly one of them is a float.
@@ -244,11 +242,9 @@ pub fn convert_array(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> 
         return convert_to_numerics(&array, data_type);
     }
     let cast = |array: &ArrayRef, target_type| {
-        cast_with_options(array, target_type, &CastOptions { safe: false, ..CastOptions::default() }).map_err(
-            |source| {
-                error!(InvalidData, "a value does not fit in type {} ({source})", format_type(data_type))
-            },
-        )
+        cast_array(array, target_type).map_err(|source| {
+            error!(InvalidData, "a value does not fit in type {} ({source})", format_type(data_type))
+        })
     };
     let converted = cast(&array, data_type)?;
     if !get_engine_type(array.data_type()).is_ok_and(|stored_type| may_round(&stored_type, data_type)) {

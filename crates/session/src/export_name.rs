@@ -7,6 +7,8 @@ use plimsoll_protocol::{Result, bail, error};
 
 const OTHER_COMPRESSIONS: &[&str] =
     &["7z", "br", "bz2", "lz4", "lzma", "rar", "snappy", "tar", "tgz", "xz", "z", "zip"];
+/// Like a date or a number, they follow the extensions that state the format.
+const VERSION_EXTENSIONS: &[&str] = &["bak", "new", "old", "part", "partial", "temp", "tmp"];
 const OTHER_FORMATS: &[&str] = &[
     "arrow", "avro", "db", "duckdb", "feather", "geojson", "htm", "html", "ipc", "json", "jsonl", "ndjson",
     "ods", "orc", "psv", "sql", "sqlite", "xls", "xlsx", "xml",
@@ -28,8 +30,16 @@ pub struct ExportName<'a> {
 impl<'a> ExportName<'a> {
     pub fn parse(location: &'a str) -> Result<Self> {
         let file_name = location.rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
-        let mut extensions = file_name.split_once('.').unwrap_or_default().1.rsplit('.').peekable();
+        let is_version = |extension: &&str| {
+            VERSION_EXTENSIONS.contains(extension)
+                || !extension.contains(|character: char| character.is_alphabetic())
+        };
+        let extensions = file_name.split_once('.').unwrap_or_default().1.rsplit('.');
+        let mut extensions = extensions.skip_while(is_version).peekable();
+        let follows_parquet = extensions.clone().nth(1) == Some("parquet");
         let compression = match extensions.peek() {
+            // By pandas' convention, this names an ordinary Parquet file.
+            Some(&("gzip" | "zstd" | "snappy")) if follows_parquet => None,
             Some(&("gz" | "gzip")) => Some(Compression::Gzip),
             Some(&("zst" | "zstd")) => Some(Compression::Zstd),
             Some(other) if OTHER_COMPRESSIONS.contains(other) => {

@@ -121,7 +121,7 @@ impl TableColumn {
 
     pub(crate) fn find_stored_column<'a>(&self, footer: &'a Footer) -> Result<Option<&'a FileColumn>> {
         let (FieldId::Name(name) | FieldId::ExactName(name)) = &self.id;
-        let has_exact_name = footer.columns.iter().any(|stored| stored.name == *name);
+        let has_exact_name = footer.list_column_names().any(|stored_name| stored_name == name);
         let mut matches = footer.columns.iter().filter(|stored| {
             if has_exact_name { stored.name == *name } else { self.id.matches_name(&stored.name) }
         });
@@ -137,10 +137,13 @@ impl TableColumn {
         footer: &'a Footer,
         stored: Option<&FileColumn>,
     ) -> Result<Placement<'a>> {
-        match (stored, &footer.range_index) {
-            (Some(stored), _) => self.locate_chunk(stored),
-            (None, Some(index)) if self.id.matches_name(index.get_column_name()) => self.locate_range(index),
-            _ => Ok(Placement::Constant(Scalar::Null)),
+        if let Some(stored) = stored {
+            return self.locate_chunk(stored);
+        }
+        let indexes = footer.range_indexes.iter().filter(|index| self.id.matches_name(&index.column_name));
+        match indexes.min_by_key(|index| index.column_name != self.name) {
+            Some(index) => self.locate_range(index),
+            None => Ok(Placement::Constant(Scalar::Null)),
         }
     }
 
@@ -181,7 +184,7 @@ impl TableColumn {
                 Ok(Placement::Range(index))
             }
             // Every frame has a default index, which is no data.
-            RangeIndex { name: None, .. } => Ok(Placement::Constant(Scalar::Null)),
+            RangeIndex { is_named: false, .. } => Ok(Placement::Constant(Scalar::Null)),
             RangeIndex { matches_row_count: true, .. } => bail!(
                 TypeMismatch,
                 "column \"{name}\" is a pandas index of integers in this file, but has type {} in the table",

@@ -15,7 +15,9 @@ use tokio::sync::Semaphore;
 
 use crate::MetadataStorage;
 use crate::file::{File, FileId, Origin};
-use plimsoll_scan::{ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, summarize_file};
+use plimsoll_scan::{
+    ChunkSummary, FileColumn, Footer, RangeIndex, RowGroupSummary, StatedValues, summarize_file,
+};
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
 const ENCRYPTED_MAGIC: &[u8; 4] = b"PARE";
@@ -69,13 +71,17 @@ impl quick_cache::Weighter<FileId, Arc<Footer>> for FooterWeighter {
                 chunk.bounds.as_ref().map_or(0, |(min, max)| get_bound_bytes(min) + get_bound_bytes(max));
             size_of::<ChunkSummary>() + bound_bytes
         });
+        let indexes = footer
+            .range_indexes
+            .iter()
+            .map(|index| size_of::<RangeIndex>() + ALLOCATION_BYTES + index.column_name.len());
         let row_group_bytes = footer.row_groups.len() * (size_of::<RowGroupSummary>() + ALLOCATION_BYTES);
         let checksum_bytes = footer.checksums.as_ref().map_or(0, |checksums| size_of_val(&*checksums.values));
         let scales = footer
             .variable_scales
             .iter()
             .map(|(name, scale)| 2 * (size_of::<String>() + ALLOCATION_BYTES) + name.len() + scale.len());
-        let element_bytes: usize = columns.chain(chunks).chain(scales).sum();
+        let element_bytes: usize = columns.chain(chunks).chain(indexes).chain(scales).sum();
         (ENTRY_BYTES + url.len() + row_group_bytes + checksum_bytes + element_bytes) as u64
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use chrono::{NaiveDate, NaiveTime, Timelike};
 use plimsoll_expr::{Binder, evaluate_constant};
 use plimsoll_protocol::expr::{Expr, Scalar};
@@ -17,6 +17,7 @@ use crate::column::{TableColumn, TypeSource};
 pub const NULL_LITERAL: &str = "NULL";
 /// Decimals of this precision are computed in 64 bits.
 const INFERRED_PRECISION: u8 = 18;
+const UNSIGNED_BIGINT: DataType = DataType::Decimal128(20, 0);
 
 /// Keys, each with its value or `None` for NULL.
 pub type Partition = Arc<[(String, Option<String>)]>;
@@ -28,13 +29,17 @@ pub type PartitionFilter<'a> = &'a (dyn Fn(&Partition) -> bool + Sync);
 pub fn infer_value_type(values: &[&str]) -> DataType {
     use DataType::*;
     let Some(first) = values.first() else { return Utf8View };
-    let scale =
-        first.split_once('.').map_or(0, |(_, fraction)| fraction.len().min(INFERRED_PRECISION.into()));
-    let has_fraction = values.iter().any(|value| value.contains('.'));
+    let scale = count_decimal_digits(first).and_then(|(_, scale)| i8::try_from(scale).ok());
+    let has_fraction_or_exponent =
+        |value: &&str| [".", "e-", "e+"].iter().any(|marker| value.contains(marker));
+    let is_float = values.iter().any(|value| has_fraction_or_exponent(value) || is_non_finite(value))
+        && !values.iter().all(|value| is_non_finite(value));
     let candidates = [
         Some(Int64),
-        (scale > 0).then_some(Decimal128(INFERRED_PRECISION, scale as i8)),
-        has_fraction.then_some(Float64),
+        Some(UNSIGNED_BIGINT),
+        scale.map(|scale| Decimal128(INFERRED_PRECISION, scale)),
+        scale.map(|scale| Decimal128(DECIMAL128_MAX_PRECISION, scale)),
+        is_float.then_some(Float64),
         Some(Boolean),
         Some(Date32),
         Some(Time64(TimeUnit::Microsecond)),
@@ -54,17 +59,18 @@ pub fn is_typed_value(text: &str) -> bool {
 pub fn is_printed_form(text: &str, data_type: &DataType) -> bool {
     match data_type {
         DataType::Int64 | DataType::Date32 => parse_canonical(text, data_type).is_some(),
+        &UNSIGNED_BIGINT => text.parse::<u64>().is_ok_and(|value| value.to_string() == text),
         &DataType::Decimal128(precision, scale) => {
-            let digits = text.strip_prefix('-').unwrap_or(text);
-            digits.split_once('.').is_some_and(|(integer, fraction)| {
-                integer.parse::<u64>().is_ok_and(|value| value.to_string() == integer)
-                    && is_number(fraction)
-                    && fraction.len() == scale as usize
-                    && integer.len() + fraction.len() <= precision.into()
+            count_decimal_digits(text).is_some_and(|(digit_count, decimal_count)| {
+                digit_count <= precision.into() && decimal_count == scale as usize
             })
         }
+        DataType::Float64 if is_non_finite(text) => true,
         DataType::Float64 => text.parse::<f64>().is_ok_and(|value| {
-            let has_exponent = value != 0.0 && ["e-", "e+", "E"].iter().any(|marker| text.contains(marker));
+            // No writer uses an exponent in this range, so `3e-1` is a name.
+            let has_exponent = value != 0.0
+                && !(1e-3..1e7).contains(&value.abs())
+                && ["e-", "e+", "E"].iter().any(|marker| text.contains(marker));
             value.is_finite()
                 && (value.to_string() == text.strip_suffix(".0").unwrap_or(text) || has_exponent)
         }),
@@ -73,6 +79,22 @@ pub fn is_printed_form(text: &str, data_type: &DataType) -> bool {
         DataType::Timestamp(_, time_zone) => is_timestamp(text, time_zone.is_some()),
         _ => true,
     }
+}
+
+/// These are floats only beside numbers.
+pub fn is_non_finite(text: &str) -> bool {
+    matches!(text.strip_prefix('-').unwrap_or(text), "nan" | "NaN" | "inf" | "Infinity")
+}
+
+/// Returns the numbers of all digits and of those after the point, if `text` is a printed decimal with a fraction.
+fn count_decimal_digits(text: &str) -> Option<(usize, usize)> {
+    // Arrow and Java print a zero of over 6 decimals as `0E-7`.
+    if let Some(Ok(scale @ 7..)) = text.strip_prefix("0E-").map(str::parse) {
+        return Some((scale, scale));
+    }
+    let (integer, fraction) = text.strip_prefix('-').unwrap_or(text).split_once('.')?;
+    (integer.parse::<u128>().is_ok_and(|value| value.to_string() == integer) && is_number(fraction))
+        .then_some((integer.len() + fraction.len(), fraction.len()))
 }
 
 pub fn is_number(text: &str) -> bool {

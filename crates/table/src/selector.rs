@@ -135,8 +135,13 @@ impl Selector {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = column.find_stored_column(footer)?;
         if let Some(text) = find_partition_text(&file.partition, column)? {
-            let with_values = stored.filter(|stored| !stored.is_all_null);
-            match with_values.map_or(Some(true), |stored| compare_stored_values(stored, text, time_zone)) {
+            let has_partition_value = match stored {
+                None => Some(true),
+                // NULLs are a placeholder only if the other files repeat the value of their partition.
+                Some(stored) if stored.is_all_null => Some(column.prunes_partitions),
+                Some(stored) => compare_stored_values(stored, text, time_zone),
+            };
+            match has_partition_value {
                 Some(true) => return parse_partition_value(text, column, time_zone).map(Placement::Constant),
                 Some(false) if column.prunes_partitions && self.filter_columns.contains(&index) => bail!(
                     TypeMismatch,

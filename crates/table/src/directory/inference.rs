@@ -89,14 +89,22 @@ struct Occurrences<'a> {
     has_range_index: bool,
 }
 
+/// Returns the names of a file's columns, without a range index that has the name of a partition key.
+fn list_own_names((file, footer): &SampledFile) -> impl Iterator<Item = &str> {
+    footer.list_column_names().enumerate().filter_map(|(index, name)| {
+        (index < footer.columns.len() || !file.partition.iter().any(|(key, _)| is_same_name(key, name)))
+            .then_some(name)
+    })
+}
+
 /// Returns columns in order of first appearance.
 pub fn infer_file_columns(sample: &[SampledFile]) -> Vec<TableColumn> {
     let mut columns: Vec<Occurrences> = Vec::new();
     let mut indexes_by_name: HashMap<String, Vec<usize>> = HashMap::new();
     let (mut names, mut indexes) = (Vec::new(), Vec::new());
-    for (_, footer) in sample {
-        if !footer.list_column_names().eq(names.iter().copied()) {
-            names = footer.list_column_names().collect();
+    for file @ (_, footer) in sample {
+        if !list_own_names(file).eq(names.iter().copied()) {
+            names = list_own_names(file).collect();
             indexes.clear();
             for &name in &names {
                 // Names that differ only in case are one column, unless a file has both.
@@ -138,7 +146,15 @@ pub fn infer_file_columns(sample: &[SampledFile]) -> Vec<TableColumn> {
             ..TableColumn::from_spellings(&occurrences.spellings, occurrences.infer_type(), TypeSource::Files)
         }
     };
-    columns.into_iter().map(build_column).collect()
+    let has_one_spelling = Vec::from_iter(columns.iter().map(|column| column.spellings.len() == 1));
+    let mut columns = Vec::from_iter(columns.into_iter().map(build_column));
+    // If a file has only one of two columns whose names differ in case, the other must not repeat its values.
+    for indexes in indexes_by_name.values().filter(|indexes| indexes.len() > 1) {
+        for &index in indexes.iter().filter(|&&index| has_one_spelling[index]) {
+            columns[index].id = FieldId::ExactName(columns[index].name.clone());
+        }
+    }
+    columns
 }
 
 impl Occurrences<'_> {

@@ -20,7 +20,7 @@ const STAGING_EXTENSIONS: &[&str] = &[
     "temp",
     "tmp",
 ];
-/// Data can have these extensions too, so they count only after `.parquet`.
+/// Data can have these extensions too, so they count only after a complete name.
 const STAGING_WORDS: &[&str] = &[
     "backup",
     "copying",
@@ -39,21 +39,32 @@ fn is_listed(word: &str, words: &[&str]) -> bool {
 }
 
 fn has_staging_extension(name: &str) -> bool {
-    name.ends_with('~')
-        || name.rsplit_once('.').is_some_and(|(_, extension)| is_listed(extension, STAGING_EXTENSIONS))
+    name.ends_with('~') || strip_extension(name, STAGING_EXTENSIONS).is_some()
 }
 
-/// Splits `name` after its last `.parquet` or `.parq`.
-fn split_after_extension(name: &str) -> Option<(&str, &str)> {
-    let split_name =
-        |extension: &str| name.rfind(extension).map(|index| name.split_at(index + extension.len()));
-    split_name(".parquet").or_else(|| split_name(".parq"))
+/// Returns `name` without its extension, if that is one of `extensions`.
+fn strip_extension<'a>(name: &'a str, extensions: &[&str]) -> Option<&'a str> {
+    name.rsplit_once('.').filter(|(_, extension)| is_listed(extension, extensions)).map(|(stem, _)| stem)
 }
 
-/// Returns whether `suffix`, which follows `.parquet` in a name, marks the file as unfinished or as a backup.
+fn has_parquet_extension(name: &str) -> bool {
+    strip_extension(name, &["parquet", "parq", "pq"]).is_some()
+}
+
+/// Also accepts a name such as `a.parquet.gzip`.
+fn is_parquet_name(name: &str) -> bool {
+    const CODECS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy", "zst", "zstd"];
+    has_parquet_extension(strip_extension(name, CODECS).unwrap_or(name))
+}
+
+/// Splits `name` before each character other than a letter in turn.
+fn list_splits(name: &str) -> impl Iterator<Item = (&str, &str)> {
+    name.match_indices(|character: char| !character.is_ascii_alphabetic())
+        .map(|(index, _)| name.split_at(index))
+}
+
+/// Returns whether `suffix`, which follows a complete name, marks a file or directory as unfinished or as a backup.
 fn is_staging_suffix(suffix: &str, has_original: bool) -> bool {
-    let mut words =
-        suffix.split(|character: char| !character.is_ascii_alphanumeric()).filter(|word| !word.is_empty());
     // The AWS CLI and boto3 append 8 hexadecimal digits in mixed case. A date or a hash has no capital.
     let is_random = suffix.strip_prefix('.').is_some_and(|digits| {
         digits.len() == 8
@@ -66,10 +77,15 @@ fn is_staging_suffix(suffix: &str, has_original: bool) -> bool {
     suffix.strip_prefix('#').is_some_and(is_number)
         || is_random
         || suffix.ends_with(".part.minio")
-        || words.clone().any(|word| {
-            is_listed(word.trim_end_matches(|character: char| character.is_ascii_digit()), STAGING_EXTENSIONS)
-        })
-        || words.next_back().is_some_and(|word| is_listed(word, STAGING_WORDS))
+        || has_staging_word(suffix)
+}
+
+fn has_staging_word(suffix: &str) -> bool {
+    let mut words =
+        suffix.split(|character: char| !character.is_ascii_alphanumeric()).filter(|word| !word.is_empty());
+    words.clone().any(|word| {
+        is_listed(word.trim_end_matches(|character: char| character.is_ascii_digit()), STAGING_EXTENSIONS)
+    }) || words.next_back().is_some_and(|word| is_listed(word, STAGING_WORDS))
 }
 
 /// `has_file` tells whether the same directory has a file of some name.
@@ -77,10 +93,12 @@ pub fn is_staging_file(name: &str, has_file: impl Fn(&str) -> bool) -> bool {
     // DuckDB writes `tmp_NAME` while it replaces the file `NAME`.
     name.strip_prefix("tmp_").is_some_and(&has_file)
         || has_staging_extension(name)
-        || match split_after_extension(name) {
-            Some((_, "")) => name.contains(".tmp.") && has_file(&name.replacen(".tmp.", ".", 1)),
-            Some((original, suffix)) => is_staging_suffix(suffix, has_file(original)),
-            None => false,
+        || match is_parquet_name(name) {
+            true => name.contains(".tmp.") && has_file(&name.replacen(".tmp.", ".", 1)),
+            false => list_splits(name).any(|(original, suffix)| {
+                (is_parquet_name(original) || suffix.starts_with(['.', '#']) && has_file(original))
+                    && is_staging_suffix(suffix, has_file(original))
+            }),
         }
 }
 
@@ -94,8 +112,9 @@ pub fn is_staging_directory(name: &str) -> bool {
 
 /// Returns whether a partition value, such as `12_tmp`, looks like a copy of another one that is not text.
 pub fn is_staged_value(value: &str) -> bool {
-    value.rsplit_once(['_', '.', '-']).is_some_and(|(original, word)| {
-        (is_listed(word, STAGING_EXTENSIONS) || is_listed(word, STAGING_WORDS)) && is_typed_value(original)
+    list_splits(value).any(|(original, suffix)| {
+        (suffix == "~" || suffix.starts_with(['_', '.', '-']) && has_staging_word(suffix))
+            && is_typed_value(original)
     })
 }
 
@@ -106,9 +125,9 @@ pub fn remove_staging_entries(url: &str, entries: &mut Entries) -> Result<()> {
     for FileEntry { name, .. } in &entries.files {
         if is_staging_file(name, has_file) {
             staged_names.push(name.clone());
-        } else if let Some((original, _)) =
-            split_after_extension(name).filter(|(_, suffix)| !suffix.is_empty())
-            && has_file(original)
+        } else if !has_parquet_extension(name)
+            && let Some((original, _)) =
+                list_splits(name).find(|(original, _)| is_parquet_name(original) && has_file(original))
         {
             bail!(
                 Unsupported,
@@ -117,6 +136,20 @@ pub fn remove_staging_entries(url: &str, entries: &mut Entries) -> Result<()> {
         }
     }
     entries.files.retain(|file| staged_names.binary_search(&file.name).is_err());
+    // `cpu.temp` beside `cpu.load` holds temperatures.
+    for name in entries.directories.iter().filter(|name| is_staging_directory(name)) {
+        let Some(stem) = strip_extension(name, &["temp"]) else { continue };
+        let is_peer = |other: &String| {
+            !is_staging_directory(other)
+                && other.rsplit_once('.').is_some_and(|(other_stem, _)| other_stem == stem)
+        };
+        if entries.directories.iter().any(is_peer) {
+            bail!(
+                Unsupported,
+                "{url}/{name} may be an unfinished copy: change its extension to read it, or rename it to start with _ to skip it"
+            );
+        }
+    }
     entries.directories.retain(|name| !is_staging_directory(name));
     Ok(())
 }
@@ -138,6 +171,16 @@ pub fn is_data_file(file: &FileEntry) -> bool {
 pub fn remove_hidden_entries(entries: &mut Entries) {
     entries.files.retain(is_data_file);
     entries.directories.retain(|name| !is_hidden_directory(name));
+    // `_day=1` or `_old_day=1` beside `day=2` is a hidden partition, not one of another key.
+    let mut keys =
+        Vec::from_iter(entries.directories.iter().filter_map(|name| Some(split_partition_name(name)?.0)));
+    keys.dedup();
+    let hidden_suffixes = Vec::from_iter(keys.into_iter().map(|key| format!("_{key}")));
+    entries.directories.retain(|name| {
+        !name.starts_with('_')
+            || split_partition_name(name)
+                .is_none_or(|(key, _)| !hidden_suffixes.iter().any(|suffix| key.ends_with(suffix)))
+    });
 }
 
 /// Returns the key and the value in the name of a partition's directory, still percent-encoded.

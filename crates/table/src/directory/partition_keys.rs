@@ -12,12 +12,12 @@ use super::sample::{SampleLimits, SampledFile, visit_sample};
 use super::tree::Directory;
 use crate::MetadataStorage;
 use crate::column::{TableColumn, TypeSource, is_same_name};
-use crate::partition::{NULL_LITERAL, Partition, infer_value_type, is_printed_form};
+use crate::partition::{NULL_LITERAL, Partition, infer_value_type, is_non_finite, is_printed_form};
 
 struct Key<'a> {
     spellings: Vec<&'a str>,
     values: Vec<&'a str>,
-    /// The type of `values`, if there is one.
+    /// The type of `values`, unless further values can make it narrower.
     data_type: Option<DataType>,
 }
 
@@ -52,7 +52,7 @@ impl<'a> Keys<'a> {
             }
             if let Some(value) = value.as_deref().filter(is_evidence) {
                 key.values.push(value);
-                if !key.accepts_value(value) {
+                if !key.accepts_value(value) && !key.values.iter().all(|value| is_non_finite(value)) {
                     key.data_type = Some(infer_value_type(&key.values));
                 }
             }
