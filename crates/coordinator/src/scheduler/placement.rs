@@ -157,6 +157,8 @@ impl Candidates {
 pub struct Placer {
     /// The candidates of a query without requirements, as of the last [`Self::update_usable`].
     usable: Arc<Candidates>,
+    /// The shape that those had when there last were any.
+    pub last_shape: Option<ClusterShape>,
     rotation: usize,
 }
 
@@ -167,6 +169,7 @@ impl Placer {
 
     pub fn update_usable(&mut self, membership: &Membership, health: &WorkerHealth) {
         self.usable = Arc::new(Candidates::select(membership, health, &Requirements::default()));
+        self.last_shape = self.usable.shape.or(self.last_shape);
     }
 
     pub fn list_candidates(

@@ -128,14 +128,17 @@ impl Scheduler {
     fn place_query(&mut self, query_id: QueryId, now: Duration) {
         let query = &self.workload.queries[&query_id];
         let candidates = self.list_candidates(query.get_requirements());
-        if let Some(obstacle) = self.find_obstacle(query, &candidates, now) {
+        // The first plan fixes the query's files, so it does not wait for a worker.
+        let first_shape = self.placer.last_shape.filter(|_| query.priority_state.is_none());
+        if let Some(obstacle) = self.find_obstacle(query, &candidates, now).filter(|_| first_shape.is_none())
+        {
             self.workload.set_phase(query_id, Phase::Blocked(obstacle));
         } else if query.plan.as_ref().is_some_and(|plan| plan.suits_workers(candidates.shape)) {
             let mut unit = query.build_unit(query_id);
             unit.merging.is_excluded = candidates != *self.placer.get_usable();
             self.place_unit(unit, now);
         } else {
-            let shape = candidates.shape.expect("a lack of workers is an obstacle");
+            let shape = candidates.shape.or(first_shape).expect("a lack of workers is an obstacle");
             let directive =
                 Directive::Plan { shape, snapshot_index: query.get_history().get_snapshot_index() };
             self.workload.set_phase(query_id, Phase::Planning(shape));
