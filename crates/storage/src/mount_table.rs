@@ -29,6 +29,10 @@ static MOUNT_TABLE: LazyLock<Mutex<MountTable>> = LazyLock::new(|| {
     Mutex::new(MountTable { file: File::open(MOUNT_TABLE_PATH).ok(), mounts: read_mounts() })
 });
 
+pub(crate) fn open_mount_table() {
+    LazyLock::force(&MOUNT_TABLE);
+}
+
 fn read_mounts() -> Vec<Arc<Mount>> {
     let parse_line = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');
