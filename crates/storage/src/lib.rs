@@ -93,6 +93,7 @@ pub struct Location {
 impl Storage {
     /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
     pub fn new(runtime: Handle, before_io: fn()) -> Self {
+        mount_table::open_mount_table();
         let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
         Self {
             runtime,

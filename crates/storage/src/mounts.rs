@@ -23,7 +23,6 @@ use plimsoll_protocol::{Result, bail};
 
 use crate::file_system::resolve_links;
 use crate::mount_record::{MOUNT_RECORD, MountRecord};
-use crate::mount_table::open_mount_table;
 use crate::{FILE_SCHEME, MAX_LINK_COUNT, limit_request, run_file_access};
 
 pub(crate) const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
@@ -83,7 +82,6 @@ fn read_mount_points(table_path: &str, field_index: usize) -> std::io::Result<BT
 /// Loads the [`MountRecord`] of the store at `store_url`, and adds the configured and the current mount points to the
 /// known ones.
 pub async fn load_mount_points(store_url: &str) {
-    open_mount_table();
     let current = read_mount_points(MOUNT_TABLE_PATH, 4).unwrap_or_default();
     let configured = read_mount_points("/etc/fstab", 1).unwrap_or_default();
     add_known_mount_points(&current | &configured);
