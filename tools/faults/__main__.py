@@ -13,7 +13,7 @@ from pathlib import Path
 
 from faults import matrix, release
 from faults.checker import Checker, Ending, list_fault_names
-from faults.rules import PASS_FAULT, count_reshared_answers
+from faults.rules import PASS_FAULT, compute_cancellation_seconds, count_reshared_answers
 from faults.testbed import STORE_KINDS, Testbed
 from faults.worker_faults import LINK_LIMIT_FAULTS
 from harness.cluster import ClusterConfig
@@ -107,7 +107,9 @@ def summarize_run(checker: Checker) -> dict[str, object]:
             name: sum(write.request.has_succeeded() for write in load.writes if write.request.start_time)
             for name, load in checker.write_loads.items()
         },
-        "longest_cancellation_seconds": round(checker.compute_max_cancellation_seconds(), 1),
+        "longest_cancellation_seconds": round(
+            max(compute_cancellation_seconds(request, checker.faults) for request in requests), 1
+        ),
         "separated_count": sum(request.is_separated for request in requests),
         "errors": Counter(request.sqlstate or "connection" for request in requests if request.error),
         "retried_count": sum(len(request.attempt_times) > 1 for request in requests),
@@ -154,9 +156,9 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
         checker.check_record()
         checker.check_shared_passes()
         checker.check_collection()
+        checker.check_bucket_map()
         checker.check_lost_queries()
-        if (seconds := checker.compute_max_cancellation_seconds()) > options.cancellation_seconds:
-            checker.report_violation(f"a cancellation took {seconds:.1f} s")
+        checker.check_cancellations(options.cancellation_seconds)
         print(json.dumps(summarize_run(checker)))
         return len(checker.violations)
 

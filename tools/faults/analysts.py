@@ -36,7 +36,6 @@ class Analysts:
         self.queries: list[Request] = []
         self.rereads: list[tuple[Request, Request]] = []
         """Each query, and a request that read its saved result."""
-        self.cancellation_times: dict[Request, float] = {}
         for _ in range(WORKLOAD_CLIENT_COUNT):
             clients.start_client(partial(self.run_random_query, self.workload, None))
         for group_size in VARIANT_CLIENT_GROUP_SIZES:
@@ -82,11 +81,11 @@ class Analysts:
                         request.expected_error = "^None"
                         with socket.socket(fileno=socket.dup(session.connection.fileno())) as duplicate:
                             duplicate.shutdown(socket.SHUT_RDWR)
-                self.cancellation_times[request] = time.monotonic()
+                request.cancellation_time = time.monotonic()
 
         if method == "timeout":
             self.run_query(session, request, f"SET statement_timeout = {int(delay_seconds * 1000)}")
-            self.cancellation_times[request] = request.query_id_time + delay_seconds
+            request.cancellation_time = request.query_id_time + delay_seconds
             return
         timer = threading.Timer(delay_seconds, cancel_query)
         timer.start()

@@ -24,12 +24,14 @@ from faults.worker_faults import select_worker_faults
 from harness.cluster import Coordinator
 from harness.process import Process, wait_until
 from harness.sharing import SEPARATION_REASON, list_merge_failures, list_pass_errors
+from harness.store_documents import decode_document
 
 Ending = Literal["brief", "lasting", "cancelling"]
 
 LEASE_EXPIRY_SECONDS = 13
 # Three times the default `--orphan-timeout`.
 COLLECTION_SECONDS = 90
+BUCKET_COUNT = 16_384
 POLL_SECONDS = 0.3
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
 
@@ -55,6 +57,7 @@ class Checker:
             "transaction": writers.ReplacedTables(["pair_left", "pair_right"], data_directory),
             "append": writers.AppendedTable(),
             "file": writers.GrowingDirectory(data_directory),
+            "replacement": writers.ReplacedFile(data_directory),
             "export": writers.Exports(testbed.store, data_directory),
         }
         for load in self.write_loads.values():
@@ -318,15 +321,42 @@ class Checker:
         except TimeoutError as error:
             self.report_violation(str(error))
 
+    def check_bucket_map(self) -> None:
+        """Each worker has a node id and buckets of its own on each coordinator, and the map is saved."""
+        sql = """SELECT count(DISTINCT node_id), sum(bucket_count) FROM system.workers
+            WHERE state = 'active' AND bucket_count > 0"""
+        expected_rows = [(len(self.cluster.workers), BUCKET_COUNT)]
+
+        def is_repaired() -> bool:
+            is_saved = self.testbed.store.read_object("bucket_map").startswith(b"plimsoll")
+            return is_saved and all(
+                each.fetch_rows(sql) == expected_rows for each in self.cluster.coordinators
+            )
+
+        try:
+            wait_until(is_repaired, "the bucket map is saved and has every worker", RECOVERY_SECONDS)
+        except TimeoutError as error:
+            self.report_violation(str(error))
+
     def check_lost_queries(self) -> None:
-        """The queries that a killed coordinator had reported to the store are in the history."""
+        """The queries that a killed coordinator had reported to the store are in the history.
+
+        It is read from the store, because `system.queries` has only the last 1,000.
+        """
+        store = self.testbed.store
+        # A key with `#` is a staging file.
+        documents = (store.read_object(key) for key in store.list_keys("history") if "#" not in key)
+        ended_ids = {
+            query["query_id"]
+            for document in documents
+            for query in decode_document(document)["queries"]
+            if query["state"] not in ("queued", "running")
+        }
         for request in rules.list_lost_queries(self.clients.requests, self.faults):
-            sql = f"SELECT 1 FROM system.queries WHERE query_id = '{request.query_id}'"
-            if not self.cluster.fetch_rows(f"{sql} AND state NOT IN ('queued', 'running')"):
+            if request.query_id not in ended_ids:
                 self.report_violation(f"a lost coordinator's query is not in the history: {request}")
 
-    def compute_max_cancellation_seconds(self) -> float:
-        cancellations = self.analysts.cancellation_times.items()
-        return max(
-            (rules.compute_cancellation_seconds(*each, self.faults) for each in cancellations), default=0
-        )
+    def check_cancellations(self, max_seconds: float) -> None:
+        for request in self.clients.requests:
+            if (seconds := rules.compute_cancellation_seconds(request, self.faults)) > max_seconds:
+                self.report_violation(f"a cancellation took {seconds:.1f} s: {request}")

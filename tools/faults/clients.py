@@ -1,5 +1,6 @@
 """Closed-loop clients that record what they send and receive."""
 
+import math
 import random
 import threading
 import time
@@ -49,13 +50,14 @@ class Session:
         if not self.connection:
             self.connection_time = request.start_time
             self.connection = self.coordinator.connect()
-        request.connection_time = self.connection_time
+        request.connection_time, request.reply_time = self.connection_time, math.inf
         self.connection.add_notice_handler(record_query_id)
         try:
             cursor = self.connection.execute(sql)
-            return cursor.fetchall() if cursor.description else []
         finally:
+            request.reply_time = time.monotonic()
             self.connection.remove_notice_handler(record_query_id)
+        return cursor.fetchall() if cursor.description else []
 
     def run_query(self, request: Request, settings: str = "") -> None:
         with self.record_outcome(request):

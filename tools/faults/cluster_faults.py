@@ -32,6 +32,10 @@ def lose_store_replies(testbed: Testbed) -> Injection:
     return hold_context(testbed.network.apply_rules([rule]), None)
 
 
+def damage_bucket_map(testbed: Testbed) -> Injection:
+    return injection.repeat_action(lambda: testbed.store.write_object("bucket_map", b"damaged"), None, 0.2)
+
+
 def select_coordinator_faults(store_kind: str) -> dict[str, CoordinatorFault]:
     faults: dict[str, CoordinatorFault] = {
         "kill coordinator": lambda _, coordinator: injection.kill_process(coordinator),
@@ -50,6 +54,7 @@ def select_store_faults(store_kind: str) -> dict[str, StoreFault]:
     faults: dict[str, StoreFault] = {
         "hang store": hang_store,
         "fill store": lambda testbed: injection.fill_disk(testbed.store_disk, None),
+        "damage bucket map": damage_bucket_map,
     }
     if store_kind == "s3":
         return {**faults, "kill store": kill_store, "lose store's replies": lose_store_replies}

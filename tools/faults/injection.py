@@ -16,6 +16,8 @@ from harness.process import Process, run_command
 Injection = Generator[Process | None, None, None]
 Damage = Callable[[bytes], bytes]
 BLOCK_BYTES = 4096
+# Relative to a spill directory.
+NODE_ID_PATH = "cache/node-0/node_id"
 # Longer than a worker's default `--drain-timeout`.
 EXIT_TIMEOUT_SECONDS = 120
 
@@ -35,18 +37,24 @@ def kill_process(process: Process) -> Injection:
         process.start()
 
 
-def replace_disk(worker: Process, disk: Path, old_file_count: int) -> Injection:
-    """Kill `worker`. It returns to an empty `disk`, or to one with files that it did not write."""
+def replace_disk(worker: Process, disk: Path, change_disk: Callable[[Path], object]) -> Injection:
+    """Kill `worker`, and call `change_disk` on its `disk` before it returns."""
     with closing(kill_process(worker)) as killing:
         next(killing)
         try:
             yield worker
         finally:
             worker.popen.wait()
-            if not old_file_count:
-                run_command("find", disk, "-mindepth", 1, "-delete")
-            for index in range(old_file_count):
-                (disk / f".tmpOld{index}").write_bytes(os.urandom(10_000))
+            change_disk(disk)
+
+
+def delete_files(disk: Path) -> None:
+    run_command("find", disk, "-mindepth", 1, "-delete")
+
+
+def add_old_files(disk: Path) -> None:
+    for index in range(5):
+        (disk / f".tmpOld{index}").write_bytes(os.urandom(10_000))
 
 
 def pause_process(process: Process) -> Injection:
@@ -180,7 +188,7 @@ def corrupt_files(paths: Iterable[Path], disk: Path, damage: Damage | None = ove
 
 
 def list_open_files(process: Process, directory: Path) -> list[Path]:
-    """Return the process's descriptors for files below `directory`, unlinked ones included."""
+    """Return the descriptors for files below `directory`, also unlinked ones, apart from the node id."""
     descriptors = []
     try:
         candidates = list(Path(f"/proc/{process.pid}/fd").iterdir())
@@ -188,7 +196,8 @@ def list_open_files(process: Process, directory: Path) -> list[Path]:
         return []
     for descriptor in candidates:
         with suppress(OSError):
-            if directory in descriptor.readlink().parents and descriptor.stat().st_size > 0:
+            path = descriptor.readlink()
+            if directory in path.parents and path != directory / NODE_ID_PATH and descriptor.stat().st_size:
                 descriptors.append(descriptor)
     return descriptors
 

@@ -29,6 +29,9 @@ class Request:
     """Whether it had to run again alone, after an error that was not attributed to a worker."""
     is_group_forced: bool = False
     is_cancelled: bool = False
+    cancellation_time: float = math.inf
+    reply_time: float = math.inf
+    """When its last statement's reply had arrived. `end_time` also includes the digest of the rows."""
     query_id_time: float = math.inf
     connection_time: float = math.inf
     """When its connection was opened, which precedes `start_time` in a transaction."""

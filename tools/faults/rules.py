@@ -24,6 +24,8 @@ QUERY_CANCELED = "57014"
 REPAIR_GRACE_SECONDS = 2
 # A shorter outage of the store is within every timeout.
 MIN_OUTAGE_SECONDS = 10
+# How long a query waits for a usable worker, less the age that a heartbeat can have at a fault's start.
+WORKER_TIMEOUT_SECONDS = 53
 # A request to the store that was sent during an outage can fail this long after it.
 OUTAGE_GRACE_SECONDS = 15
 # The default `--orphan-timeout`, less the age that a coordinator's claims can have when it is paused.
@@ -89,7 +91,7 @@ def list_permitted_sqlstates(
             return {*STORE_ERRORS, "53100"}
         case "cut coordinator from S3" if is_own_coordinator and seconds >= MIN_OUTAGE_SECONDS:
             return STORE_ERRORS | ({"40001"} if seconds >= MIN_ORPHANING_SECONDS else set())
-        case "cut coordinator from workers" if is_own_coordinator and seconds >= MIN_OUTAGE_SECONDS:
+        case "cut coordinator from workers" if is_own_coordinator and seconds >= WORKER_TIMEOUT_SECONDS:
             return {"53000"}
         case "stop coordinator" if is_own_coordinator:
             return {None, "57P01", "57P03"}
@@ -163,11 +165,11 @@ def compute_stall_seconds(request: Request, requests: list[Request], faults: lis
     )
 
 
-def compute_cancellation_seconds(request: Request, cancellation_time: float, faults: list[Fault]) -> float:
+def compute_cancellation_seconds(request: Request, faults: list[Fault]) -> float:
     """A fault of a coordinator or of the store may delay a cancellation, which then counts as immediate."""
     faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
     if all(str(fault.target).startswith("worker") for fault in faults):
-        return max(0, request.get_end_time() - cancellation_time)
+        return max(0, min(request.reply_time, request.get_end_time()) - request.cancellation_time)
     return 0
 
 

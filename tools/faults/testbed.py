@@ -71,6 +71,8 @@ class Testbed:
         self.spill_disks = dict(zip(self.cluster.workers, disks, strict=True))
         for worker in self.cluster.workers:
             worker.command[:0] = ["unshare", "--mount"]
+            # The node id is then on the spill disk, as it is by default.
+            del worker.environment["PLIMSOLL_CACHE_DIR"]
             if self.minio:
                 worker.environment["AWS_ENDPOINT"] = f"http://127.0.0.1:{self.worker_s3_port}"
         self.network.add_cluster(self.cluster)

@@ -1,5 +1,6 @@
 """The faults of one worker, in each of its resources."""
 
+import shutil
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -67,8 +68,14 @@ def corrupt_spill_files(damage: injection.Damage | None, testbed: Testbed, worke
     )
 
 
-def replace_disk(old_file_count: int, testbed: Testbed, worker: Process) -> Injection:
-    return injection.replace_disk(worker, testbed.spill_disks[worker], old_file_count)
+def replace_disk(change_disk: Callable[[Path], object], testbed: Testbed, worker: Process) -> Injection:
+    return injection.replace_disk(worker, testbed.spill_disks[worker], change_disk)
+
+
+def copy_disk(testbed: Testbed, worker: Process) -> Injection:
+    """`worker` returns with the next worker's node id."""
+    source = testbed.spill_disks[get_next_worker(testbed.cluster, worker)] / injection.NODE_ID_PATH
+    return replace_disk(lambda disk: shutil.copy(source, disk / injection.NODE_ID_PATH), testbed, worker)
 
 
 def break_store_mount(fault: MountFault, testbed: Testbed, worker: Process) -> Injection:
@@ -95,8 +102,9 @@ SPILL_DAMAGE_FAULTS: dict[str, WorkerFault] = {
     "truncate spill files": partial(corrupt_spill_files, None),
 }
 DISK_REPLACEMENT_FAULTS: dict[str, WorkerFault] = {
-    "restart worker on an empty disk": partial(replace_disk, 0),
-    "restart worker on an old disk": partial(replace_disk, 5),
+    "restart worker on an empty disk": partial(replace_disk, injection.delete_files),
+    "restart worker on an old disk": partial(replace_disk, injection.add_old_files),
+    "restart worker on a copied disk": copy_disk,
 }
 COMMON_FAULTS: dict[str, WorkerFault] = {
     "kill worker": lambda _, worker: injection.kill_process(worker),

@@ -30,6 +30,8 @@ BATCH_SQL = "SELECT parcel_id, dwell_seconds FROM scan_events WHERE (dwell_secon
 BATCH_SUMMARY_SQL = """SELECT batch, count(*), sum(dwell_seconds + weight_grams)
     FROM {} AS event JOIN parcels USING (parcel_id) GROUP BY 1"""
 BATCHES_PER_PARTITION = 4
+# A query fails once this many of its snapshots have had a file replaced.
+MAX_SNAPSHOT_COUNT = 9
 # The resolution of a timeline's times, relative to the notice of the query's id.
 TIMELINE_TOLERANCE_SECONDS = 0.1
 
@@ -182,6 +184,61 @@ class GrowingDirectory(WriteLoad):
                 yield f"query {read.query_id} did not fix its files before it queued: {problem}"
             if any(row[1:] != self.expected_summary for row in rows):
                 yield f"a file was not read exactly once: {read}"
+
+
+class ReplacedFile(WriteLoad):
+    """A table's only file is replaced by one of the same size, while queries scan it twice."""
+
+    reader_count, write_pause_seconds = 2, 5.0
+    ROW_COUNT = 20_000
+    READ_SQL = """SELECT a.version, b.version, count(*), count(DISTINCT id)
+        FROM changing a JOIN changing b USING (id) GROUP BY 1, 2"""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__()
+        self.path = data_directory / "changing/0.parquet"
+        self.path.parent.mkdir()
+        self.replace_file()
+
+    def replace_file(self) -> None:
+        version, staging_path = next(self.versions), self.path.with_name(".staging")
+        table = pa.table({"id": range(self.ROW_COUNT), "version": [version] * self.ROW_COUNT})
+        parquet.write_table(table, staging_path, self.ROW_COUNT // 8, compression="none")
+        request = Request("", "", time.monotonic())
+        staging_path.replace(self.path)
+        request.end_time = time.monotonic()
+        self.writes.append(Access(request, version))
+
+    def run_write(self, session: Session, rng: random.Random) -> None:
+        self.replace_file()
+
+    def run_read(self, session: Session, rng: random.Random) -> None:
+        # A replacement would end a shared pass, which the check permits only for faults.
+        if session.run_statement("SET sharing = off; SET force_distribution = hash").has_succeeded():
+            self.reads.append(session.run_statement(self.READ_SQL, "^40001.*changing"))
+
+    def count_concurrent_writes(self, read: Request) -> int:
+        return sum(
+            write.request.start_time <= read.get_end_time()
+            and read.start_time <= write.request.get_end_time()
+            for write in self.writes
+        )
+
+    def list_violations(self) -> Iterator[str]:
+        accesses = []
+        for read in self.reads:
+            if read.has_succeeded():
+                version = read.rows[0][0] if read.rows else None
+                accesses.append(Access(read, version))
+                if read.rows != [(version, version, self.ROW_COUNT, self.ROW_COUNT)]:
+                    yield f"a query did not read exactly one version of a file: {read}"
+            elif (
+                read.sqlstate == "40001"
+                and "changing" in str(read.error)
+                and self.count_concurrent_writes(read) < MAX_SNAPSHOT_COUNT
+            ):
+                yield f"fewer than {MAX_SNAPSHOT_COUNT} replacements of a file failed a query: {read}"
+        yield from (f"a read is not linearizable: {read}" for read in list_stale_reads(self.writes, accesses))
 
 
 class Exports(WriteLoad):
