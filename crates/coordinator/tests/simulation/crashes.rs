@@ -36,6 +36,8 @@ fn crash_until_failed(
     world.run_for(Duration::from_secs(1));
     let record = world.records.remove(&query_id).unwrap();
     assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("times and is not retried"));
+    // The quarantine of a neighbour may preempt it once.
+    assert!(record.starts.len() <= crash_count + 1, "{:?}", record.starts);
     crash_count
 }
 

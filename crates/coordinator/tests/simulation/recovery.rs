@@ -199,14 +199,18 @@ fn a_long_query_finishes_during_a_rolling_restart_in_any_order() {
 
 #[test]
 fn a_rolling_restart_of_many_workers_fails_no_query() {
-    let mut world = start_world(1, 4);
-    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
-    for worker in (0..4).cycle().take(100) {
-        restart_worker(&mut world, worker);
+    // On 24 workers, the query escapes to those that have already restarted.
+    for (worker_count, restart_count, min_start_count) in [(24, 24, 6), (4, 100, 21)] {
+        let mut world = start_world(1, worker_count);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+        for worker in (0..worker_count).cycle().take(restart_count) {
+            restart_worker(&mut world, worker);
+        }
+        world.check_final_state();
+        check_all_succeeded(&world);
+        let start_count = world.records[&query_id].starts.len();
+        assert!(start_count >= min_start_count, "{start_count} starts on {worker_count} workers");
     }
-    world.check_final_state();
-    check_all_succeeded(&world);
-    assert!(world.records[&query_id].starts.len() > 20);
 }
 
 fn restart_worker(world: &mut World, worker: usize) {

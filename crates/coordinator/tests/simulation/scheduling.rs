@@ -197,21 +197,23 @@ fn short_queries_that_wait_for_memory_do_not_keep_a_small_one_in_the_queue() {
 
 #[test]
 fn a_burst_of_short_queries_leaves_a_slot_for_another_user() {
-    let mut world = start_world(2, 1);
-    let short = Statement { estimated_cpu_ms: 1, ..WIDE };
-    let burst = submit_queries(
-        &mut world,
-        100,
-        "ann",
-        Statement { computing_duration: Duration::from_secs(2), ..short },
-    );
-    world.run_for(Duration::from_millis(500));
-    let other = submit_queries(&mut world, 1, "bob", short);
-    world.run_for(Duration::from_secs(1));
-    assert!(burst.iter().all(|query_id| world.records[query_id].ended_at.is_none()));
-    assert_eq!(count_started(&world, &other), 1);
-    world.check_final_state();
-    check_all_succeeded(&world);
+    for coordinator_count in [1, 2] {
+        let mut world = start_world(coordinator_count, 1);
+        let short = Statement { estimated_cpu_ms: 1, ..WIDE };
+        let burst = submit_queries(
+            &mut world,
+            100,
+            "ann",
+            Statement { computing_duration: Duration::from_secs(2), ..short },
+        );
+        world.run_for(Duration::from_millis(500));
+        let other = submit_queries(&mut world, 1, "bob", short);
+        world.run_for(Duration::from_secs(1));
+        assert!(burst.iter().all(|query_id| world.records[query_id].ended_at.is_none()));
+        assert_eq!(count_started(&world, &other), 1);
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
 }
 
 #[test]
@@ -223,4 +225,13 @@ fn a_users_medium_queries_do_not_hold_that_users_short_one() {
     let short = submit_queries(&mut world, 1, "high", Statement { estimated_cpu_ms: 1, ..WIDE });
     world.run_for(Duration::from_millis(500));
     assert_eq!(count_started(&world, &short), 1);
+}
+
+#[test]
+fn a_burst_of_short_queries_starts_at_once_if_the_slots_suffice() {
+    let mut world = start_world(1, 1);
+    world.inject_fault(Fault::StallDisk(0), Duration::from_secs(2));
+    let burst = submit_queries(&mut world, 30, "ann", Statement { estimated_cpu_ms: 1, ..WIDE });
+    world.run_for(Duration::from_millis(900));
+    assert_eq!(count_started(&world, &burst), 30);
 }

@@ -76,6 +76,23 @@ fn a_leader_yields_only_to_queries_from_before_its_deadline() {
 }
 
 #[test]
+fn a_group_that_overruns_keeps_its_work_and_yields_to_a_later_query() {
+    let mut world = start_world(1, 1);
+    let statement =
+        Statement { estimated_cpu_ms: 5000, straggling_duration: Duration::from_secs(65), ..SHARED };
+    submit_queries(&mut world, 6, "ann", statement);
+    world.run_for(Duration::from_secs(59));
+    let member_count = find_largest_running_group(&world);
+    assert!(member_count > 2);
+    let later = submit_queries(&mut world, 1, "bob", Statement { estimated_cpu_ms: 5000, ..WIDE });
+    world.run_for(Duration::from_secs(4));
+    assert_eq!(find_largest_running_group(&world), member_count);
+    assert_eq!(world.records[&later[0]].starts.len(), 1);
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
 fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
     for cancelled_count in [1, 3] {
         let mut world = start_world(1, 2);
@@ -85,7 +102,7 @@ fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
         let is_member =
             |id: &QueryId| coordinator.scheduler.get_statistics(*id, now).unwrap().shared_with_count > 0;
         let member_ids = Vec::from_iter(world.records.keys().copied().filter(is_member));
-        assert!(member_ids.len() >= 4);
+        assert_eq!(member_ids.len(), 5);
         for &query_id in &member_ids[..cancelled_count] {
             coordinator.abandon_query(query_id, now, &mut world.records);
         }
