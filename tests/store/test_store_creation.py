@@ -30,6 +30,11 @@ def test_start_before_the_mount_creates_no_store(tmp_path, subdirectory):
     check_refusal(Coordinator(config, tmp_path, 0), f"plimsoll init --store {config.store}")
     check_refusal(SupervisedCluster(config, tmp_path / "state"), "plimsoll init")
     assert not list(mount_point.iterdir())
+    # A write that raced with an unmount can leave this.
+    (config.store / "activity").mkdir(parents=True)
+    (config.store / "activity/1").touch()
+    check_refusal(Coordinator(config, tmp_path, 1), "plimsoll init")
+    assert not (config.store / "format").exists()
 
 
 def test_init_creates_a_store_and_keeps_an_existing_one(store, tmp_path):
