@@ -54,6 +54,9 @@ impl WorkerHealth {
                 (member.heartbeats.get_delay(), member.heartbeats.get_silence_duration());
             if silence_duration >= LEASE_DURATION {
                 Some(Diagnosis::LeaseExpired)
+            } else if member.heartbeats.is_mostly_silent() {
+                self.faults.record_fault(member.get_id(), Component::Process, now);
+                Some(Diagnosis::Silent(LEASE_DURATION))
             } else if silence_duration >= silence_timeout {
                 self.faults.record_fault(member.get_id(), Component::Process, now);
                 Some(Diagnosis::Silent(silence_duration))

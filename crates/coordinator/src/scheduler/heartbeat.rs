@@ -17,11 +17,18 @@ pub struct Heartbeats {
     ages: VecDeque<Duration>,
     /// The time since a message last showed that the worker receives or sends the messages which delay them.
     progress_age: Duration,
+    /// The time for which the worker has been silent, less that in which it has answered at once, up to a lease.
+    net_silence_duration: Duration,
 }
 
 impl Heartbeats {
     pub fn advance_tick(&mut self) {
         self.ages.iter_mut().chain([&mut self.progress_age]).for_each(|age| *age += TICK_INTERVAL);
+        if self.is_silent() {
+            self.net_silence_duration = (self.net_silence_duration + TICK_INTERVAL).min(LEASE_DURATION);
+        } else if self.ages.is_empty() {
+            self.net_silence_duration = self.net_silence_duration.saturating_sub(TICK_INTERVAL);
+        }
     }
 
     pub fn record_request(&mut self) {
@@ -49,6 +56,11 @@ impl Heartbeats {
 
     pub fn is_silent(&self) -> bool {
         self.get_silence_duration() >= MIN_SILENCE_TIMEOUT
+    }
+
+    /// Whether the present silence and those shortly before it add up to a lease.
+    pub fn is_mostly_silent(&self) -> bool {
+        self.is_silent() && self.net_silence_duration == LEASE_DURATION
     }
 }
 

@@ -147,7 +147,7 @@ impl Scheduler {
                         now,
                     );
                     self.avoid_workers(&[connection], &silence, |run| {
-                        age >= run.compute_work_at_risk(age, now)
+                        age >= run.compute_work_at_risk(age, now).min(LEASE_DURATION)
                     });
                 }
                 Diagnosis::SlowLink(age) => {

@@ -75,3 +75,23 @@ fn a_slow_spill_disk_restarts_a_query_within_a_minute_however_much_it_loses() {
     world.run_for(Duration::from_secs(45));
     assert_eq!(world.records[&query_id].starts.len(), 2);
 }
+
+#[test]
+fn a_query_leaves_a_worker_that_is_paused_for_most_of_the_time() {
+    for (pause_seconds, run_seconds, expected_start_count) in
+        [(9.0, 0.3, 2), (8.0, 2.0, 2), (4.0, 0.3, 2), (3.5, 5.0, 1), (9.0, 15.0, 1)]
+    {
+        let mut world = start_world(1, 8);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+        world.run_for(Duration::from_secs(100));
+        let end_time = world.environment.now + Duration::from_secs(45);
+        while world.environment.now < end_time {
+            world.inject_fault(Fault::PauseWorker(1), Duration::from_secs_f64(pause_seconds));
+            world.run_for(Duration::from_secs_f64(pause_seconds + run_seconds));
+        }
+        let start_count = world.records[&query_id].starts.len();
+        assert_eq!(start_count, expected_start_count, "pauses of {pause_seconds} s, {run_seconds} s apart");
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}
