@@ -347,10 +347,7 @@ class Checker:
         # A key with `#` is a staging file.
         documents = (store.read_object(key) for key in store.list_keys("history") if "#" not in key)
         ended_ids = {
-            query["query_id"]
-            for document in documents
-            for query in decode_document(document)["queries"]
-            if query["state"] not in ("queued", "running")
+            query["query_id"] for document in documents for query in decode_document(document)["queries"]
         }
         for request in rules.list_lost_queries(self.clients.requests, self.faults):
             if request.query_id not in ended_ids:
