@@ -103,3 +103,26 @@ Three further testers (models) read these.
 | `test_full_store.py` | It waits for a complete reserve before the kill | A kill before that is no longer covered |
 | `test_coordinator_memory.py` | The allowance of 400 MiB over the budget is gone | Stricter |
 | `test_postgres_values.py` | One date was dropped from the `YMD` case | Restored |
+
+## Fault tests from edab888 to c757eec
+
+A tester (a model) read these, and wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_query_fails_at_its_fourth_crash_beside_a_later_query` | The later query no longer has to end before the fourth crash | Weaker. It hid [a regression](fault-check.md#after-the-retry-policy-health-by-resource-and-the-bucket-map), which has an expected failure |
+| `crash_until_failed` | It counts crashes, not attempts | Weaker. Attempts are bounded again, at one more than the crashes, which quarantines need |
+| `a_rolling_restart_of_many_workers_fails_no_query` | 4 workers and 100 restarts, not 24 and 24 | Both cases run. The old one now takes 6 attempts, not over 20 |
+| `a_cancelled_member_releases_its_stages_while_its_group_runs` | At least 4 members, not exactly 4 | Exact again, at 5 |
+| `the_members_of_a_group_that_overruns_run_alone` | Deleted with its mechanism | `test_shared_joins.py` covers its cause. Its workload is back, and a later query must start beside it |
+| The two tests of short bursts in `scheduling.rs` | One was deleted. The other lost the limit of 8, and its single coordinator | That limit is gone. The burst of 30 and the single coordinator are back |
+| `test_coordinator_creates_no_store_under_a_configured_mount_point` | It runs `plimsoll init`, without the file that a write leaves after an unmount | That case is back for the coordinator, in `test_store_creation.py`. `init` does create a store there, but only an operator runs it |
+| `queries_fail_within_seconds_when_every_worker_is_gone` | 58 s, not 13 | It follows the documented wait of 55 s. A later query still has 13 s |
+| `a_restart_that_cannot_start_in_time_fails` | 55 s from the fault, not 40 s from its detection | As strict: the simulation still checks the 60 s |
+| `stalls_are_charged_only_to_a_query_that_was_not_computing` | Hangs of all spill disks fail a query at the 16th, not the 4th | The count is still exact. It follows [the policy](fault-policy.md#wrong-guesses) |
+| L4, L5, `test_damage_to_a_table_before_it_has_checksums_is_noticed` | Deleted, although all three still reproduce | They need what earlier releases never recorded, and docs/store.md states them as limits |
+| M1, N1 to N3, P13, and the expected failures for an outage, a large page, an upload and a hot key | Ordinary tests | As strict or stricter. N1's store is refused |
+| `test_restarts.py`, the two neighbours; `test_slow_uploads.py`; `test_user_turns.py` | Exactly four crashes; bystanders keep one attempt; one expected failure fewer | Stricter |
+| `crates/store/tests`, `test_store_age.py`, `test_full_store.py`, `transport/faults.rs` | They follow format 2 and `Failure` | As strict |
+| `test_store_upgrade.py` | Coordinators share a store only with a build of the same format | It follows a weaker promise: no earlier release can use a migrated store. The test with a running one is skipped without its binaries |
+| `tools/faults` | Writers, more faults, and only 42704 for a missing result | Stricter. `test_faults.py` gives the new cancellation check 30 s, so CI does not check its 2 s |

@@ -197,3 +197,42 @@ at weights from 0.375 to 0.875. The hard part was to lower a weight on contended
 
 So a worker at 0.4 of the others' speed can keep its full weight when pages are cheap and cores are contended. The likely cause, which was not confirmed, is that the kernel
 preempts a thread between two of its slices, where neither the wait nor the pause is measured.
+
+## After the retry policy, health by resource and the bucket map
+
+A tester (a model that wrote none of these) ran the check at scale 0.0003 with `--refusal-probability 0.02`, at a load average of 30 to 120 on 32 cores.
+No run had a wrong answer, a forbidden error, a stall of 60 s or a leak.
+
+| Build and cluster | Options | Faults, overlapping | Answers, retried | Longest stall | Violations |
+|---|---|---|---|---|---|
+| f6aca3c, directory | `--seed 11 --overlapping 0.7` | 37, 14 | 3,490, 228 | 31 s | 11 of history, 1 of cancellation |
+| f6aca3c, S3 | `--seed 12 --overlapping 0.7` | 40, 15 | 4,115, 275 | 51 s | 1 of cancellation |
+| f6aca3c, directory, 16 workers, 3 coordinators | `--seed 13 --overlapping 0.8 --lasting 0.75 --cancelling 0.1` | 39, 16 | 6,759, 328 | 40 s | 17 of replaced files, 1 of cancellation |
+| 962bd84, S3 | `--seed 14 --overlapping 0.8 --lasting 0.6 --cancelling 0.1` | 42, 16 | 3,748, 321 | 56 s | 2 of cancellation, from its record. A bug in the new history check ended the run there |
+
+- **History.** The check read `system.queries`, which has the last 1,000 queries, after over 1,400 more had ended. It now reads the store.
+- **Replaced files.** One replacement failed a query after 18 attempts on the same listing. 6fe36bc added the missing new listing. In the last run, 17 of 381 reads ran again, and none failed for a replacement.
+- **Cancellation.** The time included the client's digest of a delivered result, and no longer does. In both remaining cases, the coordinator's log shows the query as finished before its
+  cancellation, and the client, one of 60 Python threads, was still receiving. That alarm can recur. The first three runs did not record which query was late.
+
+The check now also keeps the node id on the spill disk, copies it between workers, overwrites the bucket map and replaces a file under its readers.
+A coordinator's cut from its workers permits 53000 only after 53 s, not 10.
+
+A second checker, with another client and overlapping faults of 5 to 31 s, found no violation at 962bd84 in 9,322 statements and 22 faults. Its longest cancellation took 1.1 s, or 0.01 s
+on the query's own coordinator. Its first run took `node_id` for a spill file, and reported 416 wrong answers. Those went away with `ELSE 0.00` for `ELSE 0`, since it compares with DuckDB's text.
+
+### The bucket map
+
+9,149 random joins of every type, with long runs of equal keys and mostly in shared passes, all equalled DuckDB's. They ran on 4 to 21 workers with weights from 0.31 to 1, with relays, run-time filters and a hot key.
+For three quarters of them, workers were killed, drained, added and restarted on empty and copied disks, the two coordinators saw different workers, and the map was damaged or replaced by an old one.
+Workers also started on a full disk and with a damaged cache directory. On a frozen disk, a start waits for the thaw, and so does an exit after a change of the node id.
+
+`python -m sharing_fuzz --groups 250 --seed 910000 --workers 5` had no wrong rows in 2,531 members at f6aca3c. It reported a group that no worker admitted, and a member of seed 910186 that exceeded the result quota only in its group.
+
+### Findings
+
+1. **Repeated pauses held a query.** Each silence was compared with the work at risk by itself, and an answered one raised the timeout for the next. A worker that ran for 0.3 s of every 8.3 s kept a query
+   for 75 s, until it counted as slow. A worker's silent ticks now add up, less those in which it has answered at once, and a total of one lease interrupts its executions.
+   A total for each execution was rejected, since rare pauses would restart a query of several hours.
+2. **A quarantine blocks the only worker,** for twice the CPU time of the longest crashed attempt. After an attempt of 25 s, a short query waited 49 s, against 0.03 s at edab888. It is open:
+   `tests/known_bugs/test_crash_issues.py`.
