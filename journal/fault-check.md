@@ -228,11 +228,12 @@ For three quarters of them, workers were killed, drained, added and restarted on
 Workers also started on a full disk and with a damaged cache directory. On a frozen disk, a start waits for the thaw, and so does an exit after a change of the node id.
 
 `python -m sharing_fuzz --groups 250 --seed 910000 --workers 5` had no wrong rows in 2,531 members at f6aca3c. It reported a group that no worker admitted, and a member of seed 910186 that exceeded the result quota only in its group.
+The latter recurs at 962bd84, and its cause was not determined.
 
 ### Findings
 
 1. **Repeated pauses held a query.** Each silence was compared with the work at risk by itself, and an answered one raised the timeout for the next. A worker that ran for 0.3 s of every 8.3 s kept a query
-   for 75 s, until it counted as slow. A worker's silent ticks now add up, less those in which it has answered at once, and a total of one lease interrupts its executions.
+   for 75 s, until it counted as slow. A worker's silent ticks now add up, less those in which it has answered at once, and a total of one lease interrupts its executions. That query now restarts within 17 s.
    A total for each execution was rejected, since rare pauses would restart a query of several hours.
 2. **A quarantine blocks the only worker,** for twice the CPU time of the longest crashed attempt. After an attempt of 25 s, a short query waited 49 s, against 0.03 s at edab888. It is open:
    `tests/known_bugs/test_crash_issues.py`.
