@@ -171,6 +171,44 @@ SELECT * FROM sites ORDER BY 1
 DROP TABLE sites CASCADE
 """
 
+INFERRED_SCALES = """
+CREATE TABLE prices (id bigint, price numeric(5,2))
+INSERT INTO prices VALUES (1, 1.5), (2, 2.25)
+CREATE VIEW price_view AS SELECT id, price, price * 2 AS doubled FROM prices
+CREATE TABLE derived AS SELECT price, doubled, 1.5 AS literal, sum(id) AS total, max(price) AS largest,
+    round(avg(id), 2) AS rounded, avg(id)::numeric(6,1) AS declared, 0::numeric AS zero
+    FROM price_view JOIN (SELECT id FROM prices) ids USING (id) GROUP BY 1, 2 ORDER BY 1 LIMIT 5
+CREATE TABLE copied AS SELECT DISTINCT *, sum(price) OVER () FROM derived
+CREATE TABLE combined AS SELECT price a, price b FROM prices UNION ALL SELECT price, doubled FROM price_view
+INSERT INTO derived SELECT x, x, x, x, x, x, x, x FROM (SELECT 3.14159 AS x) source
+INSERT INTO derived (price, literal, largest) VALUES (9, 123456, 123456)
+SELECT * FROM derived ORDER BY 1
+SELECT sum(doubled), count(DISTINCT literal) FROM derived WHERE largest > 2.2 AND rounded < 3.1416
+BEGIN
+INSERT INTO copied SELECT x, x, x, x, x, x, x, x, x FROM (SELECT 3.14159 AS x) source
+SELECT * FROM copied ORDER BY 1
+ROLLBACK
+INSERT INTO copied (price, total, sum) VALUES (7.777, 0.5, 1e-30)
+SELECT * FROM copied ORDER BY 1
+INSERT INTO combined VALUES (3.14159, 3.14159)
+SELECT * FROM combined ORDER BY 1, 2
+"""
+
+RELATION_LITERALS = """
+CREATE SCHEMA first
+CREATE TABLE first.described (a int)
+CREATE TABLE described (b int)
+SET search_path = first
+CREATE VIEW names AS SELECT attname FROM pg_attribute WHERE attrelid = 'described'::regclass AND attnum > 0
+RESET search_path
+TABLE first.names
+ALTER TABLE first.described RENAME TO "It's.renamed"
+CREATE TABLE first.described (c int)
+TABLE first.names
+DROP TABLE first."It's.renamed"
+DROP SCHEMA first CASCADE
+"""
+
 
 def run_statement(connection, sql):
     try:
@@ -185,7 +223,9 @@ def run_statement(connection, sql):
 
 
 @pytest.mark.parametrize(
-    "script", [SCHEMAS, RENAMES, INSERTS, COLUMNS], ids=["schemas", "renames", "inserts", "columns"]
+    "script",
+    [SCHEMAS, RENAMES, INSERTS, COLUMNS, INFERRED_SCALES, RELATION_LITERALS],
+    ids=["schemas", "renames", "inserts", "columns", "inferred_scales", "relation_literals"],
 )
 def test_script_has_the_outcomes_of_postgres(empty_cluster, postgres, script):
     statements = script.strip().replace("\n    ", " ").splitlines()
@@ -194,6 +234,24 @@ def test_script_has_the_outcomes_of_postgres(empty_cluster, postgres, script):
     assert not (differences := [str(outcome) for outcome in outcomes if outcome[1] != outcome[2]]), "\n".join(
         differences
     )
+
+
+@pytest.mark.parametrize(
+    ("source", "is_refused"),
+    [
+        ("WHERE EXISTS (SELECT 1 FROM extended WHERE a = b)", True),
+        ("WHERE EXISTS (SELECT 1 FROM wildcard WHERE a = b)", True),
+        ("NATURAL JOIN extended", True),
+        ("WHERE EXISTS (SELECT 1 FROM extended WHERE a = other.b)", False),
+    ],
+)
+def test_added_column_does_not_change_the_rows_of_a_view(connection, source, is_refused):
+    connection.execute(f"""DROP TABLE IF EXISTS extended, other CASCADE;
+        CREATE TABLE extended AS SELECT 1 AS a; CREATE TABLE other AS SELECT 1 AS a, 1 AS b;
+        CREATE VIEW wildcard AS TABLE extended; CREATE VIEW matches AS SELECT count(*) FROM other {source}""")
+    outcome = run_statement(connection, "ALTER TABLE extended ADD b int")
+    assert connection.execute("TABLE matches").fetchall() == [(1,)]
+    assert outcome == ("2BP01" if is_refused else ("ALTER TABLE", []))
 
 
 @pytest.mark.parametrize("source", ["VALUES ($1, $2, $3)", "SELECT $1, $2, $3"])

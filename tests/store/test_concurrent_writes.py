@@ -29,6 +29,14 @@ def test_conflicting_transaction_fails_at_its_commit(cluster, connection, first_
         connection.execute("COMMIT")
 
 
+def test_first_appends_to_a_computed_numeric_do_not_conflict(cluster, connection):
+    cluster.execute("CREATE TABLE rates AS SELECT 1.5 AS rate")
+    connection.execute("BEGIN; INSERT INTO rates VALUES (2.25)")
+    cluster.execute("INSERT INTO rates VALUES (3.125)")
+    connection.execute("COMMIT")
+    assert cluster.fetch_value("SELECT sum(rate)::text FROM rates") == "6.875"
+
+
 def test_only_the_owner_changes_an_object(start_cluster):
     with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
         create_user = "CREATE USER ada PASSWORD 'ada-password' ROLE writer"

@@ -302,6 +302,15 @@ def write_released_views(store, sql, was_upgraded):
     return changes[-1]["name"]
 
 
+def test_insertion_into_a_released_table_keeps_every_digit(start_cluster, store):
+    copy_released_store("released_store_edab888", store, None)
+    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+        sql = "SELECT g::text FROM every_type ORDER BY 1"
+        expected = {*cluster.fetch_rows(sql), ("0.123456789",)}
+        cluster.execute("INSERT INTO every_type (g) VALUES (0.123456789)")
+        assert set(cluster.fetch_rows(sql)) == expected
+
+
 def test_new_view_has_standard_names_after_a_restart(start_cluster):
     with start_cluster(worker_count=0) as cluster:
         cluster.execute("CREATE VIEW v AS SELECT oid::regclass, reltype::regtype FROM pg_class")

@@ -31,11 +31,26 @@ pub struct ParquetTable {
     schema: SchemaRef,
     /// The [marker](crate::format_1_scale) of each column that has one, by name.
     format_1_scales: BTreeMap<String, String>,
+    /// The columns whose static scale was not [declared](crate::declared_scale).
+    inferred_scale_indexes: Vec<usize>,
 }
 
 impl ParquetTable {
     pub fn new(table: Arc<Table>) -> Self {
-        Self { schema: table.get_schema().clone(), table: table.into(), format_1_scales: BTreeMap::new() }
+        Self {
+            schema: table.get_schema().clone(),
+            table: table.into(),
+            format_1_scales: BTreeMap::new(),
+            inferred_scale_indexes: Vec::new(),
+        }
+    }
+
+    pub fn with_inferred_scales(self, indexes: impl IntoIterator<Item = usize>) -> Self {
+        Self { inferred_scale_indexes: Vec::from_iter(indexes), ..self }
+    }
+
+    pub(crate) fn has_inferred_scale(&self, index: usize) -> bool {
+        self.inferred_scale_indexes.contains(&index)
     }
 
     pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {

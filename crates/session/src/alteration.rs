@@ -1,12 +1,15 @@
 //! `ALTER TABLE` and `ALTER VIEW`.
 
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey};
 
 use crate::Identity;
 use crate::command::{AlterRelation, Alteration, ColumnChange, ColumnDeclaration};
-use crate::definition::{get_dependencies, get_owned_relation, is_view};
+use crate::definition::{find_dependents, get_dependencies, get_owned_relation, is_view};
 use crate::managed_table::find_column_type;
+use crate::parser::tokens::tokenize;
 use crate::query::Execution;
 use crate::table_writes::{find_column_index, get_writable_columns};
 
@@ -51,8 +54,10 @@ impl Execution<'_> {
                 if columns.is_empty() {
                     bail!(Unsupported, "table \"{}\" must keep at least one column", key.name);
                 }
-                if !columns.starts_with(previous_columns) {
-                    check_no_dependent_view(catalog, &key)?;
+                match columns.strip_prefix(previous_columns) {
+                    Some([]) => {}
+                    Some(added_columns) => check_no_captured_name(catalog, &key, added_columns)?,
+                    None => check_no_dependent_view(catalog, &key)?,
                 }
             }
             Ok(vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }])
@@ -142,4 +147,30 @@ fn check_no_dependent_view(catalog: &Catalog, key: &RelationKey) -> Result<()> {
         ),
         None => Ok(()),
     }
+}
+
+/// A view's text is resolved for each query, so an unqualified name or a NATURAL JOIN in it could silently come to mean
+/// one of `added_columns`.
+fn check_no_captured_name(catalog: &Catalog, key: &RelationKey, added_columns: &[Column]) -> Result<()> {
+    let dependents = find_dependents(catalog, [key.clone()].into());
+    for (view_key, view) in catalog.list_relations().filter(|(key, _)| dependents.contains(key)) {
+        let Definition::View { sql, .. } = &view.definition else { continue };
+        let mut is_qualified = false;
+        for (token, _) in tokenize(sql)? {
+            if let Token::Word(word) = &token
+                && !is_qualified
+                && (word.keyword == Keyword::NATURAL
+                    || added_columns.iter().any(|column| column.name.eq_ignore_ascii_case(&word.value)))
+            {
+                bail!(
+                    DependentObjects,
+                    "cannot add the column to \"{}\" while view \"{}\" has the word {word}, whose meaning could change; drop the view first",
+                    key.name,
+                    view_key.name
+                );
+            }
+            is_qualified = token == Token::Period;
+        }
+    }
+    Ok(())
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::collections::HashSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as PlannerStatement;
@@ -22,7 +23,7 @@ use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Dependency, Role};
+use plimsoll_store::{Catalog, Dependency, Role};
 
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
@@ -47,7 +48,7 @@ pub struct BoundQuery {
     /// The relations whose column metadata it needs.
     pub described_relations: Vec<RelationPattern>,
     /// The relations that it names as values of `regclass`.
-    required_relations: Vec<RelationName>,
+    pub required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
     pub dependencies: Option<Vec<Dependency>>,
     /// Set if it is the query of an `INSERT`.
@@ -102,6 +103,8 @@ struct BindingContext {
     settings: Settings,
     schemas: VisibleSchemas,
     backend_pid: i32,
+    catalog: Arc<Catalog>,
+    dependencies: Option<Vec<Dependency>>,
 }
 
 impl Session {
@@ -111,14 +114,18 @@ impl Session {
         sql: &str,
         parameters: &[Parameter],
         mode: BindingMode,
+        dependencies: Option<Vec<Dependency>>,
     ) -> Result<BoundQuery> {
         let text_bytes =
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
         if mode == BindingMode::Query && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
         }
+        let catalog = self.get_cached_catalog();
         let context = BindingContext {
-            schemas: self.list_visible_schemas(&self.get_cached_catalog()),
+            schemas: self.list_visible_schemas(&catalog),
+            catalog,
+            dependencies,
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
@@ -144,6 +151,9 @@ impl BindingContext {
             && self.schemas.search_path.iter().any(|name| name == INFORMATION_SCHEMA)
         {
             pg_catalog::qualify_information_schema(&mut tree)?;
+        }
+        if let Some(dependencies) = &self.dependencies {
+            pg_catalog::qualify_relation_literals(&mut tree, dependencies, &self.catalog);
         }
         let mut binder = Binder {
             context: self,
@@ -173,7 +183,7 @@ impl BindingContext {
             references,
             described_relations,
             required_relations,
-            dependencies: None,
+            dependencies: self.dependencies.clone(),
             insertion_target: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })

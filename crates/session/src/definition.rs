@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use parking_lot::Mutex;
+use plimsoll_planner::{has_declared_scale, run_planning_task};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
     Catalog, Change, Definition, Dependency, Relation, RelationId, RelationKey, Role, SpanKind,
@@ -31,7 +32,7 @@ pub fn get_dependencies(definition: &Definition) -> impl Iterator<Item = &Relati
 }
 
 /// Returns `keys` and the views that depend on them, directly or not.
-fn find_dependents(catalog: &Catalog, mut keys: BTreeSet<RelationKey>) -> BTreeSet<RelationKey> {
+pub fn find_dependents(catalog: &Catalog, mut keys: BTreeSet<RelationKey>) -> BTreeSet<RelationKey> {
     while let Some((key, _)) = catalog.list_relations().find(|(key, relation)| {
         !keys.contains(key) && get_dependencies(&relation.definition).any(|used| keys.contains(used))
     }) {
@@ -170,15 +171,15 @@ impl Execution<'_> {
             let plan = self.resolver.plan_view(&query.sql, &target.column_names, 1).await?;
             let renamed_count = if query.sql.contains('*') { target.column_names.len() } else { 0 };
             let renamed_columns = self.resolver.list_renamed_columns(&plan, renamed_count).await?;
-            let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View);
-            let references = binding.await?.references.into_iter();
+            let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View).await?;
+            let mut names = binding.required_relations;
+            let references =
+                binding.references.iter().filter(|reference| pg_catalog::find_view_sql(reference).is_none());
+            names.extend(references.map(RelationName::from_reference));
             let namespace = self.resolver.get_namespace().await?;
             let mut dependencies = Vec::new();
-            for reference in references {
-                let written = RelationName::from_reference(&reference);
-                if pg_catalog::find_view_sql(&reference).is_none()
-                    && let Some(key) = namespace.find_relation(&written).await?
-                {
+            for written in names {
+                if let Some(key) = namespace.find_relation(&written).await? {
                     dependencies.push(Dependency {
                         written_schema: written.schema,
                         written_name: written.name,
@@ -205,7 +206,11 @@ impl Execution<'_> {
         let plan = self.prepare_for_parquet(self.plan_logically(query).await?).await?;
         let schema = self.describe_plan(&plan).await?;
         check_parquet_types(&schema)?;
-        let columns = build_columns(&get_column_names(&schema, &target.column_names)?, &schema)?;
+        let (names, source) = (get_column_names(&schema, &target.column_names)?, plan.clone());
+        let columns = run_planning_task(&self.resolver.state, move |_, _| {
+            build_columns(&names, &schema, |index| has_declared_scale(&source, index))
+        })
+        .await?;
         let written = self.write_files(&plan, &columns).await?;
         let row_count = written.row_count;
         Ok(
@@ -226,7 +231,7 @@ impl Execution<'_> {
     ) -> Result<()> {
         if self.check_new_name(target, false).await? {
             let schema = self.describe_declarations(declarations).await?;
-            let columns = build_columns(&get_column_names(&schema, &[])?, &schema)?;
+            let columns = build_columns(&get_column_names(&schema, &[])?, &schema, |_| true)?;
             self.add_relation(target, Definition::from_columns(columns, Default::default()), None).await?;
         }
         Ok(())

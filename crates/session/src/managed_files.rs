@@ -73,7 +73,8 @@ impl Service {
             let name = column.map(|column| &column.name).or(columns.is_empty().then_some(stored_name))?;
             Some((name.clone(), scale.clone()))
         };
-        let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?);
+        let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
+            .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
         Ok(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()))
     }
 

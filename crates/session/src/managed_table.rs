@@ -46,10 +46,18 @@ pub fn get_data_type(column_type: ColumnType) -> DataType {
     }
 }
 
-/// Returns the columns of a new table that has `names`, and the types of `schema`.
-pub fn build_columns(names: &[String], schema: &Schema) -> Result<Vec<Column>> {
-    let columns = names.iter().zip(schema.fields()).zip(1..);
-    columns
-        .map(|((name, field), id)| Ok(Column::new(id, name, find_column_type(field.data_type())?)))
-        .collect()
+/// Returns the columns of a new table that has `names`, and the types of `schema`. `has_declared_scale` takes a column's index.
+pub fn build_columns(
+    names: &[String],
+    schema: &Schema,
+    has_declared_scale: impl Fn(usize) -> bool,
+) -> Result<Vec<Column>> {
+    let columns = names.iter().zip(schema.fields()).enumerate().map(|(index, (name, field))| {
+        let sql_type = find_column_type(field.data_type())?;
+        let has_scale =
+            matches!(sql_type, ColumnType::Decimal { .. } | ColumnType::Numeric { scale: Some(_) });
+        let has_inferred_scale = has_scale && !has_declared_scale(index);
+        Ok(Column { has_inferred_scale, ..Column::new(index as u32 + 1, name, sql_type) })
+    });
+    columns.collect()
 }

@@ -7,7 +7,7 @@ use datafusion::common::TableReference;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{
-    Catalog, CatalogTransaction, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId, TableClaim,
+    Catalog, CatalogTransaction, Dependency, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId, TableClaim,
 };
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
@@ -44,6 +44,13 @@ impl RelationName {
 
     pub fn from_reference(reference: &TableReference) -> Self {
         Self { schema: reference.schema().map(String::from), name: reference.table().into() }
+    }
+
+    /// Returns the relation that this name means in a view that has `dependencies`.
+    pub fn find_dependency(&self, dependencies: &[Dependency]) -> Option<RelationKey> {
+        let is_named =
+            |used: &&Dependency| used.written_schema == self.schema && used.written_name == self.name;
+        dependencies.iter().find(is_named).map(|used| used.key.clone())
     }
 
     pub fn has_builtin_schema(&self) -> bool {

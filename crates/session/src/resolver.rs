@@ -126,7 +126,7 @@ impl<'a> Resolver<'a> {
         parameters: &[Parameter],
         mode: BindingMode,
     ) -> Result<BoundQuery> {
-        self.session.bind_sql(&get_planning_budget(&self.state), sql, parameters, mode).await
+        self.session.bind_sql(&get_planning_budget(&self.state), sql, parameters, mode, None).await
     }
 
     /// A resolver plans one query, since its system tables hold only the rows that this query needs.
@@ -277,8 +277,8 @@ impl<'a> Resolver<'a> {
         depth: usize,
         literal_zone: Option<Zone>,
     ) -> Result<Arc<dyn TableProvider>> {
-        let mut query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        query.dependencies = Some(dependencies.to_vec());
+        let (budget, dependencies) = (get_planning_budget(&self.state), Some(dependencies.to_vec()));
+        let query = self.session.bind_sql(&budget, sql, &[], BindingMode::View, dependencies).await?;
         let planning =
             self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
         planning.await.map(build_view_table)
@@ -331,10 +331,7 @@ impl<'a> Resolver<'a> {
     ) -> Result<Option<TableReference>> {
         let name = RelationName::from_reference(reference);
         let key = match &query.dependencies {
-            Some(dependencies) => dependencies
-                .iter()
-                .find(|used| used.written_schema == name.schema && used.written_name == name.name)
-                .map(|used| used.key.clone()),
+            Some(dependencies) => name.find_dependency(dependencies),
             None if name.schema.is_some()
                 || self.session.has_default_search_path()
                 || pg_catalog::find_view_sql(reference).is_some() =>

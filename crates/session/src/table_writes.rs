@@ -80,8 +80,9 @@ impl Resolver<'_> {
             }
             listed_indexes.push(index);
         }
-        let fields =
-            columns.iter().map(|column| Field::new(&column.name, get_data_type(column.sql_type), true));
+        let fields = columns
+            .iter()
+            .map(|column| Field::new(&column.name, get_data_type(column.get_declared_type()), true));
         Ok((
             key,
             relation,
@@ -121,7 +122,9 @@ impl Execution<'_> {
         if plan_schema != table_schema {
             bail!(Internal, "the plan of an INSERT has the columns {plan_schema}, instead of {table_schema}");
         }
-        let written = self.write_files(&plan, get_writable_columns(&key.name, relation)?).await?;
+        let columns = get_writable_columns(&key.name, relation)?;
+        let has_inferred_scale = columns.iter().any(|column| column.has_inferred_scale);
+        let written = self.write_files(&plan, columns).await?;
         let (relation_id, row_count) = (relation.id, written.row_count);
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             // Stored names never change, so the files fit the table after any change of its columns.
@@ -134,9 +137,10 @@ impl Execution<'_> {
             }
             get_owned_relation(catalog, identity, &key)?;
             let mut changes = vec![written.plan_end(catalog, true)?];
-            changes.extend(
-                (row_count > 0).then(|| Change::AddFiles { relation_id, files: written.files.clone() }),
-            );
+            if row_count > 0 {
+                changes.extend(has_inferred_scale.then(|| Change::RemoveInferredScales { key: key.clone() }));
+                changes.push(Change::AddFiles { relation_id, files: written.files.clone() });
+            }
             Ok(changes)
         };
         self.change_catalog(plan_changes).await.map(|()| row_count)

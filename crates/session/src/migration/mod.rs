@@ -20,7 +20,9 @@ impl RelationConverter for Service {
             .open_managed_files(None, table_name, &[], &Default::default(), files.clone())
             .await?
             .schema();
-        build_columns(&Vec::from_iter(schema.fields().iter().map(|field| field.name().clone())), &schema)
+        let names = Vec::from_iter(schema.fields().iter().map(|field| field.name().clone()));
+        // Format 1 did not record which scales were declared, so no inserted value is rounded.
+        build_columns(&names, &schema, |_| false)
     }
 
     async fn alias_outputs(&self, sql: &str, naming: OutputNaming) -> Result<String> {

@@ -22,7 +22,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
 
-pub use self::object_ids::{build_id_conversions, find_id_relation};
+pub use self::object_ids::{build_id_conversions, find_id_relation, qualify_relation_literals};
 use crate::RelationPattern;
 use crate::namespace::{INFORMATION_SCHEMA, RelationName, SYSTEM_SCHEMA};
 use crate::parser::tokens::{Tokens, split_statements};

@@ -1,11 +1,16 @@
 //! The catalog queries by which the planner converts a `regclass`, `regtype` or `regnamespace` to and from text.
 
-use datafusion::common::TableReference;
-use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, Expr, Ident};
-use plimsoll_planner::{CONVERSION_OPERAND, IdConversion, IdConversions, IdType, build_call};
+use std::ops::ControlFlow;
 
-use super::expand::{expand_tree, get_type_name};
+use datafusion::common::TableReference;
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, DataType, Expr, Ident, Value};
+use plimsoll_planner::{CONVERSION_OPERAND, IdConversion, IdConversions, IdType, build_call};
+use plimsoll_store::{Catalog, Dependency, RelationKey};
+
+use super::expand::{expand_tree, get_type_name, parse_user_relation};
 use super::get_base_name;
+use crate::binding::get_string_literal;
+use crate::namespace::quote_name;
 use crate::search_path::VisibleSchemas;
 
 /// Returns the macro that finds an id, the macro that finds a name, and the relation that they read.
@@ -43,4 +48,23 @@ pub fn find_id_relation(expr: &Expr) -> Option<TableReference> {
     };
     let [.., relation] = describe_id_type(IdType::parse(&type_name)?);
     Some(TableReference::partial("pg_catalog", relation))
+}
+
+/// Makes each `'name'::regclass` of a stored view mean what it did at the view's creation, whatever the reader's
+/// `search_path`. A view of store format 1 has no `dependencies` for these, and `public` was its only schema.
+pub fn qualify_relation_literals(query: &mut ast::Query, dependencies: &[Dependency], catalog: &Catalog) {
+    _ = ast::visit_expressions_mut(query, |expr| {
+        if let Expr::Cast { expr: operand, data_type, .. } = expr
+            && get_type_name(data_type).as_deref() == Some("regclass")
+            && let Some(Ok(Some(name))) = get_string_literal(operand).map(parse_user_relation)
+            && let key = name
+                .find_dependency(dependencies)
+                .unwrap_or_else(|| RelationKey::in_public_schema(&name.name))
+            && let Some(schema_name) = catalog.get_schema_name(key.schema_id)
+        {
+            let text = format!("{}.{}", quote_name(schema_name), quote_name(&key.name));
+            **operand = Expr::value(Value::SingleQuotedString(text));
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }

@@ -124,11 +124,19 @@ pub struct Column {
     /// Its name in the table's files, which a rename does not change. It is NULL in a file that lacks this name.
     pub stored_name: String,
     pub sql_type: ColumnType,
+    /// Whether it is an unconstrained `numeric`, for which `sql_type` has a scale only because all its rows so far do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_inferred_scale: bool,
 }
 
 impl Column {
     pub fn new(id: u32, name: &str, sql_type: ColumnType) -> Self {
-        Self { id, name: name.into(), stored_name: name.into(), sql_type }
+        Self { id, name: name.into(), stored_name: name.into(), sql_type, has_inferred_scale: false }
+    }
+
+    /// Returns the type to which inserted values are converted.
+    pub fn get_declared_type(&self) -> ColumnType {
+        if self.has_inferred_scale { ColumnType::Numeric { scale: None } } else { self.sql_type }
     }
 }
 

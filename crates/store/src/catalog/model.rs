@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataFile, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId, User};
+use crate::{
+    DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId, User,
+};
 
 /// The owner of the schema `public`, and of what the catalog does not define.
 pub const SYSTEM_OWNER: &str = "plimsoll";
@@ -77,6 +79,10 @@ pub enum Change {
     /// Removes whichever files the table has at the commit.
     RemoveAllFiles {
         relation_id: RelationId,
+    },
+    /// Gives each column of the table its declared type. Unlike a `SetRelation`, it commutes with other insertions.
+    RemoveInferredScales {
+        key: RelationKey,
     },
     BeginWrite {
         query_id: String,
@@ -173,12 +179,25 @@ impl Catalog {
                 self.remove_files(relation_id, |key| keys.contains(key))
             }
             Change::RemoveAllFiles { relation_id } => self.remove_files(relation_id, |_| true),
+            Change::RemoveInferredScales { key } => self.remove_inferred_scales(&key),
             Change::BeginWrite { query_id } => _ = self.pending_query_ids.insert(query_id),
             Change::EndWrite { query_id, is_committed } => {
                 self.pending_query_ids.remove(&query_id);
                 self.ended_writes.insert(query_id, EndedWrite { version: self.version, is_committed });
             }
             Change::FinishMigration => self.is_migrated = true,
+        }
+    }
+
+    fn remove_inferred_scales(&mut self, key: &RelationKey) {
+        let relation =
+            self.relations.get_mut(&key.schema_id).and_then(|relations| relations.get_mut(&key.name));
+        if let Some(Relation { definition: Definition::Managed { columns, .. }, .. }) =
+            relation.map(Arc::make_mut)
+        {
+            for column in columns {
+                (column.sql_type, column.has_inferred_scale) = (column.get_declared_type(), false);
+            }
         }
     }
 

@@ -1,0 +1,57 @@
+//! Tells a declared `numeric(p,s)` from a computed `numeric` whose static scale was inferred. Both can have one Arrow
+//! type, but only a column of the first kind rounds the values that are inserted into it.
+
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+
+use crate::ParquetTable;
+
+/// Returns whether the `numeric` output `index` of `plan` is a cast to `numeric(p,s)`, or a table's column of that type.
+pub fn has_declared_scale(plan: &LogicalPlan, mut index: usize) -> bool {
+    plimsoll_budget::check_budget();
+    match plan {
+        LogicalPlan::Projection(projection) => is_declared(&projection.expr[index], &projection.input),
+        LogicalPlan::Distinct(Distinct::On(distinct)) => {
+            is_declared(&distinct.select_expr[index], &distinct.input)
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            let mut keys = aggregate.group_expr.iter().flat_map(|key| match key {
+                Expr::GroupingSet(sets) => sets.distinct_expr(),
+                _ => vec![key],
+            });
+            keys.nth(index).is_some_and(|key| is_declared(key, &aggregate.input))
+        }
+        LogicalPlan::Union(union) => union.inputs.iter().all(|input| has_declared_scale(input, index)),
+        LogicalPlan::Values(values) => values.values.iter().all(|row| is_cast(&row[index])),
+        LogicalPlan::TableScan(scan) => match scan.source.get_logical_plan() {
+            Some(view) => has_declared_scale(&view, index),
+            None => source_as_provider(&scan.source).is_ok_and(|provider| {
+                provider.downcast_ref::<ParquetTable>().is_some_and(|table| !table.has_inferred_scale(index))
+            }),
+        },
+        // The other operators start with the columns of their inputs.
+        _ => {
+            for input in plan.inputs() {
+                match index.checked_sub(input.schema().fields().len()) {
+                    Some(remaining_index) => index = remaining_index,
+                    None => return has_declared_scale(input, index),
+                }
+            }
+            false
+        }
+    }
+}
+
+fn is_declared(expr: &Expr, input: &LogicalPlan) -> bool {
+    match expr {
+        Expr::Alias(alias) => is_declared(&alias.expr, input),
+        Expr::Column(column) => {
+            input.schema().maybe_index_of_column(column).is_some_and(|index| has_declared_scale(input, index))
+        }
+        _ => is_cast(expr),
+    }
+}
+
+fn is_cast(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "cast" | "constrain numeric"))
+}
