@@ -18,6 +18,9 @@ from harness.session import raises_sqlstate
         ("INSERT INTO s.t VALUES (2)", "CREATE OR REPLACE TABLE s.t (n int)"),
         ("CREATE TABLE s.archive AS TABLE s.t; TRUNCATE s.t", "INSERT INTO s.t VALUES (2)"),
         ("CREATE OR REPLACE TABLE s.t AS TABLE s.t", "INSERT INTO s.t VALUES (2)"),
+        ("TRUNCATE s.t", "INSERT INTO s.t VALUES (2)"),
+        ("DROP TABLE s.t; CREATE TABLE s.t (n int)", "INSERT INTO s.t VALUES (2)"),
+        ("CREATE VIEW s.v AS SELECT n FROM s.t", "ALTER TABLE s.t RENAME n TO m"),
         ("ALTER TABLE s.t ADD a int", "ALTER TABLE s.t ADD b int"),
     ],
 )

@@ -41,6 +41,17 @@ pub fn find_dependents(catalog: &Catalog, mut keys: BTreeSet<RelationKey>) -> BT
     keys
 }
 
+/// Returns whether `ALTER TABLE` has changed the columns of `earlier` to those of `later`.
+fn has_altered_columns(earlier: &Relation, later: &Relation) -> bool {
+    let [earlier_columns, later_columns] = [earlier, later].map(|relation| match &relation.definition {
+        Definition::Managed { columns, .. } => {
+            Vec::from_iter(columns.iter().map(|column| (column.id, &column.name)))
+        }
+        _ => Vec::new(),
+    });
+    earlier.id == later.id && earlier_columns != later_columns
+}
+
 fn build_file_removal(relation: &Relation) -> Option<Change> {
     matches!(relation.definition, Definition::Managed { .. })
         .then_some(Change::RemoveAllFiles { relation_id: relation.id })
@@ -268,9 +279,10 @@ impl Execution<'_> {
         let target = target.clone();
         let namespace = self.resolver.get_namespace().await?;
         let (key, id) = (namespace.locate_new_relation(&target.name)?, RelationId::generate());
-        let data_tables =
-            get_dependencies(&definition).filter(|used| namespace.catalog.get_relation(used).is_none());
-        let data_tables = BTreeSet::from_iter(data_tables.cloned());
+        // It is `None` for a table of `--data`.
+        let used_relations = Vec::from_iter(
+            get_dependencies(&definition).map(|used| namespace.catalog.get_relation(used).cloned()),
+        );
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
         let is_row_count_final = self.session.transaction.is_some() && written.is_some();
@@ -278,7 +290,7 @@ impl Execution<'_> {
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             let name = &key.name;
             let dependents = find_dependents(catalog, BTreeSet::from([key.clone()]));
-            for used in get_dependencies(&definition) {
+            for (used, earlier) in get_dependencies(&definition).zip(&used_relations) {
                 if dependents.contains(used) {
                     bail!(
                         DependentObjects,
@@ -286,8 +298,12 @@ impl Execution<'_> {
                         used.name
                     );
                 }
-                if catalog.get_relation(used).is_none() && !data_tables.contains(used) {
+                let Some(earlier) = earlier else { continue };
+                let Some(later) = catalog.get_relation(used) else {
                     bail!(UndefinedTable, "relation \"{}\" does not exist", used.name);
+                };
+                if has_altered_columns(earlier, later) {
+                    bail!(SourceChanged, "another transaction has changed the columns of \"{}\"", used.name);
                 }
             }
             let is_added = check_replacement(identity, catalog, &key, &target, is_view(&definition))?;

@@ -221,6 +221,9 @@ impl Catalog {
             Change::RemoveFiles { relation_id, keys } => {
                 *keys = self.get_files(*relation_id).iter().filter_map(|file| keys.take(&file.key)).collect()
             }
+            &mut Change::RemoveAllFiles { relation_id } => {
+                return Some(Change::AddFiles { relation_id, files: self.get_files(relation_id) });
+            }
             _ => return None,
         }
         Some(state)
