@@ -1,15 +1,13 @@
-"""Known faults in how files become tables."""
+"""Known issues of managed tables. Each test asserts PostgreSQL's behaviour, and is expected to fail."""
 
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.parquet_bytes import encode_parquet
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a skipped, unsampled file is never examined")
-def test_filter_finds_a_stored_value_in_another_values_directory(tmp_path):
-    for day in range(100, 140):
-        (directory := tmp_path / f"data/scans/day={day}").mkdir(parents=True)
-        (directory / "a").write_bytes(encode_parquet(day=[7 if day == 102 else day]))
-    with Cluster(ClusterConfig(data=tmp_path / "data", worker_count=1), tmp_path / "state") as cluster:
-        assert cluster.fetch_value("SELECT count(*) FROM scans WHERE day = 7") == 1
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_union_of_different_precisions_does_not_round_inserted_values(tmp_path):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE fees AS SELECT 1::numeric(5,2) AS fee UNION ALL SELECT 2::numeric(9,2)")
+        cluster.execute("INSERT INTO fees VALUES (3.14159)")
+        assert cluster.fetch_value("SELECT max(fee)::text FROM fees") == "3.14159"
