@@ -41,3 +41,13 @@ partition, so a range of another length is no column. Integers beside floats are
 with only NULLs is DOUBLE in pandas and INT32 in DuckDB, so it has no say in the type.
 
 **Early parquet-mr** leaves a dictionary's page header out of the chunk's size. The chunk is extended up to the next one, so that prefetched ranges do not overlap.
+
+## What an independent test changed
+
+**Floats become decimals through their digits.** Arrow scales by a power of ten as a float, so 2.5 became 2.4999999999999999089 in a `numeric(38,30)`.
+The reverse cast restored 2.5, so the round trip did not detect it. The cost of formatting each value was not measured; only files of the other type pay it.
+
+**Every table's columns can be named without quotes.** `CREATE TABLE AS SELECT *` copied `PARCEL_ID` as a case-sensitive name, and the outer column was bound again.
+Refusing such a reference would have kept PostgreSQL's rule, but a copy would then not answer its source's queries. Recording which names were inferred would change the store's format.
+
+**Any level of a pandas index can be a range,** as after `set_index(..., append=True)`. The first version assumed an index of one level.

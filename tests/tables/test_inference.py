@@ -71,6 +71,22 @@ def test_quoted_name_matches_the_spelling_of_any_file(cluster, name):
     assert cluster.fetch_value(sql) == 3
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE {0.name}_copy AS TABLE {0.name}",
+        "CREATE VIEW {0.name}_copy AS TABLE {0.name}",
+        "CREATE EXTERNAL TABLE {0.name}_copy (\"PARCEL_ID\" bigint) LOCATION '{0}'",
+    ],
+)
+def test_copy_of_a_column_in_capitals_does_not_bind_an_outer_column(cluster, table, statement):
+    write_file(table / "b", PARCEL_ID=[1, 2, 3])
+    cluster.execute(statement.format(table))
+    write_file(table / "a", parcel_id=[0])
+    for clause in ("WHERE parcel_id IN (SELECT parcel_id FROM {}_copy)", "NATURAL JOIN {}_copy"):
+        assert cluster.fetch_value(f"SELECT count(*) FROM parcels {clause.format(table.name)}") == 3
+
+
 def test_other_names_keep_their_case(connection, table):
     assert [column.name for column in connection.execute("TABLE holds").description] == ["PARCEL_ID", "Depot"]
     for sql in ('SELECT "PARCEL_ID" FROM parcels', 'SELECT total FROM (SELECT 1 AS "Total") t, holds'):

@@ -78,7 +78,7 @@ pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
     left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
 }
 
-/// Returns the names in SQL of an inferred column that a file spells `stored_name`.
+/// Returns the names in SQL of a column that is spelled `stored_name`.
 pub(crate) fn list_sql_names(stored_name: &str) -> [String; 3] {
     [stored_name.into(), stored_name.to_ascii_lowercase(), stored_name.to_lowercase()]
 }
@@ -98,7 +98,7 @@ impl TableColumn {
         Self {
             id,
             name: name.into(),
-            other_names: BTreeSet::new(),
+            other_names: list_sql_names(name).into_iter().filter(|other_name| other_name != name).collect(),
             data_type,
             variable_scale: None,
             type_source: TypeSource::Declaration,

@@ -1,4 +1,4 @@
-//! The other letter cases in which SQL can name a column that was inferred from files.
+//! The other letter cases in which SQL can name a column of a table.
 //!
 //! Such a column keeps its name through `*`, subqueries and views, so the name identifies it throughout a statement.
 
