@@ -7,10 +7,14 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
 - Not re-examined: the [raw message sequences](client-protocols.md) that differ.
-- `'today -1'::date` gives today. Under `DMY`, `'12/003/03'` has the year 3. An interval's tie of half a microsecond can round the other way than in PostgreSQL.
 
 ## Hangs and failures
 
+- With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
+- Seed 2938 of the simulation of groups passes 60 s after a preemption.
+- A view's column loses its guard once its copies exceed 4,096 expression nodes.
+- Scans on a hung mount can delay other queries for the first 15 s.
+- At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
@@ -35,7 +39,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
-- The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
+- The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
 ## Not reproduced
 
