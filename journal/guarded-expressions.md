@@ -44,6 +44,9 @@ The evaluator shares no subexpressions, so inlining alone repeated the work for 
 `optimize/common_exprs.rs` computes such a call once again wherever some reference is unconditional. A join key stays a column, since
 join ordering, partitioning and run-time filters recognize only columns.
 
+Above an outer join, the definition also sees the rows that the join adds. Testing only that it simplifies to NULL for them made
+`a + 6 / coalesce(a, 0)` fail, so it is now evaluated for NULL inputs.
+
 Still open: a partial expression inside a subquery that is itself a view's output. Its join belongs to the view.
 
 ## Conditions of joins

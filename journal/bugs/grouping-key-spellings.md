@@ -10,5 +10,6 @@
 - **Second fix.** PostgreSQL matches keys after its own rewrites, so `sql/key_forms.rs` expands `BETWEEN` and short `IN` lists, compares constants by the
   bound call, drops redundant casts, moves `NOT` inwards and flattens `AND` and `OR`. Comparing whole bound expressions was rejected: binding also
   mirrors `1 < a` and resolves aliases such as `pow`, which PostgreSQL keeps apart.
-- **Open.** Its planner also finds a key in an implicit cast, and after removing `= true`.
+- **Third fix.** It also finds a key in an implicit cast, and after removing `= true` or a constant branch. `scalar/implicit_casts.rs` writes those casts out.
+  The engine's own casts are not enough: it widens `integer + bigint`, which has an operator of its own there, and narrows a comparison's constants.
 - **Test.** `tests/slt/postgres/grouping_keys.slt`.

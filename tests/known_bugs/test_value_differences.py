@@ -3,17 +3,26 @@
 import psycopg
 import pytest
 
+from harness.postgres import fetch_text_or_sqlstate
+
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 @pytest.mark.parametrize(
-    "sql",
+    ("sql", "text"),
     [
-        """SELECT a + 0.5 FROM (VALUES (1), (2)) AS v (a)
-            GROUP BY GROUPING SETS ((a), (a::numeric)) HAVING grouping(a) = 0""",
+        ("WITH a AS (SELECT 7 / $1 AS x), b AS (SELECT 1.5 * $1 AS y) SELECT x FROM b, a", "2"),
+        ("SELECT $1::char(5) = 'a', length($1)", "a  "),
     ],
 )
-def test_value_matches_postgres(empty_cluster, postgres, sql):
-    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+def test_first_use_gives_a_repeated_parameter_its_type(empty_cluster, postgres, sql, text):
+    with empty_cluster.connect() as connection:
+        actual = fetch_text_or_sqlstate(connection, sql, [(None, text)])
+    assert actual == fetch_text_or_sqlstate(postgres, sql, [(None, text)])
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
+def test_union_converts_a_quoted_literal_to_regclass(empty_cluster):
+    assert empty_cluster.fetch_value("SELECT 'pg_class'::regclass UNION SELECT 'pg_class'") == "pg_class"
 
 
 @pytest.mark.xfail(raises=psycopg.errors.InvalidDatetimeFormat, strict=True, reason="a known issue")

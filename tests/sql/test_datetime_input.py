@@ -65,6 +65,11 @@ def test_value_equals_postgres(evaluate_on_both, value):
     assert actual == expected
 
 
+def test_day_of_year_and_offset_are_not_read_as_month_and_day(empty_cluster):
+    with empty_cluster.connect() as connection:
+        assert fetch_text_or_sqlstate(connection, "SELECT '2026.005 -05'::timestamptz") == "22007"
+
+
 @pytest.mark.parametrize("draw_value", [draw_datetime, draw_interval])
 def test_no_random_text_has_another_value_than_in_postgres(evaluate_on_both, draw_value):
     rng = random.Random(1)

@@ -67,6 +67,7 @@ impl Declaration {
 
     fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
         let wrap_error = |error| DataFusionError::External(Box::new(error));
+        let id_type = argument_type.filter(|data_type| IdType::from_arrow(data_type).is_some());
         let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
         let is_number = is_number(&argument_type) || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
@@ -74,7 +75,7 @@ impl Declaration {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
-                argument_type
+                id_type.cloned().unwrap_or(argument_type)
             }
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
@@ -125,10 +126,7 @@ impl WindowUDFImpl for Declaration {
     }
 
     fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {
-        let data_type = match call.input_fields().first().map(|field| field.data_type()) {
-            Some(id_type) if IdType::from_arrow(id_type).is_some() => id_type.clone(),
-            argument_type => self.derive_type(argument_type)?,
-        };
+        let data_type = self.derive_type(call.input_fields().first().map(|field| field.data_type()))?;
         Ok(Arc::new(Field::new(call.name(), data_type, true)))
     }
 

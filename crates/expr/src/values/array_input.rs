@@ -4,11 +4,13 @@ use plimsoll_protocol::{Result, error};
 
 use super::text::quote_input;
 
+const SPACES: [char; 6] = [' ', '\t', '\n', '\x0b', '\x0c', '\r'];
+
 /// Returns the text of each element, or `None` for NULL.
 pub fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
     let build_error = || error!(InvalidText, "malformed array literal: {}", quote_input(text));
-    let body = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let mut rest = body.ok_or_else(build_error)?.trim_ascii_start();
+    let body = text.trim_matches(SPACES).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let mut rest = body.ok_or_else(build_error)?.trim_start_matches(SPACES);
     if rest.starts_with('{') {
         return Err(error!(Unsupported, "arrays of several dimensions are not supported"));
     }
@@ -16,9 +18,13 @@ pub fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
     while !rest.is_empty() {
         let (element, tail) = parse_element(rest).ok_or_else(build_error)?;
         elements.push(element);
-        rest = match tail.trim_ascii_start().strip_prefix(',').map(str::trim_ascii_start) {
+        rest = match tail
+            .trim_start_matches(SPACES)
+            .strip_prefix(',')
+            .map(|next| next.trim_start_matches(SPACES))
+        {
             Some(next) if !next.is_empty() => next,
-            None if tail.trim_ascii().is_empty() => "",
+            None if tail.trim_matches(SPACES).is_empty() => "",
             _ => return Err(build_error()),
         };
     }
@@ -53,7 +59,7 @@ fn parse_unquoted_element(text: &str) -> Option<(Option<String>, &str)> {
             _ => value.push(character),
         }
     }
-    value.truncate(value.trim_ascii_end().len().max(escaped_length));
+    value.truncate(value.trim_end_matches(SPACES).len().max(escaped_length));
     let is_null = escaped_length == 0 && value.eq_ignore_ascii_case("null");
     (!value.is_empty()).then(|| ((!is_null).then_some(value), characters.as_str()))
 }

@@ -204,6 +204,8 @@ impl<'a> Fields<'a> {
     fn build_date(&self) -> Result<i64> {
         let parse = |digits: &str| digits.parse::<i64>().unwrap_or(i64::MAX);
         let (year_digits, month, day) = match (self.named_month, self.numbers.as_slice()) {
+            // PostgreSQL reads `2026.005 -05` as a day of the year and an offset.
+            (None, &[year, day, _]) if year.len() > 2 && day.len() == 3 => return Err(self.build_error()),
             (None, &[year, month, day]) if year.len() > 2 => (year, parse(month), day),
             (None, &[digits]) if digits.len() == 6 => (&digits[..2], parse(&digits[2..4]), &digits[4..]),
             (None, &[month, day, year]) => (year, parse(month), day),

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::ToDFSchema;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::is_deterministic;
+use plimsoll_expr::{evaluate_constant, is_deterministic};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
@@ -18,7 +18,7 @@ use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
 use crate::guard::{apply_guard, is_partial, split_operands};
-use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 use crate::simplify::simplify_expr;
 use crate::sql::CONVERSION_OPERAND;
 
@@ -36,6 +36,17 @@ fn follows_aggregation(relation: &Relation) -> bool {
         Operator::Map(_) | Operator::Filter(_) => follows_aggregation(&relation.inputs[0]),
         _ => matches!(relation.operator, Operator::Aggregate { .. } | Operator::Window { .. }),
     }
+}
+
+/// Tests each operand separately, since simplification drops the other operands of a NULL, and evaluation does not.
+fn can_fail(expr: &Expr, types: &ColumnTypes) -> bool {
+    plimsoll_budget::check_budget();
+    let Expr::Call { arguments, .. } = expr else { return false };
+    if collect_columns([expr]).is_empty() {
+        return evaluate_constant(expr).is_err();
+    }
+    arguments.iter().any(|argument| can_fail(argument, types))
+        || is_partial(&simplify_expr(expr.clone(), types), types)
 }
 
 /// Returns columns that are functions of the others that `relation` emits. Reading one could make it fail.
@@ -166,18 +177,18 @@ impl Binder<'_> {
         }
     }
 
-    /// Stops inlining those of `columns` that would not be NULL in a row where an outer join sets all to NULL.
+    /// Stops inlining those of `columns` that could fail, or would not be NULL, in a row where an outer join sets all to NULL.
     pub(super) fn retain_strict_definitions(&mut self, columns: &ColumnSet) {
         let types = &self.types;
         let replace = |column| {
             if columns.contains(&column) { build_null(&types[column]) } else { Expr::Column(column) }
         };
         self.inlined_columns.retain(|column, InlinedColumn { definition, .. }| {
-            !columns.contains(column)
-                || matches!(
-                    simplify_expr(definition.replace_columns(&replace), types),
-                    Expr::Literal(Scalar::Null, _)
-                )
+            !columns.contains(column) || {
+                let extended = definition.replace_columns(&replace);
+                !can_fail(&extended, types)
+                    && matches!(simplify_expr(extended, types), Expr::Literal(Scalar::Null, _))
+            }
         });
     }
 }

@@ -5,7 +5,7 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr as LogicalExpr, ExprSchemable};
-use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::expr::{Expr, Function};
 
 use super::lower::{fold_constant, lower_expr};
 use super::resolve::resolve_constant;
@@ -17,6 +17,37 @@ pub struct CallIdentity {
     /// `None` for a constant.
     argument_types: Vec<Option<DataType>>,
     bound: Expr,
+}
+
+impl CallIdentity {
+    /// Returns the index of each variable argument, and the type that binding converts it to.
+    pub(super) fn list_bound_types(&self) -> Vec<(usize, DataType)> {
+        let types = self.argument_types.iter().cloned().enumerate();
+        let mut variables = Vec::from_iter(types.filter_map(|(index, data_type)| Some((index, data_type?))));
+        record_conversions(&self.bound, &mut variables);
+        variables
+    }
+}
+
+fn record_conversions(call: &Expr, variables: &mut [(usize, DataType)]) {
+    let Expr::Call { arguments, .. } = call else { return };
+    for argument in arguments {
+        match (argument, find_converted_column(argument)) {
+            (Expr::Call { data_type, .. }, Some(column)) => variables[column].1 = data_type.clone(),
+            _ => record_conversions(argument, variables),
+        }
+    }
+}
+
+fn find_converted_column(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Column(column) => Some(*column),
+        Expr::Call { function: Function::Cast, arguments, .. } => find_converted_column(&arguments[0]),
+        Expr::Call { function: Function::Named(name), arguments, .. } if name == "timezone" => {
+            find_converted_column(arguments.last()?)
+        }
+        _ => None,
+    }
 }
 
 /// `constant_flags` tell which arguments of `call` are constants. The columns of the others carry their types.

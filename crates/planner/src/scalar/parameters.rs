@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
@@ -46,6 +46,8 @@ pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<Ha
 #[derive(Default)]
 struct Inference {
     types: HashMap<String, DataType>,
+    /// The targets, keys, aggregates and window functions that no visited expression has read yet, with their input schemas.
+    definitions: HashMap<Column, (Expr, DFSchemaRef)>,
 }
 
 impl Inference {
@@ -55,7 +57,7 @@ impl Inference {
         }
     }
 
-    /// Visits FROM, the SELECT list and then WHERE, which is PostgreSQL's order.
+    /// Visits FROM, the SELECT list, WHERE and then the keys, which is PostgreSQL's order.
     fn visit_plan(&mut self, plan: &LogicalPlan) -> Result<()> {
         let (mut clauses, mut node) = (Vec::new(), plan);
         while let [input] = node.inputs()[..]
@@ -65,8 +67,32 @@ impl Inference {
         }
         node.inputs().into_iter().try_for_each(|input| self.visit_plan(input))?;
         clauses.reverse();
-        clauses.sort_by_key(|clause| matches!(clause, LogicalPlan::Filter(_) | LogicalPlan::Limit(_)));
+        // This projection also computes sort keys that are not in the SELECT list.
+        let sort_input = clauses.windows(3).find_map(|nodes| {
+            matches!(nodes, [_, LogicalPlan::Sort(_), LogicalPlan::Projection(_)]).then_some(nodes[0])
+        });
+        let is_deferred = |clause: &LogicalPlan| {
+            matches!(clause, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_))
+                || sort_input.is_some_and(|input| std::ptr::eq(input, clause))
+        };
+        clauses.sort_by_key(|clause| {
+            (is_deferred(clause), matches!(clause, LogicalPlan::Filter(_) | LogicalPlan::Limit(_)))
+        });
+        for clause in clauses.iter().filter(|clause| is_deferred(clause)) {
+            self.record_definitions(clause)?;
+        }
         [node].into_iter().chain(clauses).try_for_each(|clause| self.visit_node(clause))
+    }
+
+    fn record_definitions(&mut self, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
+        let mut record = |expr: &Expr| {
+            if let Expr::Alias(alias) = expr {
+                let definition = ((*alias.expr).clone(), node.inputs()[0].schema().clone());
+                self.definitions.insert(Column::new(alias.relation.clone(), &alias.name), definition);
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        node.apply_expressions(|expr| expr.apply(&mut record))
     }
 
     fn visit_node(&mut self, node: &LogicalPlan) -> Result<()> {
@@ -84,6 +110,11 @@ impl Inference {
 
     fn visit_expr(&mut self, expr: &Expr, schema: &DFSchema) -> Result<TreeNodeRecursion> {
         plimsoll_budget::check_budget();
+        if let Expr::Column(column) = expr
+            && let Some((definition, input_schema)) = self.definitions.remove(column)
+        {
+            return self.visit_expr(&definition, &input_schema);
+        }
         let mut has_parameter_operand = false;
         expr.apply_children(|operand| {
             has_parameter_operand |= get_placeholder(operand).is_some();

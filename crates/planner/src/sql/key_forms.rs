@@ -1,18 +1,23 @@
 //! Normal forms for the expressions of a query with grouping sets, in which equal keys are equal trees.
 //!
-//! PostgreSQL identifies keys with each other once operators are expanded and constants are typed, which
+//! PostgreSQL identifies keys with each other once operators are expanded and their operands are typed, which
 //! [`KeyForms`] does. It finds them in the outputs later, when negations have moved inwards: [`normalize_logic`].
 
 use std::collections::HashMap;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::expr::{InList, ScalarFunction};
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, lit};
+use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, Subquery, lit};
+use plimsoll_expr::{SqlType, evaluate_constant};
+use plimsoll_protocol::expr::Scalar;
 
 use super::scope::{get_subquery, is_constant, is_volatile};
-use crate::scalar::{CallIdentity, build_logical_call, identify_call};
+use crate::scalar::{
+    CallIdentity, add_implicit_casts, build_logical_call, build_logical_cast, identify_call, lower_expr,
+};
 
 /// Expansions repeat an operand, so nesting them would otherwise grow an expression exponentially.
 const MAX_REPEATED_NODES: usize = 64;
@@ -71,7 +76,8 @@ impl KeyForms {
                 {
                     value.clone()
                 }
-                _ => Expr::ScalarFunction(self.unify_constants(state, call)),
+                ("numeric", [value]) if is_unconstrained_numeric(value) => value.clone(),
+                _ => Expr::ScalarFunction(self.unify_constants(state, expand_casts(state, call))),
             },
             _ => expr,
         })
@@ -90,6 +96,29 @@ impl KeyForms {
     }
 }
 
+/// Returns `call` with its implicit casts, if it can be bound.
+fn expand_casts(state: &SessionState, call: ScalarFunction) -> ScalarFunction {
+    let identity = identify_call(state, &call, &Vec::from_iter(call.args.iter().map(is_constant)));
+    identity.and_then(|identity| add_implicit_casts(&call, &identity)).unwrap_or(call)
+}
+
+fn find_type(expr: &Expr) -> Option<SqlType> {
+    SqlType::from_arrow(&expr.get_type(&DFSchema::empty()).ok()?).ok()
+}
+
+fn is_numeric(expr: &Expr) -> bool {
+    matches!(find_type(expr), Some(SqlType::Decimal { .. } | SqlType::Numeric { .. }))
+}
+
+fn is_unconstrained_numeric(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarFunction(call) => {
+            is_numeric(expr) && !matches!(call.name(), "cast" | "constrain numeric")
+        }
+        _ => find_type(expr) == Some(SqlType::Numeric { scale: None }),
+    }
+}
+
 fn is_repeatable(expr: &Expr) -> bool {
     let mut node_count = 0;
     let is_large = expr.exists(|node| {
@@ -100,17 +129,30 @@ fn is_repeatable(expr: &Expr) -> bool {
 }
 
 /// Moves each NOT in `expr` to the operators that have no opposite, and makes each chain of AND or OR one call.
+/// Also removes comparisons with a boolean constant, and the branches of CASE and COALESCE that constants exclude.
 pub fn normalize_logic(expr: Expr) -> Result<Expr> {
     let normalize = |expr| {
         plimsoll_budget::check_budget();
         Ok(Transformed::yes(match expr {
             _ if is_constant(&expr) => expr,
             Expr::Not(operand) => negate_condition(*operand),
+            Expr::InSubquery(test) => Expr::InSubquery(InSubquery {
+                expr: cast_compared_integer(*test.expr, &test.subquery).into(),
+                ..test
+            }),
+            Expr::SetComparison(test) => Expr::SetComparison(SetComparison {
+                expr: cast_compared_integer(*test.expr, &test.subquery).into(),
+                ..test
+            }),
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
                 connect_terms("and", [*left, *right])
             }
             Expr::ScalarFunction(ScalarFunction { func, args }) if matches!(func.name(), "and" | "or") => {
                 connect_terms(func.name(), args)
+            }
+            Expr::ScalarFunction(ref call) if let Some(simple) = simplify_call(call) => {
+                // An excluded branch still decides the result's type.
+                if find_type(&simple) == find_type(&expr) { simple } else { expr }
             }
             _ => expr,
         }))
@@ -118,12 +160,79 @@ pub fn normalize_logic(expr: Expr) -> Result<Expr> {
     expr.transform_up(normalize).data()
 }
 
+/// Returns `value` as a `numeric`, if it is an integer and the column of `subquery` is a `numeric`.
+fn cast_compared_integer(value: Expr, subquery: &Subquery) -> Expr {
+    use SqlType::{Bigint, Decimal, Integer, Numeric, Smallint};
+    match (find_type(&value), SqlType::from_arrow(subquery.subquery.schema().field(0).data_type())) {
+        (Some(Smallint | Integer | Bigint), Ok(Decimal { .. } | Numeric { .. })) => {
+            build_logical_call("numeric", vec![value])
+        }
+        _ => value,
+    }
+}
+
+fn simplify_call(call: &ScalarFunction) -> Option<Expr> {
+    match (call.name(), &call.args[..]) {
+        (operator @ ("=" | "<>"), [left, right]) => {
+            let (value, constant) = if is_constant(left) { (right, left) } else { (left, right) };
+            let is_boolean = find_type(value)? == SqlType::Boolean;
+            let Scalar::Boolean(constant) = is_boolean.then(|| evaluate_condition(constant))?? else {
+                return None;
+            };
+            Some(if constant == (operator == "=") { value.clone() } else { negate_condition(value.clone()) })
+        }
+        // A cast to `numeric(p, s)` converts to `numeric` and then rounds.
+        ("cast", [value, target])
+            if !is_numeric(value) && is_numeric(&Expr::ScalarFunction(call.clone())) =>
+        {
+            Some(call.func.call(vec![build_logical_call("numeric", vec![value.clone()]), target.clone()]))
+        }
+        ("case", [branches @ .., otherwise]) => {
+            let (mut arguments, mut otherwise) = (Vec::new(), otherwise);
+            for [condition, result] in branches.as_chunks().0 {
+                match evaluate_condition(condition) {
+                    Some(Scalar::Boolean(true)) => {
+                        otherwise = result;
+                        break;
+                    }
+                    Some(_) => {}
+                    None => arguments.extend([condition.clone(), result.clone()]),
+                }
+            }
+            arguments.push(otherwise.clone());
+            Some(if arguments.len() == 1 { arguments.remove(0) } else { call.func.call(arguments) })
+        }
+        ("coalesce", arguments) => {
+            let is_null = |argument: &&Expr| argument.as_literal().is_some_and(|value| value.is_null());
+            let mut arguments =
+                Vec::from_iter(arguments.iter().filter(|argument| !is_null(argument)).cloned());
+            if let Some(index) = arguments.iter().position(|argument| argument.as_literal().is_some()) {
+                arguments.truncate(index + 1);
+            }
+            Some(call.func.call(arguments))
+        }
+        _ => None,
+    }
+    // As an argument, a literal can have another type than the call that it would replace.
+    .filter(|simple| !is_constant(simple))
+}
+
+/// Returns the value of `condition`, if it is a constant that does not depend on the session's settings.
+fn evaluate_condition(condition: &Expr) -> Option<Scalar> {
+    let schema = DFSchema::empty();
+    if !is_constant(condition) || condition.exists(|node| Ok(node.get_type(&schema)?.is_temporal())).ok()? {
+        return None;
+    }
+    evaluate_constant(&lower_expr(&build_logical_cast(condition.clone(), &DataType::Boolean), &schema).ok()?)
+        .ok()
+}
+
 fn connect_terms(connective: &str, operands: impl IntoIterator<Item = Expr>) -> Expr {
     let mut terms = Vec::new();
     for operand in operands {
         match operand {
             Expr::ScalarFunction(call) if call.name() == connective => terms.extend(call.args),
-            _ if operand == lit(connective == "and") => {}
+            _ if evaluate_condition(&operand) == Some(Scalar::Boolean(connective == "and")) => {}
             _ => terms.push(operand),
         }
     }
