@@ -40,3 +40,36 @@ def test_rare_zone_abbreviation(empty_cluster, postgres):
 def test_keywords_are_listed_as_for_jdbc(empty_cluster):
     sql = "SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{a}'::text[])"
     assert "limit" in empty_cluster.fetch_value(sql).split(",")
+
+
+@pytest.mark.xfail(raises=psycopg.errors.NumericValueOutOfRange, strict=True, reason="a known issue")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        pytest.param(
+            "SELECT stddev(exp(-x) * 1.50) FROM (VALUES (1.0), (3000.0)) AS v (x)",
+            id="square_of_a_term_has_over_2000_decimals",
+        ),
+        pytest.param(
+            """SELECT growth
+                FROM (SELECT id, exp(x) AS growth FROM (VALUES (1, 1.0), (2, 1e9)) AS v (id, x)) AS g
+                JOIN (VALUES (1), (3)) AS valid_ids (id) USING (id)""",
+            id="overflow_in_a_row_that_the_join_drops",
+        ),
+    ],
+)
+def test_no_false_overflow(empty_cluster, postgres, sql):
+    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT k::text FROM (VALUES (2)) AS a (k)
+            JOIN (SELECT x + 1 AS k FROM (VALUES (1.00)) AS v (x)) AS b USING (k)""",
+        "SELECT to_char('Infinity'::real, '990.0%')",
+    ],
+)
+def test_number_text_matches_postgres(empty_cluster, postgres, sql):
+    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()

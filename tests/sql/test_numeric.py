@@ -30,6 +30,7 @@ EXPRESSIONS = [
     "|/ fee",
     "(3e38 % (id + 1))::int",
     "1e40 + id - 1e40",
+    "('0e' || id * 10)::numeric",
     "coalesce(nullif(fee, 79.2), 0)",
     "CASE years WHEN 1 THEN fee WHEN 2 THEN fee / 7 WHEN 3 THEN '1.5' WHEN 4 THEN NULL ELSE 1 END",
     "fee / 30 / 8",
@@ -156,6 +157,27 @@ def test_expression(connection, postgres, expression):
 
 @pytest.mark.parametrize("sql", QUERIES)
 def test_query(connection, postgres, sql):
+    assert_matches_postgres(connection, postgres, sql)
+
+
+@pytest.mark.parametrize("type_name", ["numeric", "float8", "real"])
+def test_to_char_of_non_finite_values(connection, postgres, type_name):
+    sql = f"""SELECT x, template, to_char(x::{type_name}, template)
+        FROM unnest(ARRAY['NaN', 'Infinity', '-Infinity']) AS x,
+            unnest(ARRAY['999', '9.99', '990.0%', '9999%', 'FM999,990.00', '000000000',
+                'S999999999D9', '999999999MI', '999999999PR', 'FM9.99']) AS template"""
+    if type_name == "real":
+        # tests/known_bugs has the remaining case.
+        sql += " WHERE x = 'NaN' OR template <> '990.0%'"
+    assert_matches_postgres(connection, postgres, sql)
+
+
+def test_join_guards_width_bucket_from_nan(connection, postgres):
+    for endpoint in (connection, postgres):
+        endpoint.execute("CREATE TABLE ratios (id, ratio) AS VALUES (0, 'NaN'::numeric), (1, 0.5)")
+    sql = "SELECT id FROM ratios JOIN contracts USING (id) WHERE width_bucket(ratio, 1, 9, 3) > years"
+    assert_matches_postgres(connection, postgres, sql)
+    sql = "SELECT (SELECT width_bucket(ratio, 1, 9, 3) FROM ratios WHERE id = c.id) FROM contracts AS c"
     assert_matches_postgres(connection, postgres, sql)
 
 

@@ -13,9 +13,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_text("to_char", &[Numeric, Text], |row, output| {
         let template = Template::parse(row.get_text(1))?;
         let rounded = row.get_numeric(0).round(template.fraction_count as i32);
-        if !rounded.is_finite() {
-            bail!(Unsupported, "to_char of {rounded} is not supported");
-        }
         template.write(&rounded.to_string(), output)
     })
     .mark_partial_in(&[1]),
@@ -28,16 +25,18 @@ pub(super) const OVERLOADS: &[Overload] = &[
 /// The template loses its fraction digits after the `digit_count` that the value's type holds.
 fn write_float(row: &Row, digit_count: u32, output: &mut TextWriter) -> Result<()> {
     let (value, mut template) = (row.get_float(0), Template::parse(row.get_text(1))?);
-    if !value.is_finite() {
-        bail!(Unsupported, "to_char of {value} is not supported");
-    }
-    let integer_count = format!("{:.0}", value.abs()).len();
+    let format_value = |value: f64, precision: usize| match value {
+        f64::INFINITY => "Infinity".into(),
+        f64::NEG_INFINITY => "-Infinity".into(),
+        _ => format!("{value:.precision$}"),
+    };
+    let integer_count = format_value(value.abs(), 0).len();
     let precision = template.fraction_count.min((digit_count as usize).saturating_sub(integer_count));
     for _ in precision..std::mem::replace(&mut template.fraction_count, precision) {
         let last_digit = template.symbols.iter().rposition(|symbol| matches!(symbol, Symbol::Digit { .. }));
         last_digit.into_iter().for_each(|index| _ = template.symbols.remove(index));
     }
-    template.write(&format!("{value:.precision$}"), output)
+    template.write(&format_value(value, precision), output)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -132,7 +131,7 @@ impl Template {
         let integer =
             if integer == "0" && self.fraction_count > 0 && self.integer_count > 0 { "" } else { integer };
         let digit_count = self.integer_count + self.fraction_count;
-        if integer.len() > self.integer_count || !integer.bytes().all(|byte| byte.is_ascii_digit()) {
+        if integer.len() > self.integer_count {
             return vec![Some('#'); digit_count];
         }
         let digit_symbols = self.symbols.iter().filter(|symbol| matches!(symbol, Symbol::Digit { .. }));
@@ -152,10 +151,13 @@ impl Template {
             .collect()
     }
 
+    /// The letters of `NaN` or `Infinity` count as integer digits. If they fit, the output ends before the decimal point.
     fn write(&self, number: &str, output: &mut TextWriter) -> Result<()> {
         let is_negative = number.starts_with('-');
         let digits = self.arrange_digits(number.trim_start_matches('-'));
-        let has_point = self.fraction_count > 0 || digits.iter().all(|&digit| digit == Some('#'));
+        let is_overflow = digits.iter().all(|&digit| digit == Some('#'));
+        let has_point = self.fraction_count > 0 || is_overflow;
+        let ends_at_point = !is_overflow && number.ends_with(char::is_alphabetic);
         let mut digits = digits.into_iter();
         let padding = if self.is_unpadded { "" } else { " " };
         let choose = |if_negative, if_positive| if is_negative { if_negative } else { if_positive };
@@ -172,6 +174,7 @@ impl Template {
         for &symbol in self.symbols.iter().filter(|&&symbol| symbol != Symbol::Point || has_point) {
             let visible = match symbol {
                 Symbol::Digit { .. } => digits.next().flatten(),
+                Symbol::Point if ends_at_point => break,
                 _ => (symbol == Symbol::Point).then_some('.'),
             };
             match (symbol, visible) {

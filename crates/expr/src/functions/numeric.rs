@@ -86,7 +86,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
             },
         )
     })
-    .mark_partial_in(&[1, 2, 3]),
+    .mark_partial(),
 ];
 
 /// SQL cannot call these.

@@ -285,7 +285,8 @@ impl<'a> DecimalLiteral<'a> {
     pub fn to_decimal(&self) -> Option<Decimal> {
         let append_digit = |sum, digit: u8| multiply_narrow(sum, 10)?.checked_add(digit.into());
         let magnitude = self.iterate_significant_digits().try_fold(0, append_digit)?;
-        let factor = get_power_of_ten((self.exponent - self.fraction.len() as i64).max(0) as i32)?;
+        let zero_count = if magnitude == 0 { 0 } else { self.exponent - self.fraction.len() as i64 };
+        let factor = get_power_of_ten(zero_count.max(0).try_into().ok()?)?;
         let unscaled = multiply_narrow(magnitude, if self.is_negative { -factor } else { factor })?;
         Decimal::try_new(unscaled, self.get_scale().try_into().ok()?)
     }

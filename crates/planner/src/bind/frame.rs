@@ -120,7 +120,7 @@ impl Binder<'_> {
         let binder = self.create_scalar_binder();
         let zero = binder.bind_call("-", vec![offset.clone(); 2])?;
         if evaluate_constant(&binder.bind_call(">=", vec![offset.clone(), zero])?)? != Scalar::Boolean(true) {
-            bail!(InvalidArgument, "the offset of a RANGE frame must not be negative or NULL");
+            bail!(InvalidArgument, "the offset of a RANGE frame must not be negative, infinite or NULL");
         }
         Ok(simplify_expr(offset, &self.types))
     }
