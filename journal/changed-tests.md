@@ -126,3 +126,9 @@ A tester (a model) read these, and wrote none of them.
 | `crates/store/tests`, `test_store_age.py`, `test_full_store.py`, `transport/faults.rs` | They follow format 2 and `Failure` | As strict |
 | `test_store_upgrade.py` | Coordinators share a store only with a build of the same format | It follows a weaker promise: no earlier release can use a migrated store. The test with a running one is skipped without its binaries |
 | `tools/faults` | Writers, more faults, and only 42704 for a missing result | Stricter. `test_faults.py` gives the new cancellation check 30 s, so CI does not check its 2 s |
+
+## Seed 19 of the memory audit
+
+`test_random_plans` now permits a refusal of seed 19, which edab888 answers. **That is weaker, and nobody else has checked it.** Guarding a view's outputs moved
+two `repeat` calls of 1.3 MB from below a `LEFT JOIN` to above it. The plan then needs 31.2 MB of scratch, and a worker of 103 MB has 30.4. A strict expected failure keeps the case.
+Treating a `CASE` of literal counts as infallible would probably restore this plan, but would also remove all such plans from the fuzzer, and help no other query.
