@@ -34,6 +34,11 @@ STATEMENTS = [
     "SELECT percentile_cont($1) WITHIN GROUP (ORDER BY id), count(*) FILTER (WHERE $2), corr(id, $3),"
     " string_agg(city, $4) FROM t",
     "SELECT city LIKE $1 ESCAPE $2, make_interval(secs => $3) FROM t FETCH FIRST ($4) ROWS ONLY",
+    "WITH unused AS (SELECT day < $1 FROM t), a AS (SELECT id + $2 FROM t) SELECT price * $2 FROM t",
+    "(WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a) UNION ALL SELECT day FROM t",
+    "INSERT INTO t (day) WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a",
+    "SELECT (WITH unused AS (SELECT day < $1) SELECT 1) FROM t",
+    "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
 ]
 # The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.
 DIFFERENT_CALLS = re.compile(
@@ -121,6 +126,18 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT id FROM t WHERE 7 / $1 = 3 ORDER BY price * $1", None, "2"),
         ("SELECT price * $1 FROM t WHERE 7 / $1 = 3 ORDER BY id", None, "2"),
         ("SELECT 7 / $1 FROM t GROUP BY price * $1", None, "2"),
+        ("WITH a AS (SELECT 7 / $1 AS x), b AS (SELECT 1.5 * $1 AS y) SELECT x FROM b, a", None, "2"),
+        ("WITH a AS (SELECT 7 / $1 AS x) SELECT 1.5 * $1, (SELECT x FROM a)", None, "2"),
+        ("WITH unused AS (SELECT 1.5 * $1) SELECT 7 / $1 = 3.5 FROM t ORDER BY id LIMIT 1", None, "2"),
+        ("WITH unused AS (SELECT 1.5 * $1) SELECT 7 / $1 = 3.5 UNION SELECT true", None, "2"),
+        ("WITH a AS (WITH b AS (SELECT 1.5 * $1) SELECT 7 / $1) VALUES (7 / $1 = 3.5)", None, "2"),
+        ("SELECT 7 / $1, (WITH a AS (SELECT 1.5 * $1 AS x) SELECT x FROM a)", None, "2"),
+        ("WITH unused AS (SELECT 7 / $1 WHERE false) SELECT $1", None, "02"),
+        ("SELECT $1::char(5) = 'a', length($1)", None, "a  "),
+        ("SELECT length($1), $1::char(5) = 'a'", None, "a  "),
+        ("SELECT CAST(($1) AS bpchar) || 'x', $1 || 'x', city = $1, $1 IS NULL FROM t", None, "a  "),
+        ("SELECT $1::char(1) = 'a', length($1)", None, "abc "),
+        ("SELECT $1::char(2), $1", None, "ab"),
         ("SELECT 'a' = ANY ($1)", None, "{\va\v}"),
         ("SELECT id + $1, price + $1 FROM t", None, "1.5"),
         ("SELECT id FROM t WHERE id = $1 OR $1 IS NULL", None, "1"),

@@ -109,10 +109,14 @@ impl Session {
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
         {
-            let data_type = inferred.remove(&format!("${number}")).unwrap_or(DataType::Utf8View);
-            let is_array = array_numbers.contains(&number);
-            *value_type =
-                get_postgres_type(&if is_array { DataType::new_list(data_type, true) } else { data_type });
+            let (data_type, is_padded) = inferred
+                .remove(&format!("${number}"))
+                .map_or((DataType::Utf8View, false), |inferred| (inferred.data_type, inferred.is_padded));
+            *value_type = match array_numbers.contains(&number) {
+                true => get_postgres_type(&DataType::new_list(data_type, true)),
+                false if is_padded => Type::BPCHAR,
+                false => get_postgres_type(&data_type),
+            };
         }
         Ok(())
     }

@@ -40,7 +40,7 @@ pub use in_list::type_in_list;
 pub use literals::type_integer;
 pub use lower::{convert_argument, lower_expr};
 pub use operators::build_cast as build_logical_cast;
-pub use parameters::infer_parameter_types;
+pub use parameters::{contains_parameter, infer_parameter_types, prepend_ctes};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use series::scan_table_function;

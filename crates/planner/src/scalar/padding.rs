@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_protocol::{Result, bail};
 
 use super::literals::is_parameter;
+use super::parameters::PARAMETER;
 use super::sql_types::{build_named_cast, get_length};
 use super::syntax::{
     build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
@@ -69,15 +70,33 @@ fn is_untyped(expr: &Expr) -> bool {
     matches!(remove_parentheses(expr), Expr::Value(_))
 }
 
+/// Rewrites the operand of a cast to a padded type: marks a placeholder as `bpchar`, and removes the redundant cast
+/// to `bpchar` that its value is bound with.
+fn rewrite_padded_operand(operand: &mut Expr) {
+    match remove_parentheses(operand) {
+        Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) => {
+            *operand = build_call(PARAMETER, [build_text(name.as_str()), build_text("bpchar")])
+        }
+        Expr::Cast { expr: value, data_type, .. }
+            if is_untyped(value) && get_padded_length(data_type) == Some(None) =>
+        {
+            *operand = (**value).clone();
+            rewrite_padded_operand(operand);
+        }
+        _ => {}
+    }
+}
+
 /// Replaces a cast to a padded type by its text without trailing spaces. Returns whether `expr` was one.
 fn convert_to_text(expr: &mut Expr) -> bool {
-    let (operand, length) = match remove_parentheses(expr) {
+    let (mut operand, length) = match remove_parentheses(expr) {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr: operand, data_type, .. } => {
             let Some(length) = get_padded_length(data_type) else { return false };
             ((**operand).clone(), length)
         }
         _ => return false,
     };
+    rewrite_padded_operand(&mut operand);
     let text = build_named_cast(operand, "Utf8View");
     let text = length.into_iter().fold(text, |text, length| build_call("left", [text, build_number(length)]));
     *expr = build_call("rtrim", [text]);
@@ -139,8 +158,12 @@ pub(super) fn remove_padding(expr: &mut Expr) {
             _ = (convert_to_text(left), convert_to_text(right))
         }
         Expr::Cast { expr: operand, data_type, .. } if data_type != &SqlType::Bytea => {
-            _ = convert_to_text(operand)
+            if get_padded_length(data_type).is_some() {
+                rewrite_padded_operand(operand);
+            }
+            convert_to_text(operand);
         }
+        Expr::IsNull(operand) | Expr::IsNotNull(operand) => _ = convert_to_text(operand),
         Expr::Function(function)
             if get_function_name(&function.name)
                 .is_some_and(|name| TEXT_FUNCTIONS.contains(&name.as_str())) =>

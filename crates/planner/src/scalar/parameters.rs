@@ -4,21 +4,27 @@
 //! literal, so the cast that it puts around the parameter has the answer.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{
+    Column, DFSchema, DFSchemaRef, JoinConstraint, JoinType, NullEquality, Result, ScalarValue,
+};
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, lit};
+use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
 use super::function::{RANGE_OFFSETS, SqlFunction};
+use super::literals::is_parameter;
 use super::operators::convert_operator;
 use super::wrap_error;
 use crate::bind::PAIR_AGGREGATES;
 
-/// Its argument is the placeholder's text, such as `$1`.
+/// Its argument is the placeholder's text, such as `$1`. A second argument marks the operand of a cast to `char(n)`.
 pub(super) const PARAMETER: &str = "parameter";
 
 /// Returns the placeholder's text, if `expr` is a parameter.
@@ -36,8 +42,51 @@ pub(super) fn has_parameter(expr: &Expr) -> bool {
     expr.exists(|expr| Ok(get_placeholder(expr).is_some())).unwrap_or(true)
 }
 
+pub fn contains_parameter(query: &ast::Query) -> bool {
+    let search = ast::visit_expressions(query, |expr| {
+        if is_parameter(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    search.is_break()
+}
+
+/// Makes `ctes` the first relations of `plan`, so that inference visits them in order, even those that nothing reads.
+/// Each is the input of an anti join on `false`, which preserves the schema and the rows.
+pub fn prepend_ctes(plan: LogicalPlan, ctes: &[Arc<LogicalPlan>]) -> Result<LogicalPlan> {
+    if ctes.is_empty() {
+        return Ok(plan);
+    }
+    let prepend_cte = |relation, cte: &Arc<LogicalPlan>| {
+        let join = Join::try_new(
+            cte.clone(),
+            Arc::new(relation),
+            vec![],
+            Some(lit(false)),
+            JoinType::RightAnti,
+            JoinConstraint::On,
+            NullEquality::NullEqualsNothing,
+            false,
+        );
+        join.map(LogicalPlan::Join)
+    };
+    plan.transform_down(|node| {
+        if !matches!(node, LogicalPlan::SubqueryAlias(_)) && !node.inputs().is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        Ok(Transformed::new(ctes.iter().try_rfold(node, prepend_cte)?, true, TreeNodeRecursion::Stop))
+    })
+    .data()
+}
+
+pub struct ParameterType {
+    pub data_type: DataType,
+    /// Whether it is `bpchar`, which has no `DataType` of its own.
+    pub is_padded: bool,
+}
+
 /// Returns types by the placeholder's text. As in PostgreSQL, the first use that implies a type decides.
-pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<HashMap<String, DataType>> {
+pub fn infer_parameter_types(
+    plan: &LogicalPlan,
+) -> plimsoll_protocol::Result<HashMap<String, ParameterType>> {
     let mut inference = Inference::default();
     inference.visit_plan(plan).map_err(crate::convert_error)?;
     Ok(inference.types)
@@ -45,15 +94,19 @@ pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<Ha
 
 #[derive(Default)]
 struct Inference {
-    types: HashMap<String, DataType>,
+    types: HashMap<String, ParameterType>,
     /// The targets, keys, aggregates and window functions that no visited expression has read yet, with their input schemas.
     definitions: HashMap<Column, (Expr, DFSchemaRef)>,
 }
 
 impl Inference {
     fn record_type<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>, data_type: &DataType) {
-        for placeholder in exprs.into_iter().filter_map(get_placeholder).filter(|_| !data_type.is_null()) {
-            self.types.entry(placeholder.into()).or_insert_with(|| data_type.clone());
+        for expr in exprs.into_iter().filter(|_| !data_type.is_null()) {
+            let Some(placeholder) = get_placeholder(expr) else { continue };
+            self.types.entry(placeholder.into()).or_insert_with(|| ParameterType {
+                data_type: data_type.clone(),
+                is_padded: matches!(expr, Expr::ScalarFunction(call) if call.args.len() == 2),
+            });
         }
     }
 

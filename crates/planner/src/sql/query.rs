@@ -28,7 +28,7 @@ use super::spellings::Spellings;
 use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
-use crate::scalar::{build_logical_cast, build_values, unify_plans};
+use crate::scalar::{build_logical_cast, build_values, contains_parameter, prepend_ctes, unify_plans};
 
 /// The schemas in the names of the marks of [`Planner::mark_shared`].
 pub const CTE_MARK: &str = "CTE";
@@ -56,6 +56,8 @@ pub struct Planner<'a> {
 pub struct Level {
     /// A CTE of WITH RECURSIVE is visible before it has a plan.
     ctes: Vec<(String, Option<NamedPlan>)>,
+    /// The plans of the CTEs that contain a parameter of unknown type, in the order of their definitions.
+    parameterized_ctes: Vec<Arc<LogicalPlan>>,
     /// The items of FROM that are visible to the clause being planned.
     pub scopes: Vec<Scope>,
     /// The columns of all its relations, including those that a join hides.
@@ -180,7 +182,9 @@ impl<'a> Planner<'a> {
         self.query_count += 1;
         self.levels.push(Level::default());
         let mut nested = plan_body(self)?;
-        nested.outer_references = self.levels.pop().unwrap_or_default().outer_references;
+        let level = self.levels.pop().unwrap_or_default();
+        nested.plan = prepend_ctes(nested.plan, &level.parameterized_ctes).map_err(convert_error)?;
+        nested.outer_references = level.outer_references;
         self.record_outer_references(&nested.outer_references);
         Ok(nested)
     }
@@ -272,6 +276,7 @@ impl<'a> Planner<'a> {
             if names[..index].contains(name) {
                 bail!(DuplicateAlias, "WITH query name \"{name}\" specified more than once");
             }
+            let has_parameter = contains_parameter(&cte.query);
             let mut body = self.plan_query(*cte.query)?;
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
@@ -281,6 +286,9 @@ impl<'a> Planner<'a> {
                 body.plan = mark_repeated(body.clone());
             }
             body.plan = self.mark_shared(body.plan, CTE_MARK, name)?;
+            if has_parameter {
+                self.get_level().parameterized_ctes.push(Arc::new(body.plan.clone()));
+            }
             self.get_level().ctes.push((name.clone(), Some(body)));
         }
         Ok(())
