@@ -58,7 +58,7 @@ The square of a quotient has about 40 digits, so each term of its variance is en
 | `decimal(38,s)` with a constant `s`, or a float | Rounds silently |
 | The same, with an error for a value that does not fit | Fails on a product of two quotients |
 | Always text | Exact, but `SELECT avg(x)` gives pandas strings, where it gave decimals |
-| The first of `decimal128`, `decimal256` and text that holds the result | Chosen for Flight SQL, `COPY` and `plimsoll sql` |
+| The first of `decimal128`, `decimal256` and text that holds the result | Chosen for Flight SQL. `COPY` and `plimsoll sql` skip `decimal256`, which DuckDB reads from Parquet as a float and Polars cannot read |
 
 A result is saved before it is delivered, so the coordinator can measure it first. That costs further reads, only for results with such a column. The type depends on the
 data, so a directory of daily exports can mix scales; the scan widens them to a per-value `numeric`.

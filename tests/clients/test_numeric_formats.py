@@ -56,14 +56,15 @@ def fetch_texts(cluster, source):
     return [text for (text,) in cluster.fetch_rows(f"SELECT x::text FROM {source} WHERE x = x ORDER BY id")]
 
 
-def check_arrow_column(column, name):
-    texts, expected_type = COLUMNS[name]
+def check_arrow_column(column, texts, expected_type):
     assert (pa.string() if column.type == pa.string_view() else column.type) == expected_type
     assert column.to_pylist() == [*map(str if expected_type == pa.string() else Decimal, texts), None]
 
 
 def check_parquet_file(cluster, path, name):
-    check_arrow_column(pq.read_table(path)["x"], name)
+    texts, arrow_type = COLUMNS[name]
+    expected_type = pa.string() if pa.types.is_decimal256(arrow_type) else arrow_type
+    check_arrow_column(pq.read_table(path)["x"], texts, expected_type)
     cluster.execute(f"CREATE EXTERNAL TABLE {path.stem} LOCATION '{path}'")
     sql = f"SELECT count(*) FROM {path.stem} a JOIN {name} b USING (id) WHERE a.x = b.x"
     assert cluster.fetch_value(sql) == len(COLUMNS[name][0])
@@ -106,7 +107,7 @@ def test_parquet_output_of_sql_command(cluster, export_directory, name):
 @each_column
 def test_flight_sql(flight_cursor, name):
     flight_cursor.execute(build_query(name))
-    check_arrow_column(flight_cursor.fetch_arrow_table()["x"], name)
+    check_arrow_column(flight_cursor.fetch_arrow_table()["x"], *COLUMNS[name])
 
 
 def test_last_row_of_large_result_decides_its_arrow_type(flight_cursor):

@@ -60,6 +60,14 @@ impl NumericExtent {
             _ => DataType::Utf8View,
         }
     }
+
+    /// Returns the plain type, but `Utf8View` for `Decimal256`, which DuckDB reads as a float and Polars cannot read.
+    pub fn choose_parquet_type(self, numeric_type: &DataType) -> DataType {
+        match self.choose_plain_type(numeric_type) {
+            DataType::Decimal256(..) => DataType::Utf8View,
+            plain_type => plain_type,
+        }
+    }
 }
 
 /// Converts per-value `numerics` to `Utf8View`, or to the [plain type](NumericExtent::choose_plain_type) of an extent that

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
+use plimsoll_expr::NumericExtent;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_planner::{convert_error, run_planning_task, type_null_columns};
@@ -82,7 +83,7 @@ impl Execution<'_> {
         };
         self.handle.begin_span(SpanKind::Delivery);
         if format.is_none() {
-            rows.choose_decimal_types().await?;
+            rows.choose_decimal_types(NumericExtent::choose_parquet_type).await?;
         }
         let time_zone = self.session.get_settings().get_time_zone();
         let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };

@@ -137,8 +137,11 @@ impl RowStream {
         self.delivery_guard.take_if(|_| self.remaining_rows.is_empty())
     }
 
-    /// Gives each per-value `numeric` in `schema` the decimal type that holds all its values exactly, if there is one.
-    pub async fn choose_decimal_types(&mut self) -> Result<()> {
+    /// Gives each per-value `numeric` in `schema` the decimal type that `choose_type` returns for its values, if any.
+    pub async fn choose_decimal_types(
+        &mut self,
+        choose_type: fn(NumericExtent, &DataType) -> DataType,
+    ) -> Result<()> {
         if !has_numeric_column(&self.schema) {
             return Ok(());
         }
@@ -158,10 +161,7 @@ impl RowStream {
             tokio::task::yield_now().await;
         }
         let fields = fields.iter().zip(extents).map(|(field, extent)| {
-            match extent
-                .map(|extent| extent.choose_plain_type(field.data_type()))
-                .filter(DataType::is_decimal)
-            {
+            match extent.map(|extent| choose_type(extent, field.data_type())).filter(DataType::is_decimal) {
                 Some(decimal_type) => Arc::new(field.as_ref().clone().with_data_type(decimal_type)),
                 None => field.clone(),
             }

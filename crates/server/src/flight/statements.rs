@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::sql::{ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
+use plimsoll_expr::NumericExtent;
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -151,7 +152,7 @@ impl Handle {
     ) -> Result<(Response, Option<QueryId>)> {
         let (mut response, query_id) = self.execute(session, interrupt.clone()).await?;
         if let Response::Rows { rows, .. } = &mut response {
-            interrupt.run(rows.choose_decimal_types()).await?;
+            interrupt.run(rows.choose_decimal_types(NumericExtent::choose_plain_type)).await?;
         }
         Ok((response, query_id))
     }

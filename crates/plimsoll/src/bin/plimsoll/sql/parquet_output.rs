@@ -70,7 +70,7 @@ impl Spool {
         for &(index, extent) in &self.extents {
             fields[index] = Arc::new(Field::new(
                 fields[index].name(),
-                extent.choose_plain_type(&build_numeric_type()),
+                extent.choose_parquet_type(&build_numeric_type()),
                 true,
             ));
         }
