@@ -13,4 +13,5 @@ That change of type is a catalog change of its own, since a `SetRelation` would 
 
 Format 1 did not record which scales were declared. Its columns all count as inferred, because a user can round surplus digits later, and cannot recover lost ones.
 
-The plan does not tell a written cast from the one that `UNION` adds. So a union of two declared columns with one scale and different precisions rounds to that scale, where PostgreSQL's does not.
+The cast that `UNION` adds at first counted as a declaration, so a union of `numeric(5,2)` and `numeric(9,2)` rounded inserted values, where PostgreSQL's does not.
+That cast is now recognized by its alias, which is the qualified name of its operand.

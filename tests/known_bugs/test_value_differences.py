@@ -63,13 +63,7 @@ def test_no_false_overflow(empty_cluster, postgres, sql):
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        """SELECT k::text FROM (VALUES (2)) AS a (k)
-            JOIN (SELECT x + 1 AS k FROM (VALUES (1.00)) AS v (x)) AS b USING (k)""",
-        "SELECT to_char('Infinity'::real, '990.0%')",
-    ],
-)
-def test_number_text_matches_postgres(empty_cluster, postgres, sql):
+def test_scale_of_using_column_merged_from_three_types(empty_cluster, postgres):
+    sql = """SELECT k::text FROM (SELECT 2::numeric(6,3) AS k) AS a
+        JOIN (SELECT 2 AS k) AS b USING (k) JOIN (SELECT 2.0 AS k) AS c USING (k)"""
     assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()

@@ -166,10 +166,28 @@ def test_to_char_of_non_finite_values(connection, postgres, type_name):
         FROM unnest(ARRAY['NaN', 'Infinity', '-Infinity']) AS x,
             unnest(ARRAY['999', '9.99', '990.0%', '9999%', 'FM999,990.00', '000000000',
                 'S999999999D9', '999999999MI', '999999999PR', 'FM9.99']) AS template"""
-    if type_name == "real":
-        # tests/known_bugs has the remaining case.
-        sql += " WHERE x = 'NaN' OR template <> '990.0%'"
     assert_matches_postgres(connection, postgres, sql)
+
+
+@pytest.mark.parametrize("type_name", ["numeric", "float8", "real"])
+def test_to_char_suffix_after_missing_fraction_digits(connection, postgres, type_name):
+    sql = f"""SELECT x, template, to_char(x::{type_name}, template)
+        FROM unnest(ARRAY['NaN', '-Infinity', '12', '-12.5', '12345.5', '-123456', '1e7', '1e17']) AS x,
+            unnest(ARRAY['990%', '990.%', '990.0%', 'FM990.00%', 'FM990.99%', 'FM999999990.99%',
+                '999999990.00%', '990.99999999%', '990.0S', '990.0PR', '999999990.00S',
+                '999999990.00MI', '999999990.00PR']) AS template"""
+    assert_matches_postgres(connection, postgres, sql)
+
+
+USING_KEYS = ["2", "x + 1", "2.0", "2::numeric(6,3)", "2::numeric(9,4)", "2 / x"]
+
+
+@pytest.mark.parametrize("left_key", USING_KEYS)
+def test_scale_of_using_column(connection, postgres, left_key):
+    for right_key in USING_KEYS:
+        sql = f"""SELECT k::text FROM (SELECT {left_key} AS k FROM (VALUES (1.00)) AS v (x)) AS a
+            JOIN (SELECT {right_key} AS k FROM (VALUES (1.00)) AS v (x)) AS b USING (k)"""
+        assert_matches_postgres(connection, postgres, sql)
 
 
 def test_join_guards_width_bucket_from_nan(connection, postgres):

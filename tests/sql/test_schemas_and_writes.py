@@ -192,6 +192,14 @@ INSERT INTO copied (price, total, sum) VALUES (7.777, 0.5, 1e-30)
 SELECT * FROM copied ORDER BY 1
 INSERT INTO combined VALUES (3.14159, 3.14159)
 SELECT * FROM combined ORDER BY 1, 2
+CREATE TABLE fees AS SELECT 1::numeric(5,2) AS fee, price::numeric(9,2), price AS nullable FROM prices
+    UNION ALL SELECT 2::numeric(9,2), price::numeric(9,2), NULL FROM prices GROUP BY price
+INSERT INTO fees VALUES (3.14159, 3.14159, 3.14159)
+SELECT * FROM fees ORDER BY 1, 2
+CREATE TABLE widened AS SELECT price::numeric(9,2) AS price
+    FROM (TABLE prices UNION TABLE prices) p ORDER BY id
+INSERT INTO widened VALUES (3.14159)
+SELECT * FROM widened ORDER BY 1
 """
 
 RELATION_LITERALS = """

@@ -5,6 +5,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 
 use crate::ParquetTable;
+use crate::scalar::is_column_conversion;
 
 /// Returns whether the `numeric` output `index` of `plan` is a cast to `numeric(p,s)`, or a table's column of that type.
 pub fn has_declared_scale(plan: &LogicalPlan, mut index: usize) -> bool {
@@ -42,10 +43,11 @@ pub fn has_declared_scale(plan: &LogicalPlan, mut index: usize) -> bool {
     }
 }
 
-fn is_declared(expr: &Expr, input: &LogicalPlan) -> bool {
+/// Like [`has_declared_scale`], for an expression over the columns of `input`.
+pub(crate) fn is_declared(expr: &Expr, input: &LogicalPlan) -> bool {
     match expr {
-        Expr::Alias(alias) => is_declared(&alias.expr, input),
-        Expr::Column(column) => {
+        Expr::Alias(alias) => !is_column_conversion(alias) && is_declared(&alias.expr, input),
+        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
             input.schema().maybe_index_of_column(column).is_some_and(|index| has_declared_scale(input, index))
         }
         _ => is_cast(expr),

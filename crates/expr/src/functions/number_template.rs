@@ -32,10 +32,7 @@ fn write_float(row: &Row, digit_count: u32, output: &mut TextWriter) -> Result<(
     };
     let integer_count = format_value(value.abs(), 0).len();
     let precision = template.fraction_count.min((digit_count as usize).saturating_sub(integer_count));
-    for _ in precision..std::mem::replace(&mut template.fraction_count, precision) {
-        let last_digit = template.symbols.iter().rposition(|symbol| matches!(symbol, Symbol::Digit { .. }));
-        last_digit.into_iter().for_each(|index| _ = template.symbols.remove(index));
-    }
+    (precision..template.fraction_count).for_each(|_| template.remove_last_fraction_digit());
     template.write(&format_value(value, precision), output)
 }
 
@@ -53,6 +50,8 @@ enum Symbol {
     /// `PR`, which encloses a negative number in angle brackets.
     Brackets,
     Literal(char),
+    /// Of the symbols that follow it, only `S` and `PR` are written.
+    Terminator,
 }
 
 #[derive(Default)]
@@ -125,6 +124,16 @@ impl Template {
         Ok(template)
     }
 
+    /// As in PostgreSQL, a removed digit terminates the output, unless `FM` would suppress that digit.
+    fn remove_last_fraction_digit(&mut self) {
+        let is_digit = |symbol: &Symbol| matches!(symbol, Symbol::Digit { .. });
+        let Some(index) = self.symbols.iter().rposition(is_digit) else { return };
+        self.fraction_count -= 1;
+        if self.symbols.remove(index) == (Symbol::Digit { is_forced: true }) || !self.is_unpadded {
+            self.symbols.insert(index, Symbol::Terminator);
+        }
+    }
+
     /// Returns the character for each digit symbol, or `None` where a zero is suppressed.
     fn arrange_digits(&self, magnitude: &str) -> Vec<Option<char>> {
         let (integer, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
@@ -151,13 +160,13 @@ impl Template {
             .collect()
     }
 
-    /// The letters of `NaN` or `Infinity` count as integer digits. If they fit, the output ends before the decimal point.
+    /// The letters of `NaN` or `Infinity` count as integer digits. If `number` fits and has no fraction, the output
+    /// ends before the decimal point.
     fn write(&self, number: &str, output: &mut TextWriter) -> Result<()> {
         let is_negative = number.starts_with('-');
         let digits = self.arrange_digits(number.trim_start_matches('-'));
         let is_overflow = digits.iter().all(|&digit| digit == Some('#'));
-        let has_point = self.fraction_count > 0 || is_overflow;
-        let ends_at_point = !is_overflow && number.ends_with(char::is_alphabetic);
+        let ends_at_point = !is_overflow && !number.contains('.');
         let mut digits = digits.into_iter();
         let padding = if self.is_unpadded { "" } else { " " };
         let choose = |if_negative, if_positive| if is_negative { if_negative } else { if_positive };
@@ -171,7 +180,12 @@ impl Template {
                 (.., Some(_)) => choose("<", padding),
                 _ => choose("-", padding),
             });
-        for &symbol in self.symbols.iter().filter(|&&symbol| symbol != Symbol::Point || has_point) {
+        let mut is_terminated = false;
+        for &symbol in &self.symbols {
+            is_terminated |= symbol == Symbol::Terminator;
+            if is_terminated && !matches!(symbol, Symbol::Sign | Symbol::Brackets) {
+                continue;
+            }
             let visible = match symbol {
                 Symbol::Digit { .. } => digits.next().flatten(),
                 Symbol::Point if ends_at_point => break,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
 use plimsoll_expr::{Binder, IdType, SqlType, get_engine_type};
 use plimsoll_protocol::expr::Expr as EngineExpr;
@@ -102,6 +103,13 @@ pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Res
     };
     let exprs = schema.columns().into_iter().zip(types).enumerate().map(convert).collect::<Result<_>>()?;
     build_projection(exprs, plan).map(Arc::new)
+}
+
+/// Returns whether `alias` is a cast that [`convert_columns`] added. Unlike a cast in a select list, it keeps the qualifier
+/// and the name of its operand.
+pub fn is_column_conversion(alias: &Alias) -> bool {
+    let Expr::ScalarFunction(call) = &*alias.expr else { return false };
+    matches!(call.args.first(), Some(Expr::Column(column)) if column.relation == alias.relation && column.name == alias.name)
 }
 
 /// Returns `plan` with the type `text` for each column that has only untyped NULLs, as a stored table needs.

@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPl
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use plimsoll_expr::{get_engine_type, get_type_name};
+use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::clauses::refuse_clauses;
@@ -18,6 +19,7 @@ use super::scope::{NamedValue, Scope, format_case_hint};
 use super::spellings::Spellings;
 use super::syntax::normalize_name;
 use crate::convert_error;
+use crate::declared_scale::is_declared;
 use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function};
 
 /// An extension of a state's configuration: the relation that each name means, unless it is the one of that name.
@@ -93,10 +95,8 @@ impl Planner<'_> {
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
             let sides = [value, right_value];
             equalities.push(build_logical_call("=", sides.to_vec()));
-            merged_columns.push(NamedValue {
-                name,
-                value: self.convert_ids(merge_values(sides, join_type).map_err(convert_error)?)?,
-            });
+            let value = merge_values(sides, [&left.plan, &right.plan], join_type).map_err(convert_error)?;
+            merged_columns.push(NamedValue { name, value: self.convert_ids(value)? });
         }
         let mut scope = left.scope;
         scope.columns.splice(..0, merged_columns);
@@ -267,7 +267,11 @@ fn take_column(side: &mut Scope, name: &str, spellings: &Spellings) -> Result<Na
 }
 
 /// Returns the value of a merged column, in the common type of both sides.
-fn merge_values([left, right]: [Expr; 2], join_type: JoinType) -> datafusion::common::Result<Expr> {
+fn merge_values(
+    [left, right]: [Expr; 2],
+    [left_plan, right_plan]: [&LogicalPlan; 2],
+    join_type: JoinType,
+) -> datafusion::common::Result<Expr> {
     let either = build_logical_call("coalesce", vec![left.clone(), right.clone()]);
     let common_type = either.get_type(&DFSchema::empty())?;
     let get_type =
@@ -276,12 +280,16 @@ fn merge_values([left, right]: [Expr; 2], join_type: JoinType) -> datafusion::co
         get_type(value).is_some_and(|data_type| get_type_name(&data_type) == get_type_name(&common_type))
     };
     // Equal values can differ in scale. PostgreSQL prefers a side that needs neither a cast nor another precision.
-    let is_unconverted =
-        |value: &Expr| get_type(value).as_ref() == Some(&common_type) && !common_type.is_decimal();
+    let is_unconverted = |value: &Expr, plan| match get_type(value) {
+        Some(own) if own.is_decimal() || is_numeric_type(&own) => {
+            has_common_type(value) && (get_static_scale(&own).is_none() || !is_declared(value, plan))
+        }
+        own => own.as_ref() == Some(&common_type),
+    };
     let value = match join_type {
         JoinType::Full => return Ok(either),
         JoinType::Right => right,
-        JoinType::Inner if is_unconverted(&right) && !is_unconverted(&left) => right,
+        JoinType::Inner if is_unconverted(&right, right_plan) && !is_unconverted(&left, left_plan) => right,
         _ => left,
     };
     Ok(if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) })
