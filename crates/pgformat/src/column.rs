@@ -240,7 +240,7 @@ impl Column {
             let start = output.len();
             self.write_text(output, row);
             let text = &output[start..];
-            let is_special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
+            let is_special = |byte: &u8| b"{},\"\\\x0b".contains(byte) || byte.is_ascii_whitespace();
             if text.is_empty() || text.eq_ignore_ascii_case(b"null") || text.iter().any(is_special) {
                 quote_tail(output, start, b'"', b'\\');
             }
