@@ -3,22 +3,6 @@
 import psycopg
 import pytest
 
-from harness.postgres import fetch_text_or_sqlstate
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-@pytest.mark.parametrize(
-    ("sql", "text"),
-    [
-        ("WITH a AS (SELECT 7 / $1 AS x), b AS (SELECT 1.5 * $1 AS y) SELECT x FROM b, a", "2"),
-        ("SELECT $1::char(5) = 'a', length($1)", "a  "),
-    ],
-)
-def test_first_use_gives_a_repeated_parameter_its_type(empty_cluster, postgres, sql, text):
-    with empty_cluster.connect() as connection:
-        actual = fetch_text_or_sqlstate(connection, sql, [(None, text)])
-    assert actual == fetch_text_or_sqlstate(postgres, sql, [(None, text)])
-
 
 @pytest.mark.xfail(raises=psycopg.errors.InvalidTextRepresentation, strict=True, reason="a known issue")
 def test_union_converts_a_quoted_literal_to_regclass(empty_cluster):
