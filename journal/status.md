@@ -5,9 +5,9 @@ Testers are models that wrote none of what they tested.
 
 ## Next
 
-1. Fix the six rows under "Answers" in the known issues. They precede speed work. Five are rare forms. The first needs a decision: a fix reads every footer
+1. Fix the two rows under "Answers" in the known issues, and examine the leads on answers. They precede speed work. The first needs a decision: a fix reads every footer
    of a table that stores its partition keys, and DuckDB and Polars miss the same row.
-2. Export a `numeric` of 39 to 76 digits in a form that DuckDB does not read as a float.
+2. Fix [seed 19 of the memory audit](changed-tests.md#seed-19-of-the-memory-audit), a regression, and put it back in its test.
 3. A quarantined query must not block a cluster of one worker (49 s; 0.03 s at edab888).
 4. Undo the slowdowns under "What the fixes cost".
 5. The partition cache. [The bucket map](bucket-map.md) and [table sources](table-sources.md) say where it attaches.
@@ -16,18 +16,28 @@ Testers are models that wrote none of what they tested.
 
 | Required | Result |
 |---|---|
-| The scripts of the findings pass | FINDINGS |
+| The scripts of the findings pass | Met: `answers/`, `numeric_rounding`, `files_fixed_after_queueing` and the two cases of `check_gaps` |
 | 10,000 random `numeric` expressions equal PostgreSQL's text | Met. edab888 cannot create the test's table; with a narrower one, 869 of 1,200 differ or fail. 46 of 210,000 further calls of `exp` and `power` at edge values differ; the two that were examined are PostgreSQL's misroundings |
 | SQL tests run in-process, in seconds | Met: `cargo test --release --workspace --test sql`, 19 s on a loaded machine |
 | 30 minutes of independent testing of each part | `numeric` 31 minutes. Missed for files (29, with fixes), the store (27) and guards, keys and parameters (22). Those three found about 20 bugs. Nobody has tested their fixes independently |
-| No known wrong answer | **Missed**: six remain |
-| The main job runs, exact and under the cap | DEMO |
+| No known wrong answer | **Missed**: two remain |
+| The main job runs, exact and under the cap | Met: `scripts/demo` peaks at 166.8 of 190.7 MiB, and `scripts/bench solo` is exact. Both ran on the code of f5340e0, before most of the testers' fixes |
 
 The tests of L4, L5 and damage before checksums were deleted; the changelog has them as upgrade steps. Unlike in PostgreSQL, a table's column in capitals needs no quotes.
 
 ### What the fixes cost
 
-COSTS
+Three runs in turn on an otherwise idle machine of 32 cores, with every answer checked. Freight has scale 0.05, and TPC-H 5. "Now" is f5340e0 with this release's Cargo profiles.
+
+| | edab888 | Now |
+|---|---|---|
+| `solo` `route_day`, s | 2.91, 2.55, 2.62 | 2.46, 2.89, 2.28 |
+| Its CPU time, s | 39.9, 35.2, 36.0 | 33.7, 38.1, 31.1 |
+| `varied --burst`, the slowest `route_day`, s | 14.3, 16.2, 16.0 | 13.2, 17.6, 14.9 |
+| TPC-H, geometric mean, s | 0.170, 0.191, 0.160 | 0.191, 0.200, 0.164 |
+| The same over DuckDB's | 0.89, 0.83, 0.91 | 0.93, 0.90, 0.94 |
+
+The main job is unchanged within the noise. TPC-H was 2% to 12% slower in each pair; the medians of queries 4, 5, 2 and 8 rose by 19% to 29%. The cause is unknown.
 
 Single expressions, from one run each on a loaded machine ([numeric](numeric.md), [keys and storage](numeric-keys-and-storage.md)):
 
@@ -87,7 +97,7 @@ Several timeouts are longer than at edab888, and some fault tests could not keep
 |---|---|
 | 1. One fault check | Merged, without CPU starvation and the bounds on detection times. It finds edab888's late snapshot. [Independent runs](fault-check.md): 158 faults, 18,112 answers, no wrong answer or loss. CI allows a cancellation 30 s, not 2 |
 | 2. Tests | Grouped by subject. The only fast tier is the in-process SQL test. Not run on 2 cores |
-| 3. Deployment | Image, chart, alerts, the worker's health port, and findings 3, 4, 8, 9, 10 and 12, and the S3 half of 6. 7 and 13 are only documented. Open: a metric to scale on, the rest of 6, and checking 11 |
+| 3. Deployment | Image, chart, alerts, the worker's health port, and findings 3, 4, 8, 9, 10 and 12, and the S3 half of 6. 7, 11 and 13 are only documented. Open: a metric to scale on, and the rest of 6. The script of finding 3 passes only with a `plimsoll init` added |
 | 4. The web page | Done: delivery, order, search, pages, short ids, stable rows, long user names. Marks for retries and sharing have no test. Open: a member's plan, attempt counts, a paused worker, TLS and several coordinators |
 | 5. Docs | The README is short, and releases have numbers. Its speed figures and docs/benchmarks.md are still old |
 | The final checks | Not due |
