@@ -16,7 +16,7 @@ pub const HASH_VERSION: u32 = 1;
 /// The map remembers this many buckets of absent nodes, and forgets first the node that left first.
 const MAX_ABSENT_BUCKET_COUNT: usize = 4 * BUCKET_COUNT;
 
-type Bucket = u16;
+pub type Bucket = u16;
 /// The nodes that own buckets. No weight is 0.
 pub type NodeWeights = BTreeMap<NodeId, Weight>;
 

@@ -25,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_map::{NodeClaim, NodeId};
+use crate::cache::piece::{CacheCommand, CacheReport, CacheStatus};
 use crate::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
 };
@@ -123,6 +124,7 @@ pub struct WorkerStatus {
     pub reserved_bytes: u64,
     pub spill_bytes: u64,
     pub query_spill_quota_bytes: u64,
+    pub cache: CacheStatus,
     /// The worker exits when its executions have ended.
     pub is_draining: bool,
     /// The resources that do not answer, in ascending order.
@@ -149,6 +151,7 @@ pub enum CoordinatorMessage {
     /// Lets other executions run beside a quarantined one.
     EndQuarantine(ExecutionId),
     Release(ExecutionId),
+    Cache(CacheCommand),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +172,7 @@ pub enum WorkerMessage {
     Preempted(ExecutionId),
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
+    Cache(CacheReport),
 }
 
 /// The workers that a query may use.

@@ -3,6 +3,7 @@
 //! This crate does no I/O.
 
 pub mod bucket_map;
+pub mod cache;
 pub mod clock;
 pub mod control;
 pub mod error;

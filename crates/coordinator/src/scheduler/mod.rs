@@ -332,6 +332,7 @@ impl Scheduler {
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
+            WorkerMessage::Cache(_) => {}
         }
     }
 

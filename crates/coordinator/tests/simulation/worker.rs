@@ -159,6 +159,7 @@ impl Worker {
         for effect in self.state.take_effects() {
             match effect {
                 Effect::Send(id, message) => environment.send_upstream(id, message),
+                Effect::Cache(..) => {}
                 Effect::RenewNodeId(node_id) => panic!("only one live worker has node id {node_id}"),
                 Effect::Close(id) => {
                     let connection = environment.get_connection(id);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_protocol::bucket_map::NodeId;
+use plimsoll_protocol::cache::piece::CacheCommand;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
     ConnectionId, CoordinatorMessage, ExecutionStart, GRACE_TICK_COUNT, LEASE_TICK_COUNT, WorkerMessage,
@@ -21,6 +22,7 @@ use super::slots::Slots;
 #[derive(Debug)]
 pub enum Effect {
     RenewNodeId(NodeId),
+    Cache(ConnectionId, CacheCommand),
     Send(ConnectionId, WorkerMessage),
     Close(ConnectionId),
     Start {
@@ -125,6 +127,7 @@ impl ControlState {
                 self.slots.update_slot(id, |slot| slot.request.quarantine_cpu_time = None)
             }
             CoordinatorMessage::RenewNodeId(node_id) => self.effects.push(Effect::RenewNodeId(node_id)),
+            CoordinatorMessage::Cache(command) => self.effects.push(Effect::Cache(connection, command)),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),

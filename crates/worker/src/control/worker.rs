@@ -189,6 +189,7 @@ impl Worker {
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
             spill_bytes: self.spill_directory.get_used_bytes(),
             query_spill_quota_bytes: self.spill_directory.get_quotas().0,
+            cache: Default::default(),
             is_draining: self.draining.is_cancelled(),
             outages: self.list_outages(),
             is_occupied: false,
@@ -263,6 +264,7 @@ impl Worker {
                     _ = connections[&connection].0.send(encode_message(&message))
                 }
                 Effect::RenewNodeId(node_id) => self.node.renew_id(node_id),
+                Effect::Cache(..) => {}
                 Effect::Close(connection) => _ = connections.remove(&connection),
                 Effect::Start { connection, start, minimum_bytes } => {
                     let (execution_id, frames) = (start.execution_id, connections[&connection].0.clone());

@@ -1,0 +1,4 @@
+//! The partition cache, which keeps shuffled rows on the workers that own their buckets.
+
+pub mod bucket_set;
+pub mod piece;
