@@ -8,9 +8,9 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::{
-    MAX_INLINE_LENGTH, RowFilter, Strings, unwrap_numeric_array, vectorize, wrap_numeric_array,
+    MAX_INLINE_LENGTH, RowFilter, Strings, unwrap_tagged_array, vectorize, wrap_tagged_array,
 };
-use plimsoll_protocol::expr::{Expr, Function, is_numeric_type};
+use plimsoll_protocol::expr::{Expr, Function, is_tagged_type};
 use plimsoll_protocol::{Result, bail};
 
 use crate::element::{Halves, Word, match_width};
@@ -269,12 +269,12 @@ fn merge_selections(
     if selections.len() == 1 {
         return selections.remove(0).operand.into_array(row_count);
     }
-    if is_numeric_type(data_type) {
+    if is_tagged_type(data_type) {
         for Selection { operand, .. } in &mut selections {
-            operand.array = Arc::new(unwrap_numeric_array(&operand.array));
+            operand.array = Arc::new(unwrap_tagged_array(&operand.array));
         }
         let merged = merge_selections(selections, row_count, &DataType::BinaryView)?;
-        return Ok(wrap_numeric_array(merged.as_binary_view().clone(), data_type));
+        return Ok(wrap_tagged_array(merged.as_binary_view().clone(), data_type));
     }
     if data_type == &DataType::Boolean {
         let values = unite_rows(&selections, |selection| selection.find_boolean(true));

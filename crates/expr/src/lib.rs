@@ -23,6 +23,7 @@ mod row;
 mod scalar;
 mod sql_type;
 mod text_writer;
+mod type_descriptor;
 mod types;
 mod values;
 

@@ -8,7 +8,7 @@ use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, i256,
 };
 use num_bigint::BigInt;
-use plimsoll_page::unwrap_numeric_array;
+use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::expr::get_static_scale;
 use plimsoll_protocol::{Result, error};
 
@@ -43,7 +43,7 @@ impl NumericExtent {
     }
 
     pub fn include_array(self, numerics: &dyn Array) -> Self {
-        unwrap_numeric_array(numerics).iter().flatten().fold(self, Self::include_encoded)
+        unwrap_tagged_array(numerics).iter().flatten().fold(self, Self::include_encoded)
     }
 
     /// Returns the digits that the finite values need at one scale.
@@ -73,7 +73,7 @@ impl NumericExtent {
 /// Converts per-value `numerics` to `Utf8View`, or to the [plain type](NumericExtent::choose_plain_type) of an extent that
 /// includes them.
 pub fn convert_from_numerics(numerics: &dyn Array, plain_type: &DataType) -> Result<ArrayRef> {
-    let encoded = unwrap_numeric_array(numerics);
+    let encoded = unwrap_tagged_array(numerics);
     let values = encoded.iter().map(|bytes| bytes.map(Numeric::decode));
     Ok(match *plain_type {
         DataType::Decimal128(precision, scale) => {

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_page::Strings;
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_numeric_type};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_numeric_type, is_tagged_type};
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
 use crate::functions::{Behavior, has_behavior, select_overload};
@@ -38,7 +38,9 @@ fn is_partial_call<C: ColumnReference>(
     input_types: &[DataType],
 ) -> bool {
     let may_be_invalid = |argument: &Expr<C>| match argument {
-        Expr::Literal(Scalar::Binary(bytes), DataType::Struct(_)) => Numeric::decode(bytes).is_zero(),
+        Expr::Literal(Scalar::Binary(bytes), data_type) if is_numeric_type(data_type) => {
+            Numeric::decode(bytes).is_zero()
+        }
         Expr::Literal(value, _) => matches!(value, Scalar::Integer(0) | Scalar::Float(0)),
         _ => true,
     };
@@ -78,7 +80,7 @@ pub(crate) fn is_cheap(expr: &Expr, input_types: &[DataType]) -> bool {
     check_calls(expr, &|function, arguments, data_type| {
         call_count.update(|count| count + 1);
         call_count.get() <= MAX_CALL_COUNT
-            && !is_numeric_type(data_type)
+            && !is_tagged_type(data_type)
             && match function {
                 Function::Named(name) => {
                     matches!(name.as_str(), "extract" | "date_trunc")

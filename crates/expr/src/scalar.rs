@@ -8,7 +8,7 @@ use arrow::array::{
 };
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit};
-use plimsoll_page::{Column, get_decoded_width, match_physical_type, match_values, wrap_numeric_array};
+use plimsoll_page::{Column, get_decoded_width, match_physical_type, match_values, wrap_tagged_array};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, error};
 
@@ -46,7 +46,7 @@ pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef>
         DataType::BinaryView => {
             Arc::new(collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes).gc())
         }
-        DataType::Struct(_) => wrap_numeric_array(
+        DataType::Struct(_) => wrap_tagged_array(
             collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes).gc(),
             data_type,
         ),
@@ -75,7 +75,7 @@ pub fn build_numeric_array(
         let encoded = value?.map(|value| value.encode(&mut bytes)).transpose()?;
         builder.append_option(encoded.map(|()| &bytes));
     }
-    Ok(wrap_numeric_array(builder.finish(), data_type))
+    Ok(wrap_tagged_array(builder.finish(), data_type))
 }
 
 /// Returns the value of `array` at `row`.

@@ -1,15 +1,19 @@
 //! SQL's types, and the Arrow types that hold their values.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
 use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{
-    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+    build_numeric_type, build_scaled_numeric_type, build_tagged_type, get_static_scale, get_type_tag,
+    is_numeric_type,
 };
 use plimsoll_protocol::{Result, bail};
 
 use crate::types::{INTERVAL, MAX_PRECISION, TIME, TIMESTAMP, build_timestamptz_type};
 use crate::values::wide_decimal::MAX_DIGITS;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum SqlType {
     /// The type of a NULL, a quoted literal or a parameter, until its context gives it one.
     Unknown,
@@ -38,6 +42,13 @@ pub enum SqlType {
     TimestampTz,
     Interval,
     Id(IdType),
+    Json,
+    Jsonb,
+    Array(Arc<SqlType>),
+    /// The names and types of its fields.
+    Struct(Arc<[(String, SqlType)]>),
+    /// The types of its keys and values.
+    Map(Arc<[SqlType; 2]>),
 }
 
 /// The kinds of catalog object whose ids are shown as names: `regclass`, `regtype` and `regnamespace`.
@@ -89,6 +100,7 @@ impl SqlType {
                 Self::from_static_scale(Some(i32::from(precision) - i32::from(scale)), scale.max(0).into())
             }
             _ if is_numeric_type(data_type) => Self::Numeric { scale: get_static_scale(data_type) },
+            _ if let Some(tag) = get_type_tag(data_type) => tag.parse()?,
             Date32 | Date64 => Self::Date,
             Time32(_) | Time64(_) => Self::Time,
             Timestamp(_, None) => Self::Timestamp,
@@ -115,8 +127,8 @@ impl SqlType {
     }
 
     /// Returns the Arrow type in which the engine computes on values of this type.
-    pub fn get_physical_type(self) -> DataType {
-        match self {
+    pub fn get_physical_type(&self) -> DataType {
+        match *self {
             Self::Unknown => DataType::Null,
             Self::Boolean => DataType::Boolean,
             Self::Smallint => DataType::Int16,
@@ -133,11 +145,14 @@ impl SqlType {
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
+            Self::Json | Self::Jsonb | Self::Array(_) | Self::Struct(_) | Self::Map(_) => {
+                build_tagged_type(self.to_string())
+            }
         }
     }
 
     /// Returns the Arrow type that stands for this type, and no other, in a logical plan.
-    pub fn get_logical_type(self) -> DataType {
+    pub fn get_logical_type(&self) -> DataType {
         let build_id_type = |key_type| DataType::Dictionary(Box::new(key_type), Box::new(DataType::Int64));
         match self {
             Self::Varchar => DataType::LargeUtf8,
@@ -149,8 +164,8 @@ impl SqlType {
     }
 
     /// Returns PostgreSQL's name for the type.
-    pub fn get_name(self) -> &'static str {
-        match self {
+    pub fn get_name(&self) -> Cow<'static, str> {
+        Cow::Borrowed(match self {
             Self::Unknown => "unknown",
             Self::Boolean => "boolean",
             Self::Smallint => "smallint",
@@ -170,11 +185,18 @@ impl SqlType {
             Self::Id(IdType::Relation) => "regclass",
             Self::Id(IdType::Type) => "regtype",
             Self::Id(IdType::Schema) => "regnamespace",
-        }
+            Self::Json => "json",
+            Self::Jsonb => "jsonb",
+            Self::Array(element) => return format!("{}[]", element.get_name()).into(),
+            Self::Struct(_) => "record",
+            Self::Map(types) => {
+                return format!("map({}, {})", types[0].get_name(), types[1].get_name()).into();
+            }
+        })
     }
 
     /// Returns a category and a rank in it. A type converts implicitly to the higher ranks of its category.
-    pub(crate) fn get_conversion_rank(self) -> Option<(Category, u8)> {
+    pub(crate) fn get_conversion_rank(&self) -> Option<(Category, u8)> {
         Some(match self {
             Self::Smallint => (Category::Number, 0),
             Self::Integer => (Category::Number, 1),

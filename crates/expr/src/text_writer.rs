@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
-use plimsoll_page::{MAX_INLINE_LENGTH, build_view, wrap_numeric_array};
+use plimsoll_page::{MAX_INLINE_LENGTH, build_view, wrap_tagged_array};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
@@ -253,7 +253,7 @@ impl<'a> TextWriter<'a> {
         let array = unsafe { BinaryViewArray::new_unchecked(self.views.into(), buffers, nulls) };
         Ok(match data_type {
             DataType::BinaryView => Arc::new(array),
-            DataType::Struct(_) => wrap_numeric_array(array, data_type),
+            DataType::Struct(_) => wrap_tagged_array(array, data_type),
             // SAFETY: each value is a concatenation of `str`s.
             _ if self.is_text => Arc::new(unsafe { array.to_string_view_unchecked() }),
             _ => Arc::new(array.to_string_view()?),

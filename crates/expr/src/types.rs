@@ -1,9 +1,11 @@
 //! The engine's types, and the implicit conversions between them.
 
+use std::borrow::Cow;
+
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{IntervalUnit, TimeUnit};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{build_numeric_type, get_static_scale, is_numeric_type};
+use plimsoll_protocol::expr::{build_numeric_type, get_static_scale, is_nested_type, is_numeric_type};
 
 use crate::sql_type::{Category, SqlType};
 
@@ -19,17 +21,25 @@ pub fn build_timestamptz_type() -> DataType {
 
 /// Returns the type in which the engine computes on values of `data_type`.
 pub fn get_engine_type(data_type: &DataType) -> Result<DataType> {
-    SqlType::from_arrow(data_type).map(SqlType::get_physical_type)
+    if is_nested_type(data_type) {
+        return Ok(data_type.clone());
+    }
+    Ok(SqlType::from_arrow(data_type)?.get_physical_type())
 }
 
 /// Returns PostgreSQL's name for an engine type.
-pub fn get_type_name(data_type: &DataType) -> &'static str {
+pub fn get_type_name(data_type: &DataType) -> Cow<'static, str> {
     SqlType::from_arrow(data_type).unwrap_or(SqlType::Unknown).get_name()
 }
 
 /// Returns whether `data_type` is an integer, a float, or a `numeric` of either representation.
 pub fn is_number(data_type: &DataType) -> bool {
     data_type.is_numeric() || is_numeric_type(data_type)
+}
+
+/// Returns whether `data_type` is a `numeric` of either representation.
+pub(crate) fn is_any_numeric(data_type: &DataType) -> bool {
+    data_type.is_decimal() || is_numeric_type(data_type)
 }
 
 /// Returns whether `data_type` is an integer, or a `numeric` of either representation.

@@ -10,10 +10,10 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
-use plimsoll_protocol::expr::is_numeric_type;
+use plimsoll_protocol::expr::is_tagged_type;
 
 use crate::simd::SINGLE_BITS;
-use crate::{build_numeric_keys, unwrap_numeric_array, vectorize, wrap_numeric_array};
+use crate::{build_value_keys, unwrap_tagged_array, vectorize, wrap_tagged_array};
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
@@ -211,12 +211,12 @@ impl Column {
         }
     }
 
-    /// Returns what equal values of different representations share, and are ordered by: the key of a per-value `numeric`,
+    /// Returns what equal values of different representations share, and are ordered by: the key of a tagged value,
     /// or the nanoseconds of an interval, a month being 30 days. Returns `None` for other types.
     pub fn from_comparison_keys(array: &dyn Array) -> Option<Self> {
         const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
-        if is_numeric_type(array.data_type()) {
-            return Some(Self::from_array(&build_numeric_keys(array)));
+        if is_tagged_type(array.data_type()) {
+            return Some(Self::from_array(&build_value_keys(array)));
         }
         let lengths = array.as_primitive_opt::<IntervalMonthDayNanoType>()?.values().iter().map(|interval| {
             (i128::from(interval.months) * 30 + i128::from(interval.days)) * NANOSECONDS_PER_DAY
@@ -329,20 +329,20 @@ impl ValueRange {
     }
 }
 
-/// Text, binary or per-value `numeric` values as Arrow views.
+/// Text, binary or tagged values as Arrow views.
 #[derive(Clone)]
 pub struct Strings(BinaryViewArray);
 
 impl Strings {
     pub fn is_string_type(data_type: &DataType) -> bool {
-        matches!(data_type, DataType::Utf8View | DataType::BinaryView) || is_numeric_type(data_type)
+        matches!(data_type, DataType::Utf8View | DataType::BinaryView) || is_tagged_type(data_type)
     }
 
     pub fn try_from_array(array: &dyn Array) -> Option<Self> {
         match array.data_type() {
             DataType::Utf8View => Some(Self(array.as_string_view().clone().to_binary_view())),
             DataType::BinaryView => Some(Self(array.as_binary_view().clone())),
-            other => is_numeric_type(other).then(|| Self(unwrap_numeric_array(array))),
+            other => is_tagged_type(other).then(|| Self(unwrap_tagged_array(array))),
         }
     }
 
@@ -437,8 +437,8 @@ impl Strings {
         if data_type == &DataType::BinaryView {
             return Arc::new(array);
         }
-        if is_numeric_type(data_type) {
-            return wrap_numeric_array(array, data_type);
+        if is_tagged_type(data_type) {
+            return wrap_tagged_array(array, data_type);
         }
         let get_inline_bits = |&view: &u128| {
             let bits = (view >> 64) as u64 | view as u64 >> 32;

@@ -15,10 +15,10 @@ mod encode;
 mod filter;
 pub mod format;
 mod hash;
-mod numeric;
 mod partitioning;
 mod simd;
 mod strings;
+mod tagged;
 
 pub use batch::{
     ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_ROW_BYTES, OVERSIZE_ROW_COPIES,
@@ -36,7 +36,10 @@ pub use filter::RowFilter;
 pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
-pub use numeric::{NUMERIC_SCALE_BYTES, build_numeric_keys, unwrap_numeric_array, wrap_numeric_array};
 pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};
 pub use simd::prefetch;
 pub use simd::prefetch_for_write;
+pub use tagged::{
+    KeyLayout, NUMERIC_SCALE_BYTES, build_value_keys, split_details, unwrap_tagged_array, wrap_tagged_array,
+    write_details,
+};

@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use plimsoll_expr::{MICROSECONDS_PER_DAY, Numeric, Zone, format};
-use plimsoll_page::unwrap_numeric_array;
+use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
@@ -97,7 +97,7 @@ impl Column {
             (_, &DataType::Decimal32(_, scale @ 0..) | &DataType::Decimal64(_, scale @ 0..)) => {
                 return Self::new(&cast_array(array, &DataType::Decimal128(38, scale))?, time_zone);
             }
-            (_, data_type) if is_numeric_type(data_type) => Values::Numeric(unwrap_numeric_array(array)),
+            (_, data_type) if is_numeric_type(data_type) => Values::Numeric(unwrap_tagged_array(array)),
             (&Type::NUMERIC, _) => {
                 return Self::new(&cast_array(array, &DataType::Decimal128(38, 0))?, time_zone);
             }

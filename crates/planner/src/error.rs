@@ -57,7 +57,7 @@ pub(crate) fn translate_message(message: &str) -> String {
     }
     let translate_type = |found: &Captures| {
         let data_type = found[0].parse().ok().and_then(|data_type| get_engine_type(&data_type).ok());
-        data_type.map_or(&found[0], |data_type| get_type_name(&data_type)).to_owned()
+        data_type.map_or(found[0].into(), |data_type| get_type_name(&data_type).into_owned())
     };
     ARROW_TYPE.replace_all(&message, translate_type).into_owned()
 }

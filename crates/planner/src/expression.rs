@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar, get_static_scale, is_numeric_type};
+use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar, get_static_scale, is_tagged_type};
 
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, PositionalExpr};
 
@@ -113,7 +113,7 @@ pub fn has_identical_equals(data_type: &DataType) -> bool {
 /// Whether joins and groupings, which compare bits, would tell equal values apart, such as 1.0 and 1.00, or 1 day and 24 hours.
 pub fn needs_equality_key(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_))
-        || is_numeric_type(data_type) && get_static_scale(data_type).is_none()
+        || is_tagged_type(data_type) && get_static_scale(data_type).is_none()
 }
 
 /// Returns the operands of an equality as the keys of a hash join, if they have a common type.

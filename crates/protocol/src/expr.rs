@@ -1,34 +1,48 @@
 //! Scalar expressions over the columns of one batch.
 //!
 //! Expressions are fully typed: the planner inserts every cast. Text is `Utf8View` and binary data is
-//! `BinaryView`. Every other column is `Null`, `Boolean`, a [per-value `numeric`](build_numeric_type) or an Arrow primitive of
+//! `BinaryView`. Every other column is `Null`, `Boolean`, a [tagged type](build_tagged_type) or an Arrow primitive of
 //! at most 16 bytes.
 
 use arrow_schema::{DataType, Field};
 use serde::{Deserialize, Serialize};
 
-const NUMERIC_FIELD_NAME: &str = "numeric";
+const NUMERIC_TAG: &str = "numeric";
 
 /// Returns the type of a *per-value* `numeric`, whose values are byte strings that each hold a number and its scale.
-/// The struct around them distinguishes the type from `bytea`.
 pub fn build_numeric_type() -> DataType {
-    wrap_bytes_type(NUMERIC_FIELD_NAME.into())
+    build_tagged_type(NUMERIC_TAG.into())
 }
 
 /// Returns the type of a per-value `numeric` whose finite values all have `scale`.
 pub fn build_scaled_numeric_type(scale: i32) -> DataType {
-    wrap_bytes_type(format!("{NUMERIC_FIELD_NAME}{scale}"))
+    build_tagged_type(format!("{NUMERIC_TAG}{scale}"))
 }
 
-fn wrap_bytes_type(field_name: String) -> DataType {
-    DataType::Struct(vec![Field::new(field_name, DataType::BinaryView, true)].into())
+/// Returns a *tagged* type: one whose values are byte strings in the encoding that `tag` names.
+pub fn build_tagged_type(tag: String) -> DataType {
+    DataType::Struct(vec![Field::new(tag, DataType::BinaryView, true)].into())
+}
+
+/// The inverse of [`build_tagged_type`].
+pub fn get_type_tag(data_type: &DataType) -> Option<&str> {
+    let DataType::Struct(fields) = data_type else { return None };
+    let [field] = &fields[..] else { return None };
+    (field.data_type() == &DataType::BinaryView).then_some(field.name())
+}
+
+pub fn is_tagged_type(data_type: &DataType) -> bool {
+    get_type_tag(data_type).is_some()
+}
+
+/// Returns whether `data_type` is an array, a struct or a map. Their tags list their parts between angle brackets.
+pub fn is_nested_type(data_type: &DataType) -> bool {
+    get_type_tag(data_type).is_some_and(|tag| tag.ends_with('>'))
 }
 
 /// Returns the text of the static scale, which may be empty, if `data_type` is a per-value `numeric`.
 fn get_scale_text(data_type: &DataType) -> Option<&str> {
-    let DataType::Struct(fields) = data_type else { return None };
-    let [field] = &fields[..] else { return None };
-    field.name().strip_prefix(NUMERIC_FIELD_NAME).filter(|_| field.data_type() == &DataType::BinaryView)
+    get_type_tag(data_type)?.strip_prefix(NUMERIC_TAG)
 }
 
 /// Returns whether `data_type` is a per-value `numeric`, with or without a static scale.
@@ -72,7 +86,7 @@ pub enum Scalar {
         nanoseconds: i64,
     },
     Text(String),
-    /// A `bytea`, or an encoded per-value `numeric`.
+    /// A `bytea`, or a value of a tagged type.
     Binary(Vec<u8>),
 }
 

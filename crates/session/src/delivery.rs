@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use plimsoll_budget::{Cached, Charge, Pool};
 use plimsoll_expr::Numeric;
-use plimsoll_page::unwrap_numeric_array;
+use plimsoll_page::unwrap_tagged_array;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_protocol::expr::is_numeric_type;
 use plimsoll_protocol::{Error, Result, error};
@@ -220,7 +220,7 @@ fn count_string_bytes(batch: &RecordBatch) -> usize {
     let digit_counts = numerics.map(|column| {
         let count_digits =
             |bytes| Numeric::measure_encoded(bytes?).map(|(digits, scale)| (digits + scale) as usize);
-        unwrap_numeric_array(column).iter().filter_map(count_digits).sum()
+        unwrap_tagged_array(column).iter().filter_map(count_digits).sum()
     });
     views.flatten().map(|&view| view as u32 as usize).chain(digit_counts).sum()
 }

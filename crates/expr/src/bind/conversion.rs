@@ -11,7 +11,7 @@ use crate::kernels::cast;
 use crate::projection::evaluate_constant;
 use crate::types::{
     TIMESTAMP, build_decimal_type, build_timestamptz_type, convert_integer_to_decimal, get_common_type,
-    get_engine_type, get_type_name, is_exact_number, is_lossless_cast,
+    get_engine_type, get_type_name, is_any_numeric, is_exact_number, is_lossless_cast,
 };
 use crate::values::decimal::count_digits;
 use crate::values::numeric::Numeric;
@@ -93,7 +93,7 @@ impl Binder<'_> {
     /// Converts `expr` implicitly. Where `target` is a `numeric`, a quoted literal keeps its own digits.
     pub(super) fn coerce<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
         match (&expr, target) {
-            (Expr::Literal(_, Utf8), Decimal128(..) | Struct(_)) => self.cast_to_numeric(expr),
+            (Expr::Literal(_, Utf8), _) if is_any_numeric(target) => self.cast_to_numeric(expr),
             _ => self.cast(expr, target),
         }
     }
@@ -131,7 +131,7 @@ impl Binder<'_> {
             |other: &DataType| !other.is_null() && get_static_scale(other) != get_static_scale(&common_type);
         Ok(match common_type {
             Float64 if !types.contains(&Float64) => Float32,
-            Decimal128(..) | Struct(_) if types.iter().any(has_other_scale) => build_numeric_type(),
+            _ if is_any_numeric(&common_type) && types.iter().any(has_other_scale) => build_numeric_type(),
             _ => common_type,
         })
     }
@@ -156,12 +156,12 @@ impl Binder<'_> {
     ) -> Result<(DataType, Vec<DataType>)> {
         let combine = |left: DataType, right: &DataType| {
             get_common_type(&left, right)
-                .ok_or_else(|| build_error(get_type_name(&left), get_type_name(right)))
+                .ok_or_else(|| build_error(&get_type_name(&left), &get_type_name(right)))
         };
         let mut types = self.list_known_types(exprs)?;
         let common_type = match types.iter().try_fold(Null, combine)? {
             Null => Utf8View,
-            Decimal128(..) | Struct(_) => {
+            number if is_any_numeric(&number) => {
                 for (expr, data_type) in exprs.iter().zip(&mut types) {
                     if matches!(expr, Expr::Literal(Scalar::Text(_), Utf8)) {
                         *data_type = self.cast_to_numeric(expr.clone())?.get_type(&[]);

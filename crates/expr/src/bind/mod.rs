@@ -9,7 +9,7 @@ mod date_input;
 mod operators;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, build_numeric_type, is_numeric_type};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, build_numeric_type, is_tagged_type};
 use plimsoll_protocol::{Result, bail};
 
 pub use self::date_input::{DateInput, LiteralSource};
@@ -81,8 +81,8 @@ pub fn build_equality_key<C: ColumnReference>(expr: Expr<C>, input_types: &[Data
         DataType::Interval(_) => {
             build_named_call("get_interval_length", vec![expr], DataType::Decimal128(38, 0))
         }
-        data_type if is_numeric_type(&data_type) => {
-            build_named_call("get_numeric_key", vec![expr], DataType::BinaryView)
+        data_type if is_tagged_type(&data_type) => {
+            build_named_call("get_value_key", vec![expr], DataType::BinaryView)
         }
         _ => expr,
     }

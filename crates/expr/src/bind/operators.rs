@@ -10,7 +10,7 @@ use super::conversion::build_decimal_literal;
 use super::{Binder, build_equality_key, build_named_call};
 use crate::types::{
     INTERVAL, TIMESTAMP, build_static_scale_type, build_timestamptz_type, convert_integer_to_decimal,
-    get_common_type, get_integer_digits, get_type_name, is_exact_number, is_number,
+    get_common_type, get_integer_digits, get_type_name, is_any_numeric, is_exact_number, is_number,
 };
 use crate::values::zone::Zone;
 
@@ -137,10 +137,10 @@ impl Binder<'_> {
             ("nullif", [value, other]) => {
                 // The result has the type that the comparison converts `value` to.
                 let result = match (self.get_known_type(value)?, self.get_known_type(other)?) {
-                    (Int16 | Int32 | Int64 | Decimal128(..) | Struct(_), Float32 | Float64) => {
+                    (own_type, Float32 | Float64) if is_exact_number(&own_type) => {
                         self.cast(value.clone(), &Float64)?
                     }
-                    (Int16 | Int32 | Int64, Decimal128(..) | Struct(_)) => {
+                    (Int16 | Int32 | Int64, other_type) if is_any_numeric(&other_type) => {
                         self.cast_to_numeric(value.clone())?
                     }
                     (Null, other_type) if other_type != Null => self.coerce(value.clone(), &other_type)?,
@@ -375,7 +375,7 @@ fn resolve_arithmetic(function: &Function, left: &DataType, right: &DataType) ->
         }
         (Multiply | Divide, Interval(_), _) if is_number(right) => Some([INTERVAL, Float64, INTERVAL]),
         _ => match get_common_type(left, right).filter(is_number)? {
-            Decimal128(..) | Struct(_) => {
+            number if is_any_numeric(&number) => {
                 let result = resolve_static_scale(function, left, right).unwrap_or_else(build_numeric_type);
                 Some([convert_integer_to_decimal(left), convert_integer_to_decimal(right), result])
             }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::datatypes::{Int64Type, IntervalMonthDayNano, i256};
 use num_bigint::BigInt;
-use plimsoll_page::{unwrap_numeric_array, wrap_numeric_array};
+use plimsoll_page::{unwrap_tagged_array, wrap_tagged_array};
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType, Numeric};
+use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType, Numeric, Tagged};
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
@@ -102,12 +102,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
         })
     })
     .mark_infallible(),
-    define_vectorized("encode_identity", &[Numeric], Bytes, |call| {
-        Ok(Arc::new(unwrap_numeric_array(&call.arguments[0].array)))
+    define_vectorized("encode_identity", &[Tagged], Bytes, |call| {
+        Ok(Arc::new(unwrap_tagged_array(&call.arguments[0].array)))
     })
     .mark_infallible(),
     define_vectorized("decode_identity", &[Bytes], Numeric, |call| {
-        Ok(wrap_numeric_array(call.arguments[0].array.as_binary_view().clone(), call.data_type))
+        Ok(wrap_tagged_array(call.arguments[0].array.as_binary_view().clone(), call.data_type))
     })
     .mark_infallible(),
     define_interval("build_interval", &[Fixed, Fixed, Fixed], |row| {

@@ -22,7 +22,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 pub(crate) use datetime_template::TokenCache;
 use hashbrown::HashMap;
-use plimsoll_protocol::expr::{Expr, build_numeric_type};
+use plimsoll_protocol::expr::{Expr, build_numeric_type, is_tagged_type};
 use plimsoll_protocol::{Result, error};
 pub use regex::clear_pattern_cache;
 
@@ -60,6 +60,8 @@ pub(crate) enum Type {
     Timestamp,
     TimestampTz,
     Interval,
+    /// A parameter of any tagged type.
+    Tagged,
     /// A first parameter that SQL does not show: the binder passes the name of the session's time zone.
     SessionZone,
     /// As a parameter, any type. As a result, the type of the first argument.
@@ -224,7 +226,7 @@ impl Type {
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
-            Self::FirstArgument | Self::WidestArgument => argument_type.clone(),
+            Self::Tagged | Self::FirstArgument | Self::WidestArgument => argument_type.clone(),
         }
     }
 
@@ -233,7 +235,7 @@ impl Type {
     fn match_argument(self, argument_type: &DataType) -> Option<(DataType, usize)> {
         let target = self.resolve(argument_type);
         if &target == argument_type {
-            return Some((target, 0));
+            return (self != Self::Tagged || is_tagged_type(&target)).then_some((target, 0));
         }
         if matches!(self, Self::Integer | Self::Bigint) && argument_type.is_integer() {
             return Some((argument_type.clone(), 1));

@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use plimsoll_page::build_numeric_keys;
+use plimsoll_page::build_value_keys;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Scalar, get_static_scale};
 
@@ -91,8 +91,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
 
 /// SQL cannot call these.
 pub(super) const PRIVATE_OVERLOADS: &[Overload] = &[
-    define_vectorized("get_numeric_key", &[Numeric], Bytes, |call| {
-        Ok(build_numeric_keys(&call.arguments[0].array))
+    define_vectorized("get_value_key", &[FirstArgument], Bytes, |call| {
+        Ok(build_value_keys(&call.arguments[0].array))
     })
     .mark_infallible(),
     // The cast to a `numeric(precision, scale)` that is no decimal type. Its arguments are the value, scale and precision.

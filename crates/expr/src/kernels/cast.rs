@@ -7,7 +7,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{ArrowNativeType, TimeUnit};
 use num_traits::{AsPrimitive, Bounded};
-use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
+use plimsoll_protocol::expr::{get_static_scale, is_numeric_type, is_tagged_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::arithmetic::{check_float, divide_in_floats};
@@ -232,6 +232,9 @@ fn select_temporal_cast(source: &DataType, target: &DataType) -> Option<Convert>
 
 fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> {
     Some(match (source, target) {
+        _ if [source, target].into_iter().any(|side| is_tagged_type(side) && !is_numeric_type(side)) => {
+            return None;
+        }
         (Utf8View, _) => return select_parser(target),
         (_, Utf8View) => return select_formatter(source),
         (Struct(_), Int16 | Int32 | Int64) => {

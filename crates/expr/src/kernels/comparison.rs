@@ -7,9 +7,9 @@ use arrow::array::{ArrayRef, BooleanArray, Datum};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use plimsoll_page::build_numeric_keys;
+use plimsoll_page::build_value_keys;
 use plimsoll_page::{MAX_INLINE_LENGTH, Strings, vectorize};
-use plimsoll_protocol::expr::{Function, is_numeric_type};
+use plimsoll_protocol::expr::{Function, is_tagged_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::bits::{pack_bits, retain_rows};
@@ -55,7 +55,7 @@ pub(crate) fn build_kernel(function: &Function) -> Result<Kernel> {
 
 /// Compares two operands of one type. The bit of a row with a NULL is arbitrary.
 pub(crate) fn compare_operands(relation: Relation, left: &Operand, right: &Operand) -> Result<BooleanBuffer> {
-    if is_numeric_type(left.get_type()) {
+    if is_tagged_type(left.get_type()) {
         return compare_operands(relation, &convert_to_keys(left)?, &convert_to_keys(right)?);
     }
     let compare_with_arrow = || {
@@ -112,7 +112,7 @@ pub(crate) fn convert_to_keys(operand: &Operand) -> Result<Operand> {
         DataType::Interval(_) => map_keys(DataType::Decimal128(38, 0), |call| {
             call.map_total(|interval: IntervalMonthDayNano| Interval::from(interval).get_total_microseconds())
         }),
-        DataType::Struct(_) => Ok(Operand { array: build_numeric_keys(&operand.array), ..*operand }),
+        DataType::Struct(_) => Ok(Operand { array: build_value_keys(&operand.array), ..*operand }),
         _ => Ok(operand.clone()),
     }
 }

@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
-use plimsoll_page::{unwrap_numeric_array, wrap_numeric_array};
+use plimsoll_page::{unwrap_tagged_array, wrap_tagged_array};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, get_static_scale, is_numeric_type};
 
@@ -153,7 +153,7 @@ pub(crate) fn cast_to_numeric(call: &Call) -> Result<ArrayRef> {
             map_numerics(call, |[value]| value.checked_round(scale), &|[value]| Ok(value.round(scale)))
         }
         None if is_numeric_type(source) => {
-            Ok(wrap_numeric_array(unwrap_numeric_array(&call.arguments[0].array), call.data_type))
+            Ok(wrap_tagged_array(unwrap_tagged_array(&call.arguments[0].array), call.data_type))
         }
         None => map_numerics(call, |[value]| Some(value), &|[value]| Ok(value)),
     }

@@ -45,13 +45,13 @@ pub(crate) fn parse_boolean(text: &str) -> Result<bool> {
 pub(crate) fn parse_integer(text: &str, data_type: &DataType) -> Result<i64> {
     text.trim_ascii().parse::<i64>().map_err(|error| match error.kind() {
         IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => build_input_range_error(data_type, text),
-        _ => build_syntax_error(get_type_name(data_type), text),
+        _ => build_syntax_error(&get_type_name(data_type), text),
     })
 }
 
 pub(crate) fn parse_float<T: Float + FromStr>(text: &str, data_type: &DataType) -> Result<T> {
     let value: T =
-        text.trim_ascii().parse().map_err(|_| build_syntax_error(get_type_name(data_type), text))?;
+        text.trim_ascii().parse().map_err(|_| build_syntax_error(&get_type_name(data_type), text))?;
     let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
     if (value.is_infinite() || value.is_zero()) && mantissa.bytes().any(|byte| (b'1'..=b'9').contains(&byte))
     {

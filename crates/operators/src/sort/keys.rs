@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use arrow::array::Array;
 use arrow::datatypes::{DataType, IntervalUnit};
 use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, match_values, vectorize};
-use plimsoll_protocol::expr::is_numeric_type;
+use plimsoll_protocol::expr::is_tagged_type;
 use plimsoll_protocol::plan::SortKey;
 
 use super::load_word;
@@ -119,7 +119,7 @@ fn order_floats<T: Integer>(bits: &[T], infinity_bits: i64) -> Values {
 pub(crate) fn get_normalized_row_bytes(types: &[DataType], keys: &[SortKey]) -> usize {
     let is_copied = |data_type: &&DataType| {
         data_type.is_floating()
-            || is_numeric_type(data_type)
+            || is_tagged_type(data_type)
             || matches!(
                 data_type,
                 DataType::Null | DataType::Boolean | DataType::Interval(IntervalUnit::MonthDayNano)

@@ -14,7 +14,7 @@ use crate::convert_error;
 
 fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
     use SqlType::*;
-    let is_number = |sql_type| {
+    let is_number = |sql_type: &SqlType| {
         matches!(sql_type, Smallint | Integer | Bigint | Decimal { .. } | Numeric { .. } | Real | Double)
     };
     match (SqlType::from_arrow(data_type)?, SqlType::from_arrow(field.data_type())?) {
@@ -29,7 +29,7 @@ fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
         | (_, Text)
         | (Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz)
         | (Timestamp | TimestampTz | Interval, Time) => Ok(()),
-        (source, target) if source == target || is_number(source) && is_number(target) => Ok(()),
+        (source, target) if source == target || is_number(&source) && is_number(&target) => Ok(()),
         (source, target) => bail!(
             TypeMismatch,
             "column \"{}\" has type {}, but its value has type {}; cast the value",

@@ -61,43 +61,43 @@ fn get_argument_type(argument: &Expr) -> Result<SqlType> {
     }
 }
 
-fn find_common_type(left: SqlType, right: SqlType) -> Option<SqlType> {
+fn find_common_type(left: SqlType, right: &SqlType) -> Option<SqlType> {
     SqlType::from_arrow(&get_common_type(&left.get_physical_type(), &right.get_physical_type())?).ok()
 }
 
 /// Returns the type to which PostgreSQL converts the argument at `index`. The engine converts it to `bound_type`.
 fn find_target_type(name: &str, types: &[SqlType], index: usize, bound_type: SqlType) -> Option<SqlType> {
     let is_comparison = COMPARISONS.contains(&name);
-    let target = match (name, types[index]) {
+    let target = match (name, &types[index]) {
         _ if POLYMORPHIC_CALLS.contains(&name) => return None,
         ("simple case", _) if index == 0 => return None,
         // Of `text` and `varchar`, the first is the common type. For CASE, that is ELSE.
         ("coalesce" | "greatest" | "least", Varchar) => {
-            return types.iter().copied().find(|&other| other != Unknown);
+            return types.iter().find(|other| **other != Unknown).cloned();
         }
         ("case" | "simple case", Varchar) => {
             return types
                 .last()
                 .into_iter()
                 .chain(types)
-                .copied()
-                .find(|other| matches!(other, Text | Varchar));
+                .find(|other| matches!(other, Text | Varchar))
+                .cloned();
         }
         (_, Varchar) => return Some(Text),
         ("||", _) => return Some(bound_type),
         ("to_char", Integer | Bigint | Real) | ("isfinite", _) => return None,
         ("+" | "-", Date) if types.contains(&Interval) => return None,
         ("to_char", Smallint) => return Some(Double),
-        ("&" | "|" | "#" | "gcd" | "lcm", _) => find_common_type(types[0], types[1])?,
+        ("&" | "|" | "#" | "gcd" | "lcm", _) => find_common_type(types[0].clone(), &types[1])?,
         // A cast of the value would change the type of the list, or of one bound.
         ("in", _) if types.contains(&Real) => return None,
         ("between symmetric", _) if types[1].get_name() != types[2].get_name() => return None,
         // The engine narrows a comparison's constants instead of converting its variables.
-        _ if is_comparison => types.iter().copied().try_fold(Unknown, find_common_type)?,
+        _ if is_comparison => types.iter().try_fold(Unknown, find_common_type)?,
         _ => bound_type,
     };
     let has_mixed_operands = is_comparison || matches!(name, "+" | "-" | "*" | "/");
-    match (types[index], target) {
+    match (types[index].clone(), &target) {
         (Smallint | Integer, Integer | Bigint) | (Real, Double) if has_mixed_operands => {
             types.iter().any(|other| matches!(other, Date | Interval)).then_some(target)
         }
@@ -106,6 +106,6 @@ fn find_target_type(name: &str, types: &[SqlType], index: usize, bound_type: Sql
         // The engine's functions take `bigint` where PostgreSQL's take `integer`.
         (Smallint | Integer, Bigint) if !types.contains(&Bigint) => Some(Integer),
         (Smallint | Integer | Bigint | Decimal { .. } | Numeric { .. }, Real) => Some(Real),
-        (source, _) => (find_common_type(source, target)?.get_name() == target.get_name()).then_some(target),
+        (source, _) => (find_common_type(source, &target)?.get_name() == target.get_name()).then_some(target),
     }
 }

@@ -218,7 +218,7 @@ impl Planner<'_> {
                     |id, name| {
                         build_logical_call(
                             "coalesce",
-                            vec![id, build_logical_call("parse id", vec![name, lit(target.get_name())])],
+                            vec![id, build_logical_call("parse id", vec![name, lit(&*target.get_name())])],
                         )
                     },
                 )?
