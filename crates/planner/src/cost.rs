@@ -1,5 +1,6 @@
 //! What operators cost, in nanoseconds of CPU summed over all workers. Costs affect only speed.
 
+use plimsoll_protocol::cache::plan::CacheMode;
 use plimsoll_protocol::runtime_filter::KeyEstimate;
 
 use crate::ClusterShape;
@@ -60,6 +61,16 @@ impl Size {
     pub fn get_sort_cost(self) -> f64 {
         self.get_cost(40.0, 2.0)
     }
+
+    /// Adds the file index, position and bucket with which a fill shuffles each row.
+    pub fn add_row_addresses(self) -> Self {
+        Self { row_bytes: self.row_bytes + 5.0, ..self }
+    }
+
+    /// Returns the cost of shuffling these rows, and of sorting and writing them as pieces.
+    pub fn get_cache_store_cost(self) -> f64 {
+        self.add_row_addresses().get_exchange_cost() + self.get_cost(20.0, 1.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +103,8 @@ pub struct CostModel {
     /// Applies to every exchange by hash or broadcast that has several destinations.
     pub forced_routing: Option<ExchangeRouting>,
     pub forced_filters: Option<FilterChoice>,
+    #[expect(dead_code, reason = "no plan has cache candidates yet")]
+    pub cache_mode: CacheMode,
     /// Omits the stages that only gain speed: run-time filters, hot-key branches, eager aggregations, and the
     /// histograms of sorts. It is set for a query whose plan would otherwise exceed a limit.
     pub is_minimal: bool,
@@ -100,6 +113,18 @@ pub struct CostModel {
 }
 
 impl CostModel {
+    pub fn new(shape: ClusterShape) -> Self {
+        Self {
+            shape,
+            forced_distribution: None,
+            forced_routing: None,
+            forced_filters: None,
+            cache_mode: CacheMode::Off,
+            is_minimal: false,
+            is_local: false,
+        }
+    }
+
     pub fn allows_runtime_filters(&self) -> bool {
         !self.is_minimal && self.forced_filters != Some(FilterChoice::Never)
     }

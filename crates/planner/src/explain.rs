@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use bytesize::ByteSize;
+use plimsoll_protocol::cache::plan::{CacheKey, CacheRead, CachedRows};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::metrics::{NodeMetrics, WaitCause};
 use plimsoll_protocol::plan::{
@@ -122,12 +123,33 @@ impl Formatter<'_> {
         }
     }
 
+    fn describe_cache_read(&self, read: &CacheRead) -> (String, Vec<String>) {
+        let (scan, input) = (&self.plan.scans[read.scan], &self.plan.cached_inputs[read.input]);
+        let title = if read.rows == CachedRows::Hot { "Read cached hot keys of" } else { "Read cached" };
+        let (text, output) = describe_scan(title, scan);
+        let names = Vec::from_iter(scan.columns.iter().map(|column| column.name.clone()));
+        let (keys, segment_count) = (format_cache_keys(&input.keys, &names), input.coverage.segments.len());
+        let hot_key_count = input.hot_hashes.len();
+        (
+            format!(
+                "{text}, partitioned by [{keys}]  (segments: {segment_count}, hot keys: {hot_key_count})"
+            ),
+            output,
+        )
+    }
+
     fn describe_node(&self, node: &Node, mut inputs: Vec<Vec<String>>) -> (String, Vec<String>) {
         let names = inputs.pop().unwrap_or_default();
         let format_exprs =
             |exprs: &[Expr]| exprs.iter().map(|expr| format_expr(expr, &names)).collect::<Vec<_>>();
         match &node.kind {
-            NodeKind::Scan(scan) => describe_scan(&self.plan.scans[*scan]),
+            NodeKind::Scan(scan) => describe_scan("Scan", &self.plan.scans[*scan]),
+            NodeKind::ReadCache(read) => self.describe_cache_read(read),
+            NodeKind::ForEachBucket { .. } => ("For each range of buckets".into(), names),
+            NodeKind::AssignBuckets { spec, .. } => {
+                let text = format!("Assign buckets by {}", format_cache_keys(&spec.keys, &names));
+                (text, [names, vec!["bucket".into()]].concat())
+            }
             NodeKind::Values(_) => ("Values".into(), vec![]),
             NodeKind::Receive(stage) => (format!("Receive stage {stage}"), self.stage_names[*stage].clone()),
             NodeKind::ReadSpool(stage) => {
@@ -190,12 +212,16 @@ fn select_names(positions: &[usize], names: &[String]) -> Vec<String> {
     positions.iter().map(|&position| names[position].clone()).collect()
 }
 
-fn describe_scan(scan: &ScanSpec) -> (String, Vec<String>) {
+fn format_cache_keys(keys: &[CacheKey], names: &[String]) -> String {
+    Vec::from_iter(keys.iter().map(|key| format_expr(&key.build_expr(), names))).join(", ")
+}
+
+fn describe_scan(title: &str, scan: &ScanSpec) -> (String, Vec<String>) {
     let names: Vec<_> = scan.columns.iter().map(|column| column.name.clone()).collect();
     let filter = scan.filter.as_ref().map(|filter| format!(" where {}", format_expr(filter, &names)));
     let mut output = select_names(&scan.output, &names);
     output.extend(scan.has_position_column.then(|| "split position".into()));
-    (format!("Scan {} [{}]{}", scan.table_name, output.join(", "), filter.unwrap_or_default()), output)
+    (format!("{title} {} [{}]{}", scan.table_name, output.join(", "), filter.unwrap_or_default()), output)
 }
 
 fn describe_join(spec: &JoinSpec, build: &[String], probe: &[String]) -> (String, Vec<String>) {
@@ -249,6 +275,7 @@ fn format_output(output: &Output, names: &[String]) -> String {
     };
     match output {
         Output::Result => "save the result".into(),
+        Output::Cache(_) => "fill the partition cache".into(),
         Output::FanOut => "fan out".into(),
         Output::Spool => "spool".into(),
         Output::Exchange { consumer, distribution, hop } => {
@@ -260,6 +287,7 @@ fn format_output(output: &Output, names: &[String]) -> String {
                 Distribution::Range(keys) => {
                     format!("send to stage {consumer} by range of {}", format_sort_keys(keys, names))
                 }
+                Distribution::Bucket(_) => format!("send to stage {consumer} by bucket"),
                 Distribution::Broadcast => format!("broadcast to stage {consumer}"),
                 Distribution::Any => format!("send to stage {consumer}"),
             }) + match hop {

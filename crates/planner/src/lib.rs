@@ -7,6 +7,7 @@
 mod analyze;
 mod bind;
 mod bloom_cost;
+mod cacheable;
 mod cost;
 mod declared_scale;
 mod distribute;
@@ -30,15 +31,18 @@ mod traffic;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
+pub use cacheable::{CacheablePlan, plan_with_cache};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 pub use declared_scale::has_declared_scale;
+pub use distribute::{FillRequest, plan_fill};
 pub use error::convert_error;
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
 pub use plimsoll_expr::{FieldOrder, IdType, LiteralSource};
+use plimsoll_protocol::cache::plan::CacheMode;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
@@ -64,6 +68,8 @@ pub struct PlannedQuery {
     /// The names and engine types of the result's columns.
     pub schema: SchemaRef,
     pub mergeable: Option<Arc<MergeableQuery>>,
+    /// `None` unless reading the partition cache would improve `plan`.
+    pub cacheable: Option<Arc<CacheablePlan>>,
 }
 
 /// Returns a state with PostgreSQL's dialect, functions and types. The caller adds the catalog.
@@ -101,6 +107,11 @@ pub fn set_forced_filters(state: &mut SessionState, value: &str) {
         "never" => state.config_mut().set_extension(Arc::new(cost::FilterChoice::Never)),
         _ => {}
     }
+}
+
+/// Applies the `partition_cache` setting.
+pub fn set_cache_mode(state: &mut SessionState, mode: CacheMode) {
+    state.config_mut().set_extension(Arc::new(mode));
 }
 
 /// Returns the [`PlannedQuery::schema`] that [`plan_query`] would return.
@@ -157,11 +168,13 @@ async fn build_plan(
     let forced_distribution = state.config().get_extension().as_deref().copied();
     let forced_routing = state.config().get_extension().as_deref().copied();
     let forced_filters = state.config().get_extension().as_deref().copied();
+    let cache_mode = state.config().get_extension().as_deref().copied();
     let cost_model = CostModel {
         shape: *shape,
         forced_distribution,
         forced_routing,
         forced_filters,
+        cache_mode: cache_mode.filter(|_| !is_local).unwrap_or(CacheMode::Off),
         is_minimal: false,
         is_local,
     };
@@ -175,7 +188,13 @@ async fn build_plan(
             let (stages, tables) =
                 distribute::distribute_query(query.clone(), estimator.clone(), &cost_model)?;
             let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
-            Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)?, mergeable })
+            Ok(PlannedQuery {
+                plan: stages,
+                tables,
+                schema: convert_schema(&plan)?,
+                mergeable,
+                cacheable: None,
+            })
         };
         match plan_stages(bind_query()?, cost_model) {
             Ok(planned) if !distribute::is_admissible(&planned.plan, &cost_model.shape) => {}

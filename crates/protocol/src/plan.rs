@@ -12,6 +12,7 @@
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::plan::{BucketAssignment, CacheFill, CacheRead, CachedInput};
 use crate::define_id;
 use crate::expr::{ColumnReference, Expr, Scalar};
 use crate::routing::Hop;
@@ -36,9 +37,10 @@ define_id! {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryPlan {
-    /// Producers come before their consumers. The last stage has [`Output::Result`].
+    /// Producers come before their consumers. The last stage has [`Output::Result`] or [`Output::Cache`].
     pub stages: Vec<Stage>,
     pub scans: Vec<ScanSpec>,
+    pub cached_inputs: Vec<CachedInput>,
     /// The reservation on each worker with which the query can finish.
     pub minimum_reservation_bytes: u64,
     /// What each worker reserves in addition for the decoded plan, its compiled expressions and its empty operators.
@@ -47,6 +49,18 @@ pub struct QueryPlan {
     pub estimated_memory_bytes: u64,
     /// The CPU time summed over all workers. It affects only scheduling.
     pub estimated_cpu_ms: u64,
+}
+
+impl QueryPlan {
+    pub fn list_cache_reads(&self) -> Vec<CacheRead> {
+        self.stages.iter().flat_map(|stage| stage.root.list_cache_reads()).collect()
+    }
+
+    /// Whether the plan must run on exactly the nodes of the bucket map for which it was planned.
+    pub fn uses_partition_cache(&self) -> bool {
+        !self.cached_inputs.is_empty()
+            || self.stages.iter().any(|stage| matches!(stage.output, Output::Cache(_)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +88,8 @@ pub enum Output {
     FanOut,
     /// Rows are saved in the store. The result is the partitions' output in partition order.
     Result,
+    /// Rows are stored in the partition cache of the worker that produced them.
+    Cache(Box<CacheFill>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +100,8 @@ pub enum Distribution {
     /// Like `Hash`, but once a sender has sent many rows of one key hash, it keeps the further ones in a spool
     /// of this stage. A [`NodeKind::ReadSpool`] may read them after the exchange has been received in full.
     HashExceptHotKeys(Vec<usize>),
+    /// To the owner of the bucket whose [section](BucketAssignment) is in this column.
+    Bucket(usize),
     Broadcast,
     /// By sampled key ranges, so that partition order is sort order.
     Range(Vec<SortKey>),
@@ -114,6 +132,20 @@ pub enum NodeKind {
     /// Reads the build rows that this worker's partition of the join with this [`JoinSpec::hot_key_stage`] has saved.
     /// It is the root of a stage that broadcasts them. A `ReadSpool` of the hot rows must follow their `Receive`.
     ReadHotBuildRows(StageId),
+    /// Reads the buckets of this worker, or those of the enclosing [`Self::ForEachBucket`]. Its stage runs on all workers.
+    ReadCache(CacheRead),
+    /// Runs `input` once for each of some disjoint sets of this worker's buckets, and emits the rows of all runs.
+    /// Every leaf of `input` reads ordinary cached rows, except that a join's build input may read a spool, whole in
+    /// each run. `input` has no further loop, `Limit`, `Sort` or run-time filter step.
+    ForEachBucket {
+        input: Box<Node>,
+        /// What the operators of `input` would hold on one worker in a single run. It affects only speed.
+        estimated_state_bytes: u64,
+    },
+    AssignBuckets {
+        input: Box<Node>,
+        spec: Box<BucketAssignment>,
+    },
     Filter {
         input: Box<Node>,
         predicate: Expr,
@@ -177,6 +209,9 @@ impl Node {
             NodeKind::Receive(_) => "Receive",
             NodeKind::ReadSpool(_) | NodeKind::ReadHotBuildRows(_) => "ReadSpool",
             NodeKind::Subscribe(_) => "Subscribe",
+            NodeKind::ReadCache(_) => "ReadCache",
+            NodeKind::ForEachBucket { .. } => "ForEachBucket",
+            NodeKind::AssignBuckets { .. } => "AssignBuckets",
             NodeKind::Filter { .. } => "Filter",
             NodeKind::Project { .. } => "Project",
             NodeKind::Expand { .. } => "Expand",
@@ -192,6 +227,13 @@ impl Node {
         }
     }
 
+    pub fn list_cache_reads(&self) -> Vec<CacheRead> {
+        match self.kind {
+            NodeKind::ReadCache(read) => vec![read],
+            _ => self.get_inputs().into_iter().flat_map(Self::list_cache_reads).collect(),
+        }
+    }
+
     pub fn get_inputs(&self) -> Vec<&Node> {
         match &self.kind {
             NodeKind::Scan(_)
@@ -199,8 +241,11 @@ impl Node {
             | NodeKind::Receive(_)
             | NodeKind::ReadSpool(_)
             | NodeKind::Subscribe(_)
+            | NodeKind::ReadCache(_)
             | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
+            | NodeKind::ForEachBucket { input, .. }
+            | NodeKind::AssignBuckets { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
             | NodeKind::Limit { input, .. }
@@ -221,8 +266,11 @@ impl Node {
             | NodeKind::Receive(_)
             | NodeKind::ReadSpool(_)
             | NodeKind::Subscribe(_)
+            | NodeKind::ReadCache(_)
             | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
+            | NodeKind::ForEachBucket { input, .. }
+            | NodeKind::AssignBuckets { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
             | NodeKind::Limit { input, .. }

@@ -35,7 +35,7 @@ impl QueryPlan {
         for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
             let is_last = id.to_index() + 1 == self.stages.len();
             require_condition(
-                stage.output == Output::Result || !is_last,
+                matches!(stage.output, Output::Result | Output::Cache(_)) || !is_last,
                 id,
                 "is the last, but writes no result",
             )?;
@@ -170,6 +170,7 @@ mod tests {
         QueryPlan {
             stages,
             scans: Vec::new(),
+            cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,
             fixed_memory_bytes: 0,
             estimated_memory_bytes: 0,

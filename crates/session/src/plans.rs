@@ -19,7 +19,7 @@ struct Mergeable {
 
 /// Merges take their memory from `pool`. The plan holds `budget`, which has paid for it.
 pub fn build_executable_plan(planned: PlannedQuery, pool: &Pool, budget: PlanningBudget) -> ExecutablePlan {
-    let PlannedQuery { plan, tables, schema, mergeable } = planned;
+    let PlannedQuery { plan, tables, schema, mergeable, .. } = planned;
     let plan = Arc::new(plan);
     ExecutablePlan {
         plan: plan.clone(),

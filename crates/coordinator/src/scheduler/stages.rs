@@ -116,7 +116,7 @@ impl StageDriver {
         {
             let consumer_width = match stage.output {
                 Output::Exchange { consumer, .. } => plan.stages[consumer].width as usize,
-                Output::Spool | Output::FanOut | Output::Result => 0,
+                Output::Spool | Output::FanOut | Output::Result | Output::Cache(_) => 0,
             };
             let mut state = StageState {
                 members,

@@ -282,7 +282,7 @@ impl Execution {
                 let received = exchanges.rows.entry((execution_id, id, destination as u32)).or_default();
                 *received = received.add(rows);
             }
-            Output::Spool | Output::FanOut => _ = self.spools.insert(id, rows),
+            Output::Spool | Output::FanOut | Output::Cache(_) => _ = self.spools.insert(id, rows),
             Output::Result => parts.push(ResultPart {
                 partition,
                 sequence: 0,

@@ -59,6 +59,7 @@ pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Ve
     let plan = QueryPlan {
         stages: Vec::new(),
         scans: Vec::new(),
+        cached_inputs: Vec::new(),
         minimum_reservation_bytes: find_maximum(|statement| statement.minimum_bytes)
             + statements.len() as u64
             - 1,

@@ -1,6 +1,7 @@
 //! Cuts an optimized [`Query`] into stages, and chooses their exchanges and widths.
 
 mod aggregate;
+mod cache;
 mod duplicates;
 mod fan_out;
 mod fixed_memory;
@@ -26,6 +27,7 @@ use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::sharing::MaskTest;
 use plimsoll_table::Table;
 
+pub use self::cache::{FillRequest, plan_fill};
 pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};
 pub use self::limits::is_admissible;
@@ -129,6 +131,7 @@ impl<'a> Distributor<'a> {
             estimated_cpu_ms: (self.total_cost / 1e6).ceil() as u64,
             stages: self.stages,
             scans: self.scans,
+            cached_inputs: Vec::new(),
         };
         limits::check_plan(&plan, self.cost_model.is_local)?;
         plan.validate()?;

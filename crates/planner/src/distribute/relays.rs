@@ -67,7 +67,7 @@ impl Distributor<'_> {
             Distribution::Hash(keys) | Distribution::HashExceptHotKeys(keys) => {
                 Some(Distribution::Hash(keys.clone()))
             }
-            Distribution::Broadcast => Some(Distribution::Broadcast),
+            Distribution::Broadcast | Distribution::Bucket(_) => Some(distribution.clone()),
             Distribution::Range(_) | Distribution::Any => None,
         };
         let (forced_routing, shape) = (self.cost_model.forced_routing, &self.cost_model.shape);

@@ -100,7 +100,13 @@ pub async fn merge_queries(
         let (plan, tables) = crate::distribute::distribute_pass(pass, members, &cost_model)?;
         Ok((
             batch.unit_indexes,
-            Some(PlannedQuery { plan, tables, schema: Arc::new(Schema::empty()), mergeable: None }),
+            Some(PlannedQuery {
+                plan,
+                tables,
+                schema: Arc::new(Schema::empty()),
+                mergeable: None,
+                cacheable: None,
+            }),
         ))
     });
     merging.await.inspect(|_| budget.release_unused_bytes())

@@ -2,3 +2,4 @@
 
 pub mod bucket_set;
 pub mod piece;
+pub mod plan;

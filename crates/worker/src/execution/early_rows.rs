@@ -48,6 +48,7 @@ mod tests {
                 .map(|kind| Stage { root: create_node(kind), output: Output::Result, width: 1 })
                 .into(),
             scans: vec![],
+            cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,
             fixed_memory_bytes: 0,
             estimated_memory_bytes: 0,

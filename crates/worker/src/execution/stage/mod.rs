@@ -101,6 +101,7 @@ impl<'a> StageRunner<'a> {
                 }
                 self.close_inputs(&root);
             }
+            Output::Cache(_) => return Err(error!(Internal, "this worker has no partition cache")),
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
@@ -190,6 +191,9 @@ impl<'a> StageRunner<'a> {
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
+                NodeKind::ReadCache(_) | NodeKind::ForEachBucket { .. } | NodeKind::AssignBuckets { .. } => {
+                    Err(error!(Internal, "this worker has no partition cache"))
+                }
                 NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer)

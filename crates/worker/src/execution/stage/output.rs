@@ -61,6 +61,7 @@ impl<'a> StageRunner<'a> {
                 })
                 .await
             }
+            Distribution::Bucket(_) => Err(error!(Internal, "this worker has no partition cache")),
             Distribution::Broadcast => {
                 self.run_node(root, &create_pipeline(Routing::Broadcast, &outbox)).await
             }
