@@ -23,6 +23,20 @@ pub struct ScanSpec {
     pub ignores_duplicates: bool,
 }
 
+impl ScanSpec {
+    /// Returns an unfiltered scan that emits `columns`.
+    pub fn from_columns(columns: Vec<ScanColumn>) -> Self {
+        Self {
+            table_name: String::new(),
+            output: (0..columns.len()).collect(),
+            columns,
+            filter: None,
+            has_position_column: false,
+            ignores_duplicates: false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScanColumn {
     pub name: String,
@@ -54,6 +68,16 @@ pub struct RowGroup {
     pub conjuncts: Vec<usize>,
     /// They cover all chunks of `columns`. Only the files of a managed table have them.
     pub checksums: Option<BlockChecksums>,
+    /// Those of `rows` that the table no longer has. They are dropped before the filter applies.
+    pub deleted_rows: Option<DeletedRows>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeletedRows {
+    /// The number of rows that precede the row group in its file.
+    pub first_row_position: u64,
+    /// Positions in the file, as a portable 32-bit Roaring bitmap.
+    pub bitmap: bytes::Bytes,
 }
 
 /// The checksums of consecutive blocks of a file.

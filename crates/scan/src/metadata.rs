@@ -28,6 +28,7 @@ pub struct SchemaElement<'a> {
     pub type_length: i64,
     pub repetition: i64,
     pub child_count: i64,
+    pub field_id: Option<i32>,
     pub converted_type: Option<i64>,
     /// The field id in the union `LogicalType`.
     pub logical_type: Option<i16>,
@@ -183,6 +184,7 @@ impl<'a> SchemaElement<'a> {
             ([6], Integer(id)) => self.converted_type = Some(id),
             ([7] | [10, 5, 1], Integer(scale)) => self.scale = scale,
             ([8] | [10, 5, 2], Integer(precision)) => self.precision = precision,
+            ([9], Integer(id)) => self.field_id = id.try_into().ok(),
             (&[10, id], Struct) => self.logical_type = Some(id),
             ([10, 7 | 8, 1], Boolean(value)) => self.is_adjusted_to_utc = value,
             (&[10, 7 | 8, 2, id], Struct) => self.time_unit = id,

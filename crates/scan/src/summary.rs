@@ -58,6 +58,7 @@ impl Footer {
 #[derive(Debug, PartialEq)]
 pub struct FileColumn {
     pub name: String,
+    pub field_id: Option<i32>,
     /// The column's index in [`RowGroupSummary::chunks`] and its format, or the name of an unsupported type.
     pub storage: Result<(usize, ColumnFormat), String>,
     /// It is set if the column is an INT64 that holds durations.
@@ -201,6 +202,7 @@ pub fn summarize_file(
         });
         columns.push(FileColumn {
             name: element.name.to_owned(),
+            field_id: element.field_id,
             storage,
             duration_unit,
             is_all_null: false,

@@ -30,6 +30,14 @@ pub enum FieldId {
     /// This name, or in a file that lacks it, the same in another letter case.
     Name(String),
     ExactName(String),
+    /// A Parquet field id. The key of its partition value is the id in decimal.
+    Number {
+        id: i32,
+        /// Its names in a file that has no ids. With `None`, such a file is refused.
+        mapped_names: Option<Vec<String>>,
+        /// Its value in a file that lacks it.
+        default_value: Scalar,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -43,6 +51,8 @@ pub struct TableColumn {
     /// What the files' writer recorded about the scale of a computed `numeric`. The planner interprets it.
     pub variable_scale: Option<String>,
     pub(crate) type_source: TypeSource,
+    /// Its index in each file's [`crate::FileStatistics`].
+    pub statistics_index: Option<usize>,
     /// The unit of a `bigint` that the files mark as a duration.
     pub(crate) duration_unit: Option<TimeUnit>,
     /// It is false if files store other values than their partition has, such as the times within its day.
@@ -88,6 +98,14 @@ impl FieldId {
         match self {
             Self::Name(name) => name == stored_name || is_same_name(name, stored_name),
             Self::ExactName(name) => name == stored_name,
+            Self::Number { .. } => false,
+        }
+    }
+
+    pub(crate) fn matches_partition_key(&self, key: &str) -> bool {
+        match self {
+            Self::Number { id, .. } => key.parse() == Ok(*id),
+            _ => self.matches_name(key),
         }
     }
 }
@@ -102,6 +120,7 @@ impl TableColumn {
             data_type,
             variable_scale: None,
             type_source: TypeSource::Declaration,
+            statistics_index: None,
             duration_unit: None,
             prunes_partitions: true,
         }
@@ -120,7 +139,19 @@ impl TableColumn {
     }
 
     pub(crate) fn find_stored_column<'a>(&self, footer: &'a Footer) -> Result<Option<&'a FileColumn>> {
-        let (FieldId::Name(name) | FieldId::ExactName(name)) = &self.id;
+        let name = match &self.id {
+            FieldId::Name(name) | FieldId::ExactName(name) => name,
+            FieldId::Number { id, mapped_names, .. } => {
+                let has_ids = footer.columns.iter().any(|stored| stored.field_id.is_some());
+                return match mapped_names {
+                    _ if has_ids => Ok(footer.columns.iter().find(|stored| stored.field_id == Some(*id))),
+                    Some(names) => Ok(footer.columns.iter().find(|stored| names.contains(&stored.name))),
+                    None => {
+                        bail!(Unsupported, "the file has no field ids, and the table has no name mapping")
+                    }
+                };
+            }
+        };
         let has_exact_name = footer.list_column_names().any(|stored_name| stored_name == name);
         let mut matches = footer.columns.iter().filter(|stored| {
             if has_exact_name { stored.name == *name } else { self.id.matches_name(&stored.name) }
@@ -139,6 +170,9 @@ impl TableColumn {
     ) -> Result<Placement<'a>> {
         if let Some(stored) = stored {
             return self.locate_chunk(stored);
+        }
+        if let FieldId::Number { default_value, .. } = &self.id {
+            return Ok(Placement::Constant(default_value.clone()));
         }
         let indexes = footer.range_indexes.iter().filter(|index| self.id.matches_name(&index.column_name));
         match indexes.min_by_key(|index| index.column_name != self.name) {
@@ -199,6 +233,11 @@ impl TableColumn {
 }
 
 impl TableDefinition {
+    /// Returns the definition of a table whose columns are all known.
+    pub(crate) fn new(url: &str, columns: Vec<TableColumn>) -> Self {
+        Self { url: url.into(), columns, time_zone: "UTC".into(), may_lack_columns: false }
+    }
+
     pub(crate) fn build_schema(&self) -> Schema {
         let fields =
             self.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));

@@ -68,7 +68,7 @@ fn combine_row_groups(
     let (mut row_count, mut compressed_bytes, mut split_count) = (0.0, 0.0, 0.0);
     let mut sizer = SplitSizer::default();
     for (file, row_group, weight) in row_groups {
-        row_count += weight * row_group.row_count as f64;
+        row_count += weight * row_group.live_row_count as f64;
         for part in selector.describe_row_group(file, row_group) {
             split_count += weight * f64::from(sizer.add_row_group(&part));
             if part.rows.start == 0 {

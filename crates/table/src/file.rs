@@ -9,9 +9,11 @@ use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::{decode_checksums, get_checksum_path};
 use plimsoll_storage::{Fetcher, FileEntry, is_local, limit_file_request, name_file, read_local_range};
+use roaring::RoaringTreemap;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::MetadataStorage;
+use crate::deletion::{Deletion, load_deleted_rows};
 use crate::partition::Partition;
 use plimsoll_scan::Footer;
 
@@ -20,16 +22,27 @@ const CONCURRENT_FOOTER_READS: usize = 128;
 #[derive(Clone, Debug)]
 pub struct File {
     pub url: Arc<str>,
-    /// It is empty in a managed table, whose files never change.
+    /// It is empty in a managed table, whose files never change. In a table with a log, it comes from the log.
     pub version: Arc<str>,
     pub bytes: u64,
     pub(crate) partition: Partition,
     pub(crate) origin: Origin,
+    pub deletions: Arc<[Deletion]>,
+    /// The positions of `deletions`, if there are any. [`load_footers`] sets it.
+    pub deleted_rows: Option<Arc<RoaringTreemap>>,
 }
 
 /// It is equal in all snapshots that read the same rows from a file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileId {
+    content: ContentId,
+    partition: Partition,
+    deletions: Arc<[Deletion]>,
+}
+
+/// It is equal for files with the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ContentId {
     pub(crate) url: Arc<str>,
     version: Arc<str>,
     origin: Origin,
@@ -38,6 +51,8 @@ pub struct FileId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Origin {
     External,
+    /// A Delta or Iceberg log lists the file, which never changes.
+    Logged,
     /// Unless `has_checksums`, an earlier release wrote the file, and its checksums are optional.
     Managed {
         has_checksums: bool,
@@ -47,11 +62,43 @@ pub(crate) enum Origin {
 impl File {
     pub(crate) fn new(directory_url: &str, entry: &FileEntry, partition: Partition) -> Self {
         let url = format!("{directory_url}/{}", entry.name).into();
-        Self { url, version: entry.version.clone(), bytes: entry.bytes, partition, origin: Origin::External }
+        Self {
+            version: entry.version.clone(),
+            partition,
+            origin: Origin::External,
+            ..Self::from_log(url, entry.bytes)
+        }
+    }
+
+    pub(crate) fn from_log(url: Arc<str>, bytes: u64) -> Self {
+        let (version, partition, deletions) = Default::default();
+        Self { url, version, bytes, partition, origin: Origin::Logged, deletions, deleted_rows: None }
+    }
+
+    /// Returns the file at a `url` from a log, with the version by which the storage knows it.
+    pub(crate) async fn find_logged_file(storage: &MetadataStorage, url: &str) -> Result<Self> {
+        if is_local(url) {
+            (storage.check_link)(url.into()).await?;
+        }
+        let FileEntry { bytes, version, .. } = describe_existing_file(storage, url).await?;
+        Ok(Self { version, ..Self::from_log(url.into(), bytes) })
     }
 
     pub fn get_id(&self) -> FileId {
-        FileId { url: self.url.clone(), version: self.version.clone(), origin: self.origin }
+        FileId {
+            content: self.get_content_id(),
+            partition: self.partition.clone(),
+            deletions: self.deletions.clone(),
+        }
+    }
+
+    pub(crate) fn get_content_id(&self) -> ContentId {
+        ContentId { url: self.url.clone(), version: self.version.clone(), origin: self.origin }
+    }
+
+    /// Returns the rows that an unfiltered scan emits. The file and `footer` are from [`load_footers`].
+    pub fn count_live_rows(&self, footer: &Footer) -> u64 {
+        footer.get_row_count() - self.deleted_rows.as_ref().map_or(0, |rows| rows.len())
     }
 
     /// Returns the names of the columns that the file stores, and then the keys of its partition.
@@ -74,18 +121,19 @@ impl File {
 
     /// Returns the file with the version by which the storage knows it.
     pub(crate) async fn resolve_version(&self, storage: &MetadataStorage) -> Result<Self> {
-        if self.origin == Origin::External {
-            return Ok(self.clone());
-        }
-        match storage.describe_file(&self.url).await? {
-            Some(FileEntry { bytes, version, .. }) if bytes == self.bytes => {
-                Ok(Self { version, ..self.clone() })
+        let (bytes, version) = match self.origin {
+            Origin::External => return Ok(self.clone()),
+            Origin::Logged => {
+                Self::find_logged_file(storage, &self.url).await.map(|file| (file.bytes, file.version))?
             }
-            Some(FileEntry { bytes, .. }) => {
-                bail!(SourceChanged, "the file has {bytes} bytes instead of {}", self.bytes)
+            Origin::Managed { .. } => {
+                describe_existing_file(storage, &self.url).await.map(|entry| (entry.bytes, entry.version))?
             }
-            None => bail!(SourceChanged, "the file is missing"),
+        };
+        if bytes != self.bytes {
+            bail!(SourceChanged, "the file has {bytes} bytes instead of {}", self.bytes);
         }
+        Ok(Self { version, ..self.clone() })
     }
 
     pub(crate) async fn read_checksums(&self, storage: &MetadataStorage) -> Result<Option<BlockChecksums>> {
@@ -112,6 +160,14 @@ impl File {
         }
     }
 
+    pub(crate) async fn read_range_with_timeout(
+        &self,
+        storage: &MetadataStorage,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>> {
+        limit_file_request(&self.url, self.read_range(storage, range)).await?
+    }
+
     /// Returns the first `byte_limit` bytes. An error names the file.
     pub(crate) async fn read_start(&self, storage: &MetadataStorage, byte_limit: u64) -> Result<Vec<u8>> {
         if self.bytes == 0 {
@@ -121,11 +177,11 @@ impl File {
         limit_file_request(&self.url, reading).await?.map_err(|error| name_file(&self.url, error))
     }
 
-    async fn load_footer(self, storage: MetadataStorage) -> Result<(Self, Arc<Footer>)> {
-        if let Some(footer) = storage.caches.footers.get_footer(&self) {
-            return Ok((self, footer));
+    pub(crate) async fn load_footer(&self, storage: &MetadataStorage) -> Result<Arc<Footer>> {
+        if let Some(footer) = storage.caches.footers.get_footer(self) {
+            return Ok(footer);
         }
-        let (file, fetcher) = (self.clone(), self.get_fetcher(&storage));
+        let (file, fetcher, storage) = (self.clone(), self.get_fetcher(storage), storage.clone());
         let loading =
             run_in_parallel(async move { storage.caches.footers.load_footer(&storage, &file).await });
         // The load first waits for others, so a bucket's timeouts do not bound it.
@@ -133,19 +189,44 @@ impl File {
             true => limit_file_request(&self.url, loading).await?,
             false => fetcher.limit_silence(loading).await.flatten(),
         };
-        let footer = outcome.map_err(|error| name_file(&self.url, error))?;
+        outcome.map_err(|error| name_file(&self.url, error))
+    }
+
+    async fn load_metadata(mut self, storage: MetadataStorage) -> Result<(Self, Arc<Footer>)> {
+        let footer = self.load_footer(&storage).await?;
+        if !self.deletions.is_empty() {
+            let deletions = self.deletions.clone();
+            let rows = run_in_parallel(async move { load_deleted_rows(&storage, &deletions).await }).await?;
+            match (rows.max(), &self.url) {
+                (Some(row), url) if row >= footer.get_row_count() => {
+                    bail!(
+                        DataCorrupted,
+                        "row {row} of {url} is deleted, but the file has {} rows",
+                        footer.get_row_count()
+                    )
+                }
+                (Some(row), url) if row > u32::MAX.into() => {
+                    bail!(LimitExceeded, "{url} has a deleted row past the limit of {} rows", u32::MAX)
+                }
+                _ => self.deleted_rows = Some(rows),
+            }
+        }
         Ok((self, footer))
     }
 }
 
-/// Returns each file with its footer, in order.
+async fn describe_existing_file(storage: &MetadataStorage, url: &str) -> Result<FileEntry> {
+    storage.describe_file(url).await?.ok_or_else(|| error!(SourceChanged, "the file is missing"))
+}
+
+/// Returns each file with its deleted rows and its footer, in order.
 pub(crate) fn load_footers<'a>(
     storage: &MetadataStorage,
     files: impl Iterator<Item = File> + Send + 'a,
 ) -> BoxStream<'a, Result<(File, Arc<Footer>)>> {
     let storage = storage.clone();
     stream::iter(files)
-        .map(move |file| file.load_footer(storage.clone()))
+        .map(move |file| file.load_metadata(storage.clone()))
         .buffered(CONCURRENT_FOOTER_READS)
         .boxed()
 }

@@ -14,7 +14,7 @@ use plimsoll_storage::{Fetcher, identify_location};
 use tokio::sync::Semaphore;
 
 use crate::MetadataStorage;
-use crate::file::{File, FileId, Origin};
+use crate::file::{ContentId, File, Origin};
 use plimsoll_scan::{
     ChunkSummary, FileColumn, Footer, RangeIndex, RowGroupSummary, StatedValues, summarize_file,
 };
@@ -33,7 +33,7 @@ const MAX_FETCHER_COUNT: usize = 4096;
 
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
-    footers: quick_cache::sync::Cache<FileId, Arc<Footer>, FooterWeighter>,
+    footers: quick_cache::sync::Cache<ContentId, Arc<Footer>, FooterWeighter>,
     /// The latest failed read of a URL, and when it ended.
     failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
     /// One for each directory, so that requests which hang below one prefix delay no others.
@@ -48,8 +48,8 @@ pub struct FooterCache {
 #[derive(Clone)]
 struct FooterWeighter;
 
-impl quick_cache::Weighter<FileId, Arc<Footer>> for FooterWeighter {
-    fn weight(&self, FileId { url, .. }: &FileId, footer: &Arc<Footer>) -> u64 {
+impl quick_cache::Weighter<ContentId, Arc<Footer>> for FooterWeighter {
+    fn weight(&self, ContentId { url, .. }: &ContentId, footer: &Arc<Footer>) -> u64 {
         const ENTRY_BYTES: usize = 384;
         const ALLOCATION_BYTES: usize = 24;
         let get_bound_bytes = |bound: &Scalar| match bound {
@@ -120,16 +120,16 @@ impl FooterCache {
     }
 
     pub fn get_footer(&self, file: &File) -> Option<Arc<Footer>> {
-        self.footers.get(&file.get_id())
+        self.footers.get(&file.get_content_id())
     }
 
     pub fn remove_footer(&self, file: &File) {
-        self.footers.remove(&file.get_id());
+        self.footers.remove(&file.get_content_id());
     }
 
     /// Concurrent calls for one file version share a read, also if the storage fails it.
     pub async fn load_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
-        let key = file.get_id();
+        let key = file.get_content_id();
         let start_time = Instant::now();
         let reading = async {
             if let Some((_, error)) = self.failures.get(&file.url).filter(|(time, _)| *time > start_time) {
@@ -143,7 +143,7 @@ impl FooterCache {
         };
         let footer = self.footers.get_or_insert_async(&key, reading).await?;
         // A file of an earlier release gains its checksums later.
-        if file.origin != Origin::External && footer.checksums.is_none() {
+        if matches!(file.origin, Origin::Managed { .. }) && footer.checksums.is_none() {
             self.footers.remove(&key);
         }
         Ok(footer)
@@ -158,7 +158,8 @@ impl FooterCache {
         };
         let file_bytes = file.bytes;
         let (resolved, checksums) = tokio::join!(file.resolve_version(storage), file.read_checksums(storage));
-        let (file, checksums, is_managed) = (&resolved?, checksums?, file.origin != Origin::External);
+        let (file, checksums, is_managed) =
+            (&resolved?, checksums?, matches!(file.origin, Origin::Managed { .. }));
         let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
         let tail = read_verified_range(storage, file, checksums.as_ref(), tail_range).await?;
         let version = add_checksum(&file.url, &file.version, &tail);

@@ -4,7 +4,7 @@
 //! directory, managed     each implements TableSource
 //!         | TableSnapshot: columns, and groups of file versions
 //! table                  fixes one snapshot for a statement (combination: for several)
-//!         | footers, cached by file version
+//!         | footers and deleted rows, cached by file version
 //! selector               prunes groups and row groups (estimate, splits)
 //! ```
 //!
@@ -12,12 +12,14 @@
 
 mod column;
 mod combination;
+mod deletion;
 mod directory;
 mod estimate;
 mod file;
 mod footer;
 mod managed;
 mod partition;
+mod record;
 mod row_sample;
 mod selector;
 mod snapshot;
@@ -30,10 +32,12 @@ mod weak_map;
 
 pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
 pub use combination::{CombinedScans, ScanFiles};
+pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
 pub use directory::DataDirectory;
 pub use estimate::ScanEstimate;
 pub use file::{File, FileId};
 pub use managed::ManagedTable;
+pub use record::{FileRecord, FileStatistics};
 pub use snapshot::{FileGroup, SnapshotDifference, TableSnapshot};
 pub use source::{SnapshotRequest, TableSource};
 pub use statistics::ColumnStatistics;

@@ -71,8 +71,7 @@ impl Table {
 
 impl ManagedSource {
     fn new(storage: &MetadataStorage, table: ManagedTable) -> Self {
-        let (url, columns) = (table.url.clone(), table.columns.clone());
-        let definition = TableDefinition { url, columns, time_zone: "UTC".into(), may_lack_columns: false };
+        let definition = TableDefinition::new(&table.url, table.columns.clone());
         let snapshot = TableSnapshot::new(definition.into(), table.groups.iter().cloned());
         Self { storage: storage.clone(), table, snapshot, estimated_row_count: OnceLock::new() }
     }

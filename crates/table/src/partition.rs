@@ -160,8 +160,10 @@ pub fn find_partition_text<'a>(
     partition: &'a Partition,
     column: &TableColumn,
 ) -> Result<Option<Option<&'a str>>> {
-    let mut values =
-        partition.iter().filter(|(key, _)| column.id.matches_name(key)).map(|(_, value)| value.as_deref());
+    let mut values = partition
+        .iter()
+        .filter(|(key, _)| column.id.matches_partition_key(key))
+        .map(|(_, value)| value.as_deref());
     let value = values.next();
     if values.any(|other| Some(other) != value) {
         bail!(AmbiguousColumn, "the path gives column \"{}\" different values", column.name);

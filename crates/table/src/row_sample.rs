@@ -86,7 +86,13 @@ pub async fn sample_column(
     let decoded_counts = row_groups.iter().map(|row_group| row_group.rows.end.min(MAX_DECODED_ROWS));
     let loads = row_groups.iter().zip(decoded_counts.clone()).map(|(row_group, decoded_count)| {
         let columns = vec![row_group.columns[index].clone()];
-        let row_group = RowGroup { rows: 0..decoded_count, columns, conjuncts: vec![], ..row_group.clone() };
+        let row_group = RowGroup {
+            rows: 0..decoded_count,
+            columns,
+            conjuncts: vec![],
+            deleted_rows: None,
+            ..row_group.clone()
+        };
         load_chunk_sample(storage.clone(), column.clone(), row_group)
     });
     let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
@@ -158,14 +164,7 @@ fn read_chunk_sample(storage: &TableStorage, column: ScanColumn, row_group: RowG
         batches.push(batch.compact());
         Ok(())
     };
-    let spec = ScanSpec {
-        table_name: String::new(),
-        has_position_column: false,
-        ignores_duplicates: false,
-        columns: vec![column],
-        filter: None,
-        output: vec![0],
-    };
+    let spec = ScanSpec::from_columns(vec![column]);
     let (scanner, split) =
         (Scanner::new(&spec, storage.clone())?, Split { position: 0, row_groups: vec![row_group] });
     let outcome = scanner.read_split(&split, &mut SplitProgress::default(), SCRATCH_BYTES, &mut keep_rows)?;

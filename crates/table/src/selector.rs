@@ -13,9 +13,11 @@ use plimsoll_storage::block_checksums::select_checksums;
 use plimsoll_storage::name_file;
 
 use crate::column::{Placement, TableColumn, TableDefinition};
-use crate::file::File;
+use crate::deletion::count_deleted_rows;
+use crate::file::{File, Origin};
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
-use crate::splits::divide_row_group;
+use crate::snapshot::TableSnapshot;
+use crate::splits::{attach_deleted_rows, divide_row_group};
 use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
 use plimsoll_scan::types::get_engine_type;
 use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
@@ -38,6 +40,8 @@ pub struct SelectedRowGroup<'a> {
     /// In [`Footer::row_groups`].
     pub index: usize,
     pub row_count: u64,
+    /// The rows that are not deleted, of which there is at least one.
+    pub live_row_count: u64,
     /// By index in [`ScanSpec::columns`].
     pub columns: Vec<SelectedColumn<'a>>,
     /// The conjuncts that are not proven true.
@@ -130,13 +134,33 @@ impl Selector {
         self.list_unproven_conjuncts(&domains).is_some()
     }
 
-    /// A file's own values take precedence over that of its partition.
+    /// Returns `snapshot` without the files whose recorded statistics allow no matching row.
+    pub fn prune_files(&self, snapshot: &TableSnapshot) -> TableSnapshot {
+        if self.filter_columns.is_empty() {
+            return snapshot.clone();
+        }
+        let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
+        snapshot.prune_files(&mut |statistics| {
+            for &index in &self.filter_columns {
+                if let Some(statistics_index) = self.get_column(index).statistics_index {
+                    domains[index] = statistics.get_domain(statistics_index);
+                }
+            }
+            let pruner = Pruner { types: &self.types, domains: &domains };
+            let mut predicates =
+                self.conjuncts.iter().map(|conjunct| &conjunct.expr).chain(&self.runtime_predicate);
+            predicates.all(|predicate| pruner.bound_predicate(predicate).may_be_true)
+        })
+    }
+
+    /// A file's own values take precedence over that of its partition, unless that is from a log.
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = column.find_stored_column(footer)?;
         if let Some(text) = find_partition_text(&file.partition, column)? {
             let has_partition_value = match stored {
                 None => Some(true),
+                Some(_) if file.origin == Origin::Logged => Some(true),
                 // NULLs are a placeholder only if the other files repeat the value of their partition.
                 Some(stored) if stored.is_all_null => Some(column.prunes_partitions),
                 Some(stored) => compare_stored_values(stored, text, time_zone),
@@ -201,10 +225,16 @@ impl Selector {
                 domains[index] = select(index).into_domain();
             }
             let conjuncts = self.list_unproven_conjuncts(&domains)?;
+            let positions = row_group.first_row_position
+                ..row_group.first_row_position.saturating_add(row_group.row_count);
+            let deleted_count =
+                file.deleted_rows.as_ref().map_or(0, |rows| count_deleted_rows(rows, positions));
+            let live_row_count = Some(row_group.row_count - deleted_count).filter(|&count| count > 0)?;
             let columns = (0..placements.len()).map(select).collect();
             Some(SelectedRowGroup {
                 index: row_group_index,
                 row_count: row_group.row_count,
+                live_row_count,
                 columns,
                 conjuncts,
                 footer,
@@ -232,19 +262,29 @@ impl Selector {
         let columns = Vec::from_iter(row_group.columns.iter().enumerate().map(describe_column));
         let has_equal_rows = row_group.conjuncts.is_empty()
             && columns.iter().all(|column| matches!(column, ColumnSource::Constant(_)));
+        let needs_one_row = has_equal_rows && self.spec.ignores_duplicates;
         let mut described = RowGroup {
             url: file.url.clone(),
             version: row_group.footer.version.clone(),
-            rows: 0..if has_equal_rows && self.spec.ignores_duplicates { 1 } else { row_group.row_count },
+            rows: 0..if needs_one_row { 1 } else { row_group.row_count },
             columns,
             conjuncts: row_group.conjuncts.clone(),
             checksums: None,
+            deleted_rows: None,
         };
         let ranges = described.list_chunks().map(|chunk| chunk.byte_range.clone());
         let range = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
         described.checksums =
             row_group.footer.checksums.as_ref().zip(range).map(|(all, range)| select_checksums(all, range));
-        divide_row_group(described)
+        let parts = divide_row_group(described);
+        match file.deleted_rows.as_ref().filter(|_| !needs_one_row) {
+            Some(rows) => attach_deleted_rows(
+                parts,
+                rows,
+                row_group.footer.row_groups[row_group.index].first_row_position,
+            ),
+            None => parts,
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use crate::MetadataStorage;
 use crate::column::TableDefinition;
 use crate::file::{File, Origin};
 use crate::partition::{Partition, PartitionFilter};
+use crate::record::{FileRecord, FileStatistics};
 
-/// Files of one directory and one partition, in scan order.
+/// Files of one partition, in scan order. They are in the directory `url` or, if a log lists them, below it.
 #[derive(Debug, PartialEq, Eq)]
 pub struct FileGroup {
     /// A hash of the other fields.
@@ -23,6 +24,8 @@ pub struct FileGroup {
     pub partition: Partition,
     origin: Origin,
     pub files: Box<[FileEntry]>,
+    /// By index in `files`. It is empty if the table records nothing about its files.
+    pub records: Box<[FileRecord]>,
 }
 
 impl Hash for FileGroup {
@@ -32,6 +35,25 @@ impl Hash for FileGroup {
 }
 
 impl FileGroup {
+    pub(crate) fn new(
+        url: &str,
+        partition: Partition,
+        origin: Origin,
+        files: Vec<FileEntry>,
+        records: Vec<FileRecord>,
+    ) -> Self {
+        let content_hash =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((url, &partition, origin, &files, &records));
+        Self {
+            content_hash,
+            url: url.into(),
+            partition,
+            origin,
+            files: files.into(),
+            records: records.into(),
+        }
+    }
+
     /// Returns the group that other snapshots hold, if they have an equal one.
     pub(crate) fn create_shared(
         storage: &MetadataStorage,
@@ -40,19 +62,33 @@ impl FileGroup {
         origin: Origin,
         files: Vec<FileEntry>,
     ) -> Arc<Self> {
-        let content_hash =
-            BuildHasherDefault::<DefaultHasher>::new().hash_one((url, &partition, origin, &files));
-        let group = Self { content_hash, url: url.into(), partition, origin, files: files.into() };
+        let group = Self::new(url, partition, origin, files, Vec::new());
+        let content_hash = group.content_hash;
         let shared = storage.caches.groups.get_value(&content_hash).filter(|shared| **shared == group);
         shared.unwrap_or_else(|| storage.caches.groups.share_value(content_hash, group, |_| false))
     }
 
     pub fn get_file(&self, index: usize) -> File {
-        File { origin: self.origin, ..File::new(&self.url, &self.files[index], self.partition.clone()) }
+        let deletions = self.records.get(index).map(|record| record.deletions.clone()).unwrap_or_default();
+        File {
+            origin: self.origin,
+            deletions,
+            ..File::new(&self.url, &self.files[index], self.partition.clone())
+        }
+    }
+
+    fn prune_files(self: &Arc<Self>, may_match: &mut dyn FnMut(&FileStatistics) -> bool) -> Arc<Self> {
+        let entries = self.files.iter().zip(&self.records);
+        let kept = Vec::from_iter(entries.filter(|(_, record)| may_match(&record.statistics)));
+        if kept.len() == self.records.len() {
+            return self.clone();
+        }
+        let (files, records) = kept.into_iter().map(|(file, record)| (file.clone(), record.clone())).unzip();
+        Arc::new(Self::new(&self.url, self.partition.clone(), self.origin, files, records))
     }
 }
 
-/// A file's statistics and row groups are in its footer, which is cached by [`crate::FileId`].
+/// A file's statistics and row groups are in its footer, which is cached by its version.
 #[derive(Clone)]
 pub struct TableSnapshot {
     pub definition: Arc<TableDefinition>,
@@ -88,6 +124,11 @@ impl TableSnapshot {
             self.definition.clone(),
             self.groups.iter().filter(|group| filter(&group.partition)).cloned(),
         )
+    }
+
+    /// Returns the snapshot without the files whose recorded statistics fail `may_match`.
+    pub(crate) fn prune_files(&self, may_match: &mut dyn FnMut(&FileStatistics) -> bool) -> Self {
+        Self::new(self.definition.clone(), self.groups.iter().map(|group| group.prune_files(may_match)))
     }
 
     pub fn compute_difference<'a>(&'a self, later: &'a Self) -> SnapshotDifference<'a> {

@@ -5,6 +5,9 @@ use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::{RowGroup, Split};
 use plimsoll_storage::is_local;
+use roaring::RoaringTreemap;
+
+use crate::deletion::encode_deleted_rows;
 
 /// Early splits are smaller, so that a small table still spreads over workers.
 const MIN_SPLIT_ROWS: u64 = 50_000;
@@ -14,6 +17,9 @@ const PART_ROWS: u64 = 2_000_000;
 const MAX_SPLIT_ROW_GROUPS: usize = 16;
 /// It bounds the size of a split's message.
 const MAX_SPLIT_CHUNKS: usize = 512;
+/// So do these, for the deleted rows of one part and of the parts before it. The first holds any 2^19 consecutive rows.
+const MAX_PART_BITMAP_BYTES: usize = 73 << 10;
+const MAX_SPLIT_BITMAP_BYTES: usize = 24 << 10;
 /// How many rows that need no column cost as much as one that does.
 const COUNTED_ROWS_PER_DECODED_ROW: u64 = 16;
 
@@ -29,6 +35,29 @@ pub fn divide_row_group(row_group: RowGroup) -> Vec<RowGroup> {
     (0..part_count)
         .map(|part| RowGroup { rows: get_start(part)..get_start(part + 1), ..row_group.clone() })
         .collect()
+}
+
+/// Gives each of a row group's `parts` its own deleted rows, and halves a part that has too many.
+pub fn attach_deleted_rows(
+    mut parts: Vec<RowGroup>,
+    deleted_rows: &RoaringTreemap,
+    first_row_position: u64,
+) -> Vec<RowGroup> {
+    let mut finished_parts = Vec::new();
+    parts.reverse();
+    while let Some(part) = parts.pop() {
+        match encode_deleted_rows(deleted_rows, first_row_position, part.rows.clone()) {
+            Some(deleted) if deleted.bitmap.len() > MAX_PART_BITMAP_BYTES => {
+                let middle = part.rows.start.midpoint(part.rows.end);
+                parts.extend(
+                    [middle..part.rows.end, part.rows.start..middle]
+                        .map(|rows| RowGroup { rows, ..part.clone() }),
+                );
+            }
+            deleted_rows => finished_parts.push(RowGroup { deleted_rows, ..part }),
+        }
+    }
+    finished_parts
 }
 
 pub fn group_into_splits(
@@ -57,6 +86,7 @@ pub struct SplitSizer {
     total_row_count: u64,
     row_count: u64,
     row_group_count: usize,
+    bitmap_bytes: usize,
 }
 
 impl SplitSizer {
@@ -68,11 +98,13 @@ impl SplitSizer {
         self.total_row_count = self.total_row_count.saturating_add(row_count);
         self.row_count += row_count / discount;
         self.row_group_count += 1;
+        self.bitmap_bytes += row_group.deleted_rows.as_ref().map_or(0, |deleted| deleted.bitmap.len());
         let is_full = self.row_count >= target_count
+            || self.bitmap_bytes >= MAX_SPLIT_BITMAP_BYTES
             || self.row_group_count >= MAX_SPLIT_ROW_GROUPS
             || self.row_group_count * row_group.columns.len() >= MAX_SPLIT_CHUNKS;
         if is_full {
-            (self.row_count, self.row_group_count) = (0, 0);
+            (self.row_count, self.row_group_count, self.bitmap_bytes) = (0, 0, 0);
         }
         is_full
     }

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use plimsoll_protocol::Result;
 use plimsoll_scan::TableStorage;
 
+use crate::deletion::DeletionCache;
 use crate::directory::SharedListings;
 use crate::footer::FooterCache;
 use crate::row_sample::SampleCache;
@@ -25,6 +26,7 @@ pub struct MetadataStorage {
 #[derive(Default)]
 pub(crate) struct Caches {
     pub footers: FooterCache,
+    pub deletions: DeletionCache,
     pub samples: SampleCache,
     pub listings: SharedListings,
     /// By the hash of their content.

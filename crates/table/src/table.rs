@@ -154,6 +154,7 @@ impl Table {
     /// Fails if `spec` uses an unreadable column.
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
         let (selector, snapshot) = self.prepare_scan(spec, None).await?;
+        let snapshot = selector.prune_files(&snapshot);
         estimate::estimate_scan(self.source.get_storage(), &snapshot, &selector, spec.columns.len()).await
     }
 
@@ -199,6 +200,7 @@ impl Table {
         runtime_predicate: Option<Expr>,
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let (selector, snapshot) = self.prepare_scan(&spec, runtime_predicate).await?;
+        let snapshot = selector.prune_files(&snapshot);
         // A query that reads every known column may have asked for `*`.
         let reads_all_columns = spec.columns.len() == self.schema.fields().len();
         let row_groups =

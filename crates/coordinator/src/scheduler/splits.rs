@@ -236,6 +236,7 @@ mod tests {
                     columns,
                     conjuncts,
                     checksums: None,
+                    deleted_rows: None,
                 }],
             }
         };

@@ -154,6 +154,7 @@ impl PlanBuilder {
                     columns,
                     conjuncts,
                     checksums: None,
+                    deleted_rows: None,
                 }],
             }
         };

@@ -15,6 +15,7 @@ use plimsoll_protocol::scan::{ColumnChunk, RowGroup};
 use plimsoll_spill::{Extent, ExtentQueue, SpillSpace};
 
 use super::Scanner;
+use super::live_rows::LiveRows;
 use super::mask::Mask;
 use super::row_group::{INTERMEDIATE_BYTES, count_batch_rows, get_fixed_row_bytes, split_output};
 use super::scratch::{Charge, Scratch};
@@ -109,10 +110,15 @@ impl<'a> WindowReader<'a> {
         columns.dedup();
         let groups = self.spill_columns(&columns, None, report_progress)?;
         let mut charge = self.scratch.create_charge();
-        charge.grow_to(MAX_BATCH_BYTES + INTERMEDIATE_BYTES)?;
+        charge.grow_to(
+            MAX_BATCH_BYTES + INTERMEDIATE_BYTES + LiveRows::compute_scratch_bytes(self.row_group),
+        )?;
+        let live_rows = LiveRows::new(self.row_group)?;
         let mut matches = Mask::with_capacity(self.get_row_count());
         self.zip_groups(groups, self.get_row_count(), |batch| {
-            let mut mask = Mask::fill(true, batch.row_count);
+            let row = self.rows.start + matches.get_length() as u64;
+            let live_mask = live_rows.build_mask(row..row + batch.row_count as u64);
+            let mut mask = live_mask.unwrap_or_else(|| Mask::fill(true, batch.row_count));
             // A conjunct that can fail must not see the rows that an earlier one dropped.
             for conjunct in conjuncts.clone() {
                 let candidates = BooleanArray::new(mask.clone().into(), None);
@@ -177,6 +183,7 @@ impl<'a> WindowReader<'a> {
             columns: columns.iter().map(|&index| self.row_group.columns[index].clone()).collect(),
             conjuncts: Vec::new(),
             checksums: self.row_group.checksums.clone(),
+            deleted_rows: None,
         };
         (self.scanner.project_columns(columns, is_for_filter), row_group)
     }

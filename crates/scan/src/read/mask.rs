@@ -54,6 +54,11 @@ impl Mask {
         self.words[index / 64] >> (index % 64) & 1 == 1
     }
 
+    #[inline(always)]
+    pub fn clear_bit(&mut self, index: usize) {
+        self.words[index / 64] &= !(1 << (index % 64));
+    }
+
     pub fn get_bytes(&self) -> &[u8] {
         bytemuck::cast_slice(&self.words)
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! column_groups  spills a row group that is too wide, a few columns at a time
-//! row_group      filters segments and assembles batches
+//! row_group      filters segments and assembles batches (live_rows)
 //! column         evaluates predicates on dictionaries, and copies selected rows (selection, compress, values, convert, temporal)
 //! decoder        expands levels and indexes, and locates values (rle, transcode)
 //! page           walks page headers, and decompresses (header, codec, snappy)
@@ -21,6 +21,7 @@ mod convert;
 mod decoder;
 mod header;
 mod input;
+mod live_rows;
 mod mask;
 mod page;
 mod prefetch;
@@ -140,11 +141,7 @@ impl Scanner {
     fn project_columns(&self, columns: &[usize], is_for_filter: bool) -> Self {
         let spec = ScanSpec {
             table_name: self.spec.table_name.clone(),
-            has_position_column: false,
-            ignores_duplicates: false,
-            columns: columns.iter().map(|&index| self.spec.columns[index].clone()).collect(),
-            filter: None,
-            output: (0..columns.len()).collect(),
+            ..ScanSpec::from_columns(columns.iter().map(|&index| self.spec.columns[index].clone()).collect())
         };
         Self {
             compared_literals: columns.iter().map(|&index| self.compared_literals[index].clone()).collect(),

@@ -258,6 +258,7 @@ mod tests {
             columns: chunks.map(create_column).collect(),
             conjuncts: vec![],
             checksums: None,
+            deleted_rows: None,
         }
     }
 

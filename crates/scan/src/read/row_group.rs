@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use super::Scanner;
 use super::column::{ColumnReader, DictionaryFilter};
 use super::convert::get_formatted_bytes;
+use super::live_rows::LiveRows;
 use super::mask::Mask;
 use super::page::ChunkContext;
 use super::runtime_filters::KEY_FILTER_BYTES;
@@ -65,6 +66,7 @@ pub struct RowGroupReader<'a, 'b> {
     tests_keys: bool,
     fixed_row_bytes: usize,
     end_row: u64,
+    live_rows: LiveRows,
     /// If the filter is already evaluated, its result for the rows up to `end_row`.
     matches: Option<&'b BooleanBuffer>,
     /// The first row that is not yet filtered.
@@ -104,8 +106,12 @@ pub fn compute_batch_scratch_bytes(scanner: &Scanner, row_group: &RowGroup) -> u
     };
     let key_bytes =
         scanner.runtime_filters.can_test_keys(row_group).then_some(FILTER_BYTES + KEY_FILTER_BYTES);
-    let filter_bytes = row_group.conjuncts.iter().map(get_conjunct_bytes).chain(key_bytes).max().unwrap_or(0);
-    count_batch_rows(row_bytes).max(256) * (2 * row_bytes + DECODER_ROW_BYTES * columns.len()) + filter_bytes
+    let deletion_bytes = if row_group.deleted_rows.is_some() { FILTER_BYTES } else { 0 };
+    let filter_bytes =
+        row_group.conjuncts.iter().map(get_conjunct_bytes).chain(key_bytes).max().unwrap_or(deletion_bytes);
+    count_batch_rows(row_bytes).max(256) * (2 * row_bytes + DECODER_ROW_BYTES * columns.len())
+        + filter_bytes
+        + LiveRows::compute_scratch_bytes(row_group)
 }
 
 impl<'a, 'b> RowGroupReader<'a, 'b> {
@@ -146,6 +152,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             tests_keys: scanner.runtime_filters.can_test_keys(row_group),
             fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
             end_row: row_group.rows.end,
+            live_rows: LiveRows::new(row_group)?,
             matches,
             row: 0,
             charge,
@@ -268,12 +275,13 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             let offset = matches.len() - (self.end_row - self.row) as usize;
             return Ok(Selection::from_mask(&Mask::from(&matches.slice(offset, row_count))));
         }
+        let live_mask = self.live_rows.build_mask(self.row..self.row + row_count as u64);
         if self.conjuncts.iter().all(|state| state.proven_value.is_some()) {
-            return Ok(Selection::select_all(row_count));
+            return Ok(live_mask.as_ref().map_or(Selection::select_all(row_count), Selection::from_mask));
         }
         // The sort is stable and only pure conjuncts have a selectivity below 1, so the others stay last, in order.
         self.conjuncts.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
-        let mut mask = Mask::fill(true, row_count);
+        let mut mask = live_mask.unwrap_or_else(|| Mask::fill(true, row_count));
         let mut row_conjuncts = Vec::new();
         for index in 0..self.conjuncts.len() {
             if self.conjuncts[index].proven_value.is_some() {
