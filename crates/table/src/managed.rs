@@ -136,7 +136,11 @@ impl TableSource for ManagedSource {
         self.estimated_row_count.get().copied().unwrap_or_default()
     }
 
-    async fn take_snapshot(&self, _request: &SnapshotRequest<'_>) -> Result<TableSnapshot> {
+    async fn take_snapshot(&self, request: &SnapshotRequest<'_>) -> Result<TableSnapshot> {
+        // Such a scan is answered from cached footers, and would not notice a lost file.
+        if request.scans.iter().any(|scan| scan.columns.is_empty()) {
+            self.check_files().await?;
+        }
         let (files, weights) = self.snapshot.sample_files(SAMPLED_FILE_LIMIT);
         let (mut footers, mut row_count) =
             (load_footers(&self.storage, files.into_iter()).zip(stream::iter(weights)), 0.0);
