@@ -44,10 +44,3 @@ def test_keywords_are_listed_as_for_jdbc(empty_cluster):
 )
 def test_no_false_overflow(empty_cluster, postgres, sql):
     assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_scale_of_using_column_merged_from_three_types(empty_cluster, postgres):
-    sql = """SELECT k::text FROM (SELECT 2::numeric(6,3) AS k) AS a
-        JOIN (SELECT 2 AS k) AS b USING (k) JOIN (SELECT 2.0 AS k) AS c USING (k)"""
-    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()

@@ -190,6 +190,33 @@ def test_scale_of_using_column(connection, postgres, left_key):
         assert_matches_postgres(connection, postgres, sql)
 
 
+def test_scale_of_using_column_merged_repeatedly(connection, postgres):
+    keys = [
+        *USING_KEYS,
+        "2::numeric(6,3)",
+        "2::numeric(7,3)",
+        "2::numeric(5,0)",
+        "coalesce(x::numeric(6,3) + 1, 2::numeric(6,3))",
+        "greatest(x::numeric(6,3), 2::numeric(6,3))",
+        "nullif(2::numeric(9,4), 1)",
+        "CASE WHEN x > 0 THEN 2::numeric(6,3) END",
+        "CASE x WHEN 1 THEN 2::numeric(6,3) ELSE x::numeric(6,3) END",
+        "(SELECT 2::numeric(9,4))",
+    ]
+    generator = random.Random(1)
+
+    def build_join(names):
+        if len(names) == 1:
+            return f"(SELECT {generator.choice(keys)} AS k FROM (VALUES (1.00)) AS v (x)) AS {names}"
+        index = generator.randrange(1, len(names))
+        join_type = generator.choice(["INNER", "INNER", "INNER", "LEFT", "RIGHT", "FULL"])
+        return f"({build_join(names[:index])} {join_type} JOIN {build_join(names[index:])} USING (k))"
+
+    for _ in range(300):
+        sql = f"SELECT k::text FROM {build_join('abcd'[: generator.randint(2, 4)])}"
+        assert_matches_postgres(connection, postgres, sql)
+
+
 def test_join_guards_width_bucket_from_nan(connection, postgres):
     for endpoint in (connection, postgres):
         endpoint.execute("CREATE TABLE ratios (id, ratio) AS VALUES (0, 'NaN'::numeric), (1, 0.5)")

@@ -2,7 +2,8 @@
 //! type, but only a column of the first kind rounds the values that are inserted into it.
 
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan};
 
 use crate::ParquetTable;
 use crate::scalar::is_column_conversion;
@@ -23,7 +24,7 @@ pub fn has_declared_scale(plan: &LogicalPlan, mut index: usize) -> bool {
             keys.nth(index).is_some_and(|key| is_declared(key, &aggregate.input))
         }
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| has_declared_scale(input, index)),
-        LogicalPlan::Values(values) => values.values.iter().all(|row| is_cast(&row[index])),
+        LogicalPlan::Values(values) => values.values.iter().all(|row| is_declared(&row[index], plan)),
         LogicalPlan::TableScan(scan) => match scan.source.get_logical_plan() {
             Some(view) => has_declared_scale(&view, index),
             None => source_as_provider(&scan.source).is_ok_and(|provider| {
@@ -50,10 +51,26 @@ pub(crate) fn is_declared(expr: &Expr, input: &LogicalPlan) -> bool {
         Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
             input.schema().maybe_index_of_column(column).is_some_and(|index| has_declared_scale(input, index))
         }
-        _ => is_cast(expr),
+        Expr::ScalarSubquery(subquery) => has_declared_scale(&subquery.subquery, 0),
+        Expr::ScalarFunction(call) if matches!(call.name(), "cast" | "constrain numeric") => true,
+        Expr::ScalarFunction(call) => {
+            let choices = list_choices(call);
+            let mut types = choices.iter().map(|choice| choice.get_type(input.schema()).ok());
+            choices.iter().all(|choice| is_declared(choice, input))
+                && types.next().is_some_and(|first| types.all(|other| other == first))
+        }
+        _ => false,
     }
 }
 
-fn is_cast(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "cast" | "constrain numeric"))
+/// Returns the arguments of which `call` returns one, if it is a conditional.
+fn list_choices(call: &ScalarFunction) -> Vec<&Expr> {
+    match (call.name(), &call.args[..]) {
+        ("coalesce" | "greatest" | "least", arguments) => arguments.iter().collect(),
+        ("nullif", [value, _]) => vec![value],
+        ("case", [branches @ .., otherwise]) | ("simple case", [_, branches @ .., otherwise]) => {
+            branches.iter().skip(1).step_by(2).chain([otherwise]).collect()
+        }
+        _ => vec![],
+    }
 }

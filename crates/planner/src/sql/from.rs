@@ -286,11 +286,19 @@ fn merge_values(
         }
         own => own.as_ref() == Some(&common_type),
     };
+    let has_one_declaration = get_type(&left) == get_type(&right)
+        && is_declared(&left, left_plan)
+        && is_declared(&right, right_plan);
     let value = match join_type {
         JoinType::Full => return Ok(either),
         JoinType::Right => right,
         JoinType::Inner if is_unconverted(&right, right_plan) && !is_unconverted(&left, left_plan) => right,
         _ => left,
     };
-    Ok(if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) })
+    let value = if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) };
+    // The merged column is a `numeric(p,s)` only if both sides are the same one.
+    let drops_declaration = !has_one_declaration
+        && (common_type.is_decimal() || is_numeric_type(&common_type))
+        && (is_declared(&value, left_plan) || is_declared(&value, right_plan));
+    Ok(if drops_declaration { build_logical_call("numeric", vec![value]) } else { value })
 }
