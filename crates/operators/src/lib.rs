@@ -16,3 +16,4 @@ pub mod streaming;
 pub mod window;
 
 pub use context::{Context, Counters};
+pub use partitioner::PartitionedPages;

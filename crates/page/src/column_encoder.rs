@@ -196,7 +196,7 @@ impl ExactDivider {
 
 /// Returns a common divisor of the offsets from `min`, which are at most `span`, if it saves more than it takes.
 /// Timestamps of whole seconds and decimals of whole units have one.
-fn find_divisor<T: Integer>(
+pub fn find_divisor<T: Integer>(
     values: &[T],
     nulls: Option<&NullBuffer>,
     min: i64,

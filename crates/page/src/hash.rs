@@ -14,8 +14,10 @@ use crate::{Column, Integer, MAX_INLINE_LENGTH, Values, match_values, vectorize}
 pub(crate) const MULTIPLIER: u64 = 0xD6E8_FEB8_6659_FD93;
 const INVERSE_MULTIPLIER: u64 = 0xCFEE_444D_8B59_A89B;
 pub(crate) const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
+const INVERSE_GOLDEN_RATIO: u64 = 0xF1DE_83E1_9937_733D;
 const NULL_WORD: u64 = 0x5851_F42D_4C95_7F2D;
 const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
+const _: () = assert!(GOLDEN_RATIO.wrapping_mul(INVERSE_GOLDEN_RATIO) == 1);
 
 #[inline(always)]
 fn permute(mut word: u64, multiplier: u64) -> u64 {
@@ -34,9 +36,20 @@ pub fn unmix(hash: u64) -> u64 {
     permute(hash, INVERSE_MULTIPLIER)
 }
 
+/// A key's bucket is the top bits of the result.
+#[inline(always)]
+pub fn remix(hash: u64) -> u64 {
+    hash.wrapping_mul(GOLDEN_RATIO)
+}
+
+#[inline(always)]
+pub fn undo_remix(word: u64) -> u64 {
+    word.wrapping_mul(INVERSE_GOLDEN_RATIO)
+}
+
 #[inline(always)]
 pub fn get_destination(hash: u64, destination_count: u32) -> u32 {
-    (((hash.wrapping_mul(GOLDEN_RATIO) >> 32) * u64::from(destination_count)) >> 32) as u32
+    (((remix(hash) >> 32) * u64::from(destination_count)) >> 32) as u32
 }
 
 #[inline(always)]

@@ -28,12 +28,12 @@ pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,
     ValueRange, Values, build_view, extend_from_words,
 };
-pub use column_encoder::ExactDivider;
+pub use column_encoder::{ExactDivider, find_divisor};
 pub use decode::{decode_batch, decode_batches};
 pub use dictionary::Dictionary;
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use filter::RowFilter;
-pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
+pub use hash::{assign_partitions, get_destination, hash_rows, mix, remix, undo_remix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
 pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};

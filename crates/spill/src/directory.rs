@@ -17,7 +17,7 @@ use plimsoll_storage::access::AccessTracker;
 
 use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
 use crate::run_queue::measure_run_queue_delay;
-use crate::{DiskShare, find_memory_file_system};
+use crate::{DiskShare, Reclaimable, find_memory_file_system};
 
 pub const DISK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A query's quota is divided into this many files, so that space returns while it runs.
@@ -55,6 +55,7 @@ pub struct SpillConfig {
 pub struct SpillDirectory {
     config: SpillConfig,
     disk_share: Option<DiskShare>,
+    reclaimable: OnceLock<Arc<dyn Reclaimable>>,
     used_bytes: AtomicU64,
     extent_count: AtomicU64,
     accesses: AccessTracker,
@@ -79,6 +80,7 @@ impl SpillDirectory {
         let directory = Self {
             config,
             disk_share,
+            reclaimable: OnceLock::new(),
             used_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
             accesses: AccessTracker::default(),
@@ -107,6 +109,11 @@ impl SpillDirectory {
                 .spawn(|| unused_files.into_iter().for_each(drop))
         })?;
         Ok(Arc::new(directory))
+    }
+
+    /// Only the first call has an effect.
+    pub fn set_reclaimable(&self, files: Arc<dyn Reclaimable>) {
+        self.reclaimable.get_or_init(|| files);
     }
 
     pub fn get_path(&self) -> &Path {
@@ -146,7 +153,24 @@ impl SpillDirectory {
     }
 
     fn measure_disk(&self, spilled_bytes: u64) -> io::Result<()> {
-        self.disk_share.iter().try_for_each(|share| share.measure_disk(&self.config.path, spilled_bytes))
+        let own_bytes =
+            spilled_bytes + self.reclaimable.get().map_or(0, |files| files.get_reclaimable_bytes());
+        self.disk_share.iter().try_for_each(|share| share.measure_disk(&self.config.path, own_bytes))
+    }
+
+    /// Repeats `access` while the disk is full and space can be reclaimed.
+    fn retry_while_full<T>(&self, mut access: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match (access(), self.reclaimable.get()) {
+                (Err(source), Some(files)) if is_disk_full(&source) => {
+                    if !files.reclaim_space() {
+                        // Another thread may have reclaimed the last file.
+                        return access();
+                    }
+                }
+                (result, _) => return result,
+            }
+        }
     }
 
     /// Returns the limits on one query and on the worker.
@@ -178,7 +202,9 @@ impl SpillDirectory {
     fn create_file(&self) -> io::Result<File> {
         // Direct I/O keeps spilled data out of the page cache, which a cgroup charges to the worker.
         let flags = libc::O_TMPFILE | libc::O_DIRECT;
-        OpenOptions::new().read(true).write(true).mode(0o600).custom_flags(flags).open(&self.config.path)
+        self.retry_while_full(|| {
+            OpenOptions::new().read(true).write(true).mode(0o600).custom_flags(flags).open(&self.config.path)
+        })
     }
 
     fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
@@ -191,13 +217,15 @@ impl SpillDirectory {
 
     fn convert_error(&self, source: io::Error) -> Error {
         let path = self.config.path.display();
-        match source.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                error!(DiskFull, "spill directory {path} is full")
-            }
-            _ => error!(SpillFailure, "I/O error in spill directory {path}: {source}"),
+        if is_disk_full(&source) {
+            return error!(DiskFull, "spill directory {path} is full");
         }
+        error!(SpillFailure, "I/O error in spill directory {path}: {source}")
     }
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 struct QuerySpace {
@@ -341,9 +369,10 @@ impl SpillFile {
     }
 
     /// Runs `access`, which reads or writes `length` bytes.
-    fn transfer_bytes(&self, length: usize, access: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
+    fn transfer_bytes(&self, length: usize, mut access: impl FnMut(&File) -> io::Result<()>) -> Result<()> {
         let directory = &self.query.directory;
-        directory.access_disk(|| access(self.descriptor.as_ref().expect("a live file is open")))?;
+        let descriptor = self.descriptor.as_ref().expect("a live file is open");
+        directory.access_disk(|| directory.retry_while_full(|| access(descriptor)))?;
         directory.transfer_count.fetch_add(1, Relaxed);
         directory.transferred_bytes.fetch_add(length as u64, Relaxed);
         Ok(())

@@ -8,6 +8,19 @@ use std::sync::atomic::Ordering::Relaxed;
 /// One query may spill this fraction of the worker's quota.
 pub const QUERY_QUOTA_DIVISOR: u64 = 4;
 
+/// Other files on the spill disk, whose space yields to spilling.
+pub trait Reclaimable: Send + Sync {
+    fn get_reclaimable_bytes(&self) -> u64;
+
+    /// Deletes some of the files, and waits for all deletions so far. Returns false if none was left.
+    fn reclaim_space(&self) -> bool;
+}
+
+pub fn measure_free_bytes(path: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail * statistics.f_frsize)
+}
+
 /// Limits a worker to 90% of the most space that has been available to it, so that a disk which was full at
 /// start-up limits nothing once it is freed.
 pub struct DiskShare {
@@ -23,10 +36,9 @@ impl DiskShare {
         Self { excluded_bytes, limits_queries, available_bytes: AtomicU64::new(0) }
     }
 
-    /// `spilled_bytes` are the worker's own, which count as available.
-    pub(crate) fn measure_disk(&self, path: &Path, spilled_bytes: u64) -> io::Result<()> {
-        let statistics = rustix::fs::statvfs(path)?;
-        self.available_bytes.fetch_max(statistics.f_bavail * statistics.f_frsize + spilled_bytes, Relaxed);
+    /// `own_bytes` are spilled or reclaimable, and so count as available.
+    pub(crate) fn measure_disk(&self, path: &Path, own_bytes: u64) -> io::Result<()> {
+        self.available_bytes.fetch_max(measure_free_bytes(path)? + own_bytes, Relaxed);
         Ok(())
     }
 

@@ -15,7 +15,7 @@ mod run_queue;
 
 pub use buffers::DiskBuffers;
 pub use directory::{DISK_OUTAGE_TIMEOUT, DiskCounters, SpillConfig, SpillDirectory, SpillSpace};
-pub use disk_share::{DiskShare, QUERY_QUOTA_DIVISOR};
+pub use disk_share::{DiskShare, QUERY_QUOTA_DIVISOR, Reclaimable, measure_free_bytes};
 pub use extent::Extent;
 pub use extent_queue::ExtentQueue;
 pub use file_system::find_memory_file_system;

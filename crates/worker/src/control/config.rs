@@ -6,13 +6,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytesize::ByteSize;
+use plimsoll_cache::{CacheConfig, PartitionCache};
 use plimsoll_link::LinkConfig;
 use plimsoll_memory::CapBudget;
 use plimsoll_protocol::Result;
-use plimsoll_spill::{DiskBuffers, DiskShare, Extent, QUERY_QUOTA_DIVISOR, SpillConfig, SpillDirectory};
+use plimsoll_spill::{
+    DISK_OUTAGE_TIMEOUT, DiskBuffers, DiskShare, Extent, QUERY_QUOTA_DIVISOR, SpillConfig, SpillDirectory,
+};
 
 /// By default one query may spill at most this multiple of the memory cap, in case several workers share the disk.
 const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
+/// The fractions of the unreserved heap for the partition cache's catalog, and for its buffers while its disk hangs.
+const CACHE_CATALOG_DIVISOR: usize = 16;
+const CACHE_BUFFER_DIVISOR: usize = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerConfig {
@@ -32,9 +38,13 @@ pub struct WorkerConfig {
     #[arg(long, value_name = "DIRECTORY")]
     pub spill_dir: PathBuf,
 
-    /// A directory on a local disk for the node id, which survives a restart [default: cache/ in --spill-dir]
+    /// A directory on a local disk for the partition cache and the node id, which survive a restart [default: cache/ in --spill-dir]
     #[arg(long, value_name = "DIRECTORY")]
     pub cache_dir: Option<PathBuf>,
+
+    /// The limit on the partition cache's files; 0 turns it off [default: half of the disk's free space]
+    #[arg(long, value_name = "SIZE")]
+    pub partition_cache_size: Option<ByteSize>,
 
     /// The limit on all spill files [default: 90% of the disk's free space]
     #[arg(long, value_name = "SIZE")]
@@ -128,6 +138,25 @@ impl WorkerConfig {
             before_io: crate::release_cpu,
         };
         SpillDirectory::open_with_share(config, self.spill_quota.is_none().then_some(disk_share))
+    }
+
+    /// `path` is the node's locked directory, if it has one.
+    pub(super) fn open_partition_cache(
+        &self,
+        budget: &CapBudget,
+        path: Option<PathBuf>,
+    ) -> Result<Arc<PartitionCache>> {
+        let Some(path) = path else { return Ok(PartitionCache::create_disabled()) };
+        let max_thread_count =
+            budget.unreserved_bytes / CACHE_BUFFER_DIVISOR / PartitionCache::MAX_ACCESS_BYTES;
+        PartitionCache::open(CacheConfig {
+            path,
+            size_bytes: self.partition_cache_size.map(|size| size.as_u64()),
+            catalog_bytes: budget.unreserved_bytes / CACHE_CATALOG_DIVISOR,
+            thread_count: max_thread_count.min(2 * self.get_thread_count()),
+            timeout: DISK_OUTAGE_TIMEOUT,
+            before_io: crate::release_cpu,
+        })
     }
 
     /// The cache is the directory's only query, and limits the number of its extents itself.

@@ -80,6 +80,7 @@ async fn run_ticks(worker: Arc<Worker>) {
         let status = worker.measure_status();
         worker.update_state(|state| state.handle_tick(status));
         worker.update_peer_timeout();
+        worker.partition_cache.start_maintenance();
         worker.report_metrics();
         worker.report_speeds(&mut meter);
     }

@@ -5,7 +5,7 @@
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -21,27 +21,29 @@ pub struct NodeIdentity {
     claim: Mutex<NodeClaim>,
     /// It holds the lock. `None` if the id cannot be saved.
     file: Option<Arc<File>>,
+    /// The directory of `file`.
+    pub directory: Option<PathBuf>,
 }
 
 impl NodeIdentity {
     /// No query needs the id to persist, so only an explicit `--cache-dir` that is unusable, and not just full, is an error.
     pub fn open(config: &WorkerConfig) -> Result<Self> {
         let directory = config.get_cache_directory();
-        let opened =
-            lock_id_file(&directory).and_then(|file| Ok((load_node_id(&file)?, Some(Arc::new(file)))));
-        let (node_id, file) = match opened {
+        let opened = lock_id_file(&directory)
+            .and_then(|(file, directory)| Ok((load_node_id(&file)?, Some(Arc::new(file)), Some(directory))));
+        let (node_id, file, directory) = match opened {
             Ok(opened) => opened,
             Err(source)
                 if config.cache_dir.is_none()
                     || matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
             {
                 tracing::warn!(directory = %directory.display(), %source, "cannot save the node id");
-                (NodeId(rand::random()), None)
+                (NodeId(rand::random()), None, None)
             }
             Err(source) => bail!(InvalidArgument, "cannot use --cache-dir {}: {source}", directory.display()),
         };
         let claimed_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Ok(Self { claim: Mutex::new(NodeClaim { node_id, claimed_at }), file })
+        Ok(Self { claim: Mutex::new(NodeClaim { node_id, claimed_at }), file, directory })
     }
 
     pub fn get_claim(&self) -> NodeClaim {
@@ -65,7 +67,7 @@ impl NodeIdentity {
     }
 }
 
-fn lock_id_file(cache_directory: &Path) -> std::io::Result<File> {
+fn lock_id_file(cache_directory: &Path) -> std::io::Result<(File, PathBuf)> {
     let mut index = 0;
     loop {
         let directory = cache_directory.join(format!("node-{index}"));
@@ -77,7 +79,7 @@ fn lock_id_file(cache_directory: &Path) -> std::io::Result<File> {
             .truncate(false)
             .open(directory.join("node_id"))?;
         match file.try_lock() {
-            Ok(()) => return Ok(file),
+            Ok(()) => return Ok((file, directory)),
             Err(TryLockError::WouldBlock) => index += 1,
             Err(TryLockError::Error(source)) => return Err(source),
         }

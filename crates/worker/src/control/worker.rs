@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use plimsoll_cache::PartitionCache;
 use plimsoll_exchange::{Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
@@ -47,6 +48,7 @@ pub struct Worker {
     pub link: Link,
     pub start_time: Instant,
     pub pool: Arc<MemoryPool>,
+    pub partition_cache: Arc<PartitionCache>,
     /// Cancelled by SIGTERM.
     pub draining: CancellationToken,
     /// Cancelled once a draining worker has no executions.
@@ -81,6 +83,10 @@ impl Worker {
             connection_count: 0,
             executions: HashMap::new(),
         };
+        let spill_directory = config.open_spill_directory(&budget, buffers.clone())?;
+        let node = NodeIdentity::open(&config)?;
+        let partition_cache = config.open_partition_cache(&budget, node.directory.clone())?;
+        partition_cache.yield_to_spilling(&spill_directory);
         Ok(Arc::new(Self {
             peer: Peer { worker_id, exchange_address: config.advertise.unwrap_or(transport.get_address()) },
             link,
@@ -88,9 +94,10 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
-            spill_directory: config.open_spill_directory(&budget, buffers.clone())?,
+            spill_directory,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
-            node: NodeIdentity::open(&config)?,
+            node,
+            partition_cache,
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -189,7 +196,7 @@ impl Worker {
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
             spill_bytes: self.spill_directory.get_used_bytes(),
             query_spill_quota_bytes: self.spill_directory.get_quotas().0,
-            cache: Default::default(),
+            cache: self.partition_cache.get_status(),
             is_draining: self.draining.is_cancelled(),
             outages: self.list_outages(),
             is_occupied: false,
@@ -240,7 +247,9 @@ impl Worker {
         let mut control = self.control.lock();
         control.connection_count += 1;
         let connection = ConnectionId(control.connection_count);
-        control.connections.insert(connection, (frames, guard));
+        control.connections.insert(connection, (frames.clone(), guard));
+        let send_report = move |report| _ = frames.send(encode_message(&WorkerMessage::Cache(report)));
+        self.partition_cache.add_subscriber(connection, Box::new(send_report));
         control.state.add_connection(connection);
         connection
     }
@@ -264,8 +273,13 @@ impl Worker {
                     _ = connections[&connection].0.send(encode_message(&message))
                 }
                 Effect::RenewNodeId(node_id) => self.node.renew_id(node_id),
-                Effect::Cache(..) => {}
-                Effect::Close(connection) => _ = connections.remove(&connection),
+                Effect::Cache(connection, command) => {
+                    self.partition_cache.handle_command(connection, command)
+                }
+                Effect::Close(connection) => {
+                    self.partition_cache.remove_subscriber(connection);
+                    connections.remove(&connection);
+                }
                 Effect::Start { connection, start, minimum_bytes } => {
                     let (execution_id, frames) = (start.execution_id, connections[&connection].0.clone());
                     executions.insert(

@@ -1,0 +1,172 @@
+//! The coding of one chunk. Unlike a [page](plimsoll_page::format), it exploits the order of the rows.
+//!
+//! ```text
+//! chunk = RUNS     row_set(the first row of each run) chunk(one value for each run)
+//!       | INTEGERS row_set(the NULL rows) integers
+//!       | PAGES    page*
+//! ```
+//!
+//! Only chunks whose checksum holds are decoded.
+
+mod bits;
+mod integers;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
+use arrow::datatypes::DataType;
+use plimsoll_page::{
+    Batch, Column, Dictionary, Integer, RowFilter, Strings, ValueRange, decode_batch, encode_batch,
+    extend_from_words, match_physical_type, match_values, vectorize,
+};
+use plimsoll_protocol::Result;
+
+use self::bits::{collect_bits, decode_row_set, encode_row_set};
+use self::integers::{decode_integers, encode_integers};
+use crate::cache_error;
+
+const RUNS_TAG: u8 = 0;
+const INTEGERS_TAG: u8 = 1;
+const PAGES_TAG: u8 = 2;
+/// Pages have dictionaries. They are tried for integers of more bits than this, if the first rows repeat themselves.
+const MIN_DICTIONARY_BITS: usize = 12;
+const DICTIONARY_SAMPLE_ROW_COUNT: usize = 128;
+const MAX_SAMPLE_ENTRY_COUNT: u8 = 104;
+
+/// Appends the chunk of `array`, which has the size of a batch, and returns the range of its values.
+pub fn encode_chunk(array: &ArrayRef, output: &mut Vec<u8>) -> Result<ValueRange> {
+    let column = Column::from_array(array);
+    let run_starts = find_run_starts(&column);
+    if !(2..=array.len() / 2).contains(&run_starts.count_set_bits())
+        || array.data_type() == &DataType::Boolean
+    {
+        return Ok(encode_values(array, &column, output));
+    }
+    output.push(RUNS_TAG);
+    encode_row_set(&run_starts, output);
+    let values = RowFilter::new(&BooleanArray::new(run_starts, None), 1).filter_array(array)?;
+    Ok(encode_values(&values, &Column::from_array(&values), output))
+}
+
+fn find_run_starts(column: &Column) -> BooleanBuffer {
+    let mut flags = vec![1];
+    match_values!(&column.values,
+        integers => flag_changed_integers(integers, &mut flags),
+        strings => flag_changed_strings(strings, &mut flags),
+    );
+    for (start, end) in column.nulls.iter().flat_map(NullBuffer::valid_slices) {
+        flags[start] = 1;
+        flags.get_mut(end).into_iter().for_each(|flag| *flag = 1);
+    }
+    collect_bits(flags)
+}
+
+/// Appends whether each value but the first differs from the one before it.
+fn flag_changed_integers<T: Integer>(values: &[T], flags: &mut Vec<u8>) {
+    vectorize!(
+        flags.extend(values.iter().zip(&values[1..]).map(|(previous, value)| u8::from(previous != value)))
+    )
+}
+
+fn flag_changed_strings(strings: &Strings, flags: &mut Vec<u8>) {
+    let views = strings.get_views();
+    flags.extend((1..views.len()).map(|row| {
+        // The low half of a view has the length and a prefix.
+        let is_equal = views[row] == views[row - 1]
+            || views[row] as u64 == views[row - 1] as u64
+                && strings.get_bytes(row) == strings.get_bytes(row - 1);
+        u8::from(!is_equal)
+    }));
+}
+
+fn encode_values(array: &ArrayRef, column: &Column, output: &mut Vec<u8>) -> ValueRange {
+    let (range, start, row_count) = (column.compute_range(), output.len(), array.len());
+    let mut words = Vec::new();
+    if let Some((min, _)) = range.get_base_and_width() {
+        match_values!(&column.values, integers => widen_integers(integers, &mut words), _ => ());
+        if !words.is_empty() {
+            let null_rows = column.nulls.as_ref().map_or(BooleanBuffer::new_unset(0), |nulls| !nulls.inner());
+            // A repeated value has the cheapest difference.
+            null_rows.set_indices().for_each(|row| words[row] = if row == 0 { min } else { words[row - 1] });
+            output.push(INTEGERS_TAG);
+            encode_row_set(&null_rows, output);
+            encode_integers(&words, min, range.max.max(min.into()) as i64, output);
+            let sample = &words[..row_count.min(DICTIONARY_SAMPLE_ROW_COUNT)];
+            if 8 * (output.len() - start) <= MIN_DICTIONARY_BITS * row_count
+                || Dictionary::try_from_integers(sample, MAX_SAMPLE_ENTRY_COUNT).is_none()
+            {
+                return range;
+            }
+        }
+    }
+    let pages = encode_batch(&Batch::new(vec![array.clone()], row_count));
+    if output.len() == start || start + pages.get_all().bytes.len() < output.len() {
+        output.truncate(start);
+        output.push(PAGES_TAG);
+        output.extend_from_slice(pages.get_all().bytes);
+    }
+    range
+}
+
+fn widen_integers<T: Integer>(values: &[T], words: &mut Vec<i64>) {
+    vectorize!(words.extend(values.iter().map(|value| value.to_word())))
+}
+
+pub fn decode_chunk(mut input: &[u8], data_type: &DataType, row_count: usize) -> Result<ArrayRef> {
+    let array = decode_array(&mut input, data_type, row_count);
+    (array.filter(|array| array.len() == row_count && input.is_empty()))
+        .ok_or_else(|| cache_error!(Corrupted, "invalid chunk of {row_count} rows of type {data_type}"))
+}
+
+fn decode_array(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<ArrayRef> {
+    match *input.split_off_first()? {
+        RUNS_TAG => {
+            let run_starts = decode_row_set(input, row_count)?;
+            let values = decode_array(input, data_type, run_starts.count_set_bits())?;
+            take(&values, &list_run_indexes(&run_starts), None).ok()
+        }
+        INTEGERS_TAG => {
+            let null_rows = decode_row_set(input, row_count)?;
+            let words = decode_integers(input, row_count)?;
+            let values = match_physical_type!(data_type,
+                Native => if size_of::<Native>() == size_of::<i64>() {
+                    i64::wrap_values(words)
+                } else {
+                    let mut values = Vec::<Native>::new();
+                    extend_from_words(&mut values, words.iter().copied());
+                    Native::wrap_values(values)
+                },
+                _ => return None,
+            );
+            let nulls = (!null_rows.is_empty()).then(|| NullBuffer::new(!&null_rows));
+            Some(Column { values, nulls }.into_array(data_type))
+        }
+        PAGES_TAG => decode_batch(std::slice::from_ref(data_type), input).ok()?.columns.pop(),
+        _ => None,
+    }
+}
+
+/// Returns the index of each row's run.
+fn list_run_indexes(run_starts: &BooleanBuffer) -> UInt32Array {
+    /// By byte, the count of its set bits up to and including each bit.
+    static PREFIX_COUNTS: [[u32; 8]; 256] = {
+        let (mut counts, mut index) = ([[0; 8]; 256], 0);
+        while index < 8 * counts.len() {
+            counts[index / 8][index % 8] = ((index / 8) & ((2 << (index % 8)) - 1)).count_ones();
+            index += 1;
+        }
+        counts
+    };
+    let mut groups = Vec::new();
+    vectorize! {
+        let mut last_index = u32::MAX;
+        groups.extend(run_starts.values().iter().map(move |&byte| {
+            let group = PREFIX_COUNTS[usize::from(byte)].map(|count| last_index.wrapping_add(count));
+            last_index = last_index.wrapping_add(byte.count_ones());
+            group
+        }));
+    }
+    let mut indexes = groups.into_flattened();
+    indexes.truncate(run_starts.len());
+    indexes.into()
+}

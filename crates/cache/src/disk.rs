@@ -1,0 +1,171 @@
+//! The threads that access the cache's disk. No other thread does, so a hung disk costs a task only a timeout.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use plimsoll_memory::Reservation;
+use plimsoll_memory::audit::Owner;
+use plimsoll_protocol::failure::{Cause, Resource};
+use plimsoll_protocol::{Error, Result, error};
+use plimsoll_storage::access::AccessTracker;
+
+use crate::cache_error;
+
+/// How long the cache stays off after an I/O error.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(60);
+/// A waiter checks for a timeout this many times within it.
+const POLL_COUNT: u32 = 20;
+
+/// An access, and the reservation of its buffer. The first of a thread and a cancellation takes it.
+type Job = Arc<Mutex<Option<(Box<dyn FnOnce() + Send>, Option<Arc<Reservation>>)>>>;
+
+struct Threads {
+    accesses: AccessTracker,
+    /// By thread. They keep a buffer reserved until its access returns, even if its task has ended.
+    reservations: Vec<Mutex<Option<Arc<Reservation>>>>,
+}
+
+pub struct Disk {
+    jobs: mpsc::Sender<Job>,
+    threads: Arc<Threads>,
+    timeout: Duration,
+    before_wait: fn(),
+    failure_time: Mutex<Option<Instant>>,
+}
+
+impl Disk {
+    pub fn start_threads(thread_count: usize, timeout: Duration, before_wait: fn()) -> Result<Self> {
+        let (jobs, receiver) = mpsc::channel::<Job>();
+        let reservations = (0..thread_count).map(|_| Mutex::default()).collect();
+        let threads = Arc::new(Threads { accesses: AccessTracker::default(), reservations });
+        let receiver = Arc::new(Mutex::new(receiver));
+        for index in 0..thread_count {
+            let (receiver, threads) = (receiver.clone(), threads.clone());
+            let run_jobs = move || {
+                let jobs = std::iter::from_fn(|| receiver.lock().recv().ok());
+                for (access, reservation) in jobs.filter_map(|job| job.lock().take()) {
+                    let _access = threads.accesses.start_access();
+                    *threads.reservations[index].lock() = reservation;
+                    access();
+                    threads.reservations[index].lock().take();
+                }
+            };
+            (std::thread::Builder::new().name("cache-disk".into()).spawn(run_jobs))
+                .map_err(|source| error!(Io, "cannot start a cache disk thread: {source}"))?;
+        }
+        Ok(Self { jobs, threads, timeout, before_wait, failure_time: Mutex::default() })
+    }
+
+    /// Fails while an access has outlasted the timeout. That access is the probe: its return ends the outage.
+    pub fn check_response(&self) -> Result<()> {
+        let duration = self.threads.accesses.get_stall_duration();
+        if duration <= self.timeout {
+            return Ok(());
+        }
+        // The unreserved heap pays for the buffers of hung accesses, so that their queries' accounts can close.
+        self.threads.reservations.iter().for_each(|reservation| *reservation.lock() = None);
+        let error = cache_error!(Unresponsive, "its disk has not responded for {duration:.0?}");
+        Err(error.with_failure_after(Resource::Cache, Cause::Unresponsive, self.timeout))
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.check_response().is_ok()
+            && self.failure_time.lock().is_none_or(|time| time.elapsed() > FAILURE_BACKOFF)
+    }
+
+    /// Queues an access whose result nobody waits for. Fails during an outage.
+    pub fn start_detached_access(&self, access: Box<dyn FnOnce() + Send>) -> Result<()> {
+        self.queue_job(access, None).map(drop)
+    }
+
+    fn queue_job(
+        &self,
+        access: Box<dyn FnOnce() + Send>,
+        reservation: Option<Arc<Reservation>>,
+    ) -> Result<Job> {
+        self.check_response()?;
+        Owner::WORKER.run(|| {
+            let job = Arc::new(Mutex::new(Some((access, reservation))));
+            self.jobs.send(job.clone()).map(|()| job).map_err(|_| cache_error!(Failed, "it is off"))
+        })
+    }
+
+    /// `reservation` pays for what `access` holds. Without one, the caller must wait within the same step.
+    pub fn start_access<T: Send + 'static>(
+        &self,
+        reservation: Option<Arc<Reservation>>,
+        access: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<PendingAccess<T>> {
+        let (result, (sender, completion)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
+        let output = result.clone();
+        let run_access = move || {
+            let value = access();
+            *output.lock() = Some(value);
+            drop::<mpsc::SyncSender<()>>(sender);
+        };
+        let job = self.queue_job(Box::new(run_access), reservation.clone())?;
+        Ok(PendingAccess { job, completion, result, reservation })
+    }
+
+    pub fn run_access<T: Send + 'static>(
+        &self,
+        access: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.start_access(None, access)?.wait_for_result(self)
+    }
+
+    /// Waits until the sender of `completion` is dropped.
+    fn wait_for_completion(&self, completion: &mpsc::Receiver<()>) -> Result<()> {
+        if completion.try_recv() == Err(mpsc::TryRecvError::Empty) {
+            (self.before_wait)();
+            while completion.recv_timeout(self.timeout / POLL_COUNT) == Err(mpsc::RecvTimeoutError::Timeout) {
+                self.check_response()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns the cache off for a while, unless only one file or the free space is at fault.
+    pub fn record_error(&self, source: io::Error) -> Error {
+        match source.kind() {
+            io::ErrorKind::NotFound => cache_error!(Changed, "a file has been deleted"),
+            io::ErrorKind::UnexpectedEof => cache_error!(Corrupted, "a file is truncated"),
+            io::ErrorKind::StorageFull => cache_error!(Full, "its disk is full"),
+            _ => {
+                if self
+                    .failure_time
+                    .lock()
+                    .replace(Instant::now())
+                    .is_none_or(|time| time.elapsed() > FAILURE_BACKOFF)
+                {
+                    tracing::warn!(%source, "turning the partition cache off after an I/O error");
+                }
+                cache_error!(Failed, "I/O error: {source}")
+            }
+        }
+    }
+}
+
+/// Dropping it cancels the access, unless that has started.
+pub struct PendingAccess<T> {
+    job: Job,
+    completion: mpsc::Receiver<()>,
+    result: Arc<Mutex<Option<io::Result<T>>>>,
+    pub reservation: Option<Arc<Reservation>>,
+}
+
+impl<T> PendingAccess<T> {
+    pub fn wait_for_result(self, disk: &Disk) -> Result<T> {
+        disk.wait_for_completion(&self.completion)?;
+        let result = self.result.lock().take();
+        result.expect("a completed access has a result").map_err(|source| disk.record_error(source))
+    }
+}
+
+impl<T> Drop for PendingAccess<T> {
+    fn drop(&mut self) {
+        self.job.lock().take();
+    }
+}

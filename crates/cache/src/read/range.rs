@@ -1,0 +1,211 @@
+//! Divides one range of buckets into steps, reads ahead of them, and joins the columns of their holdings.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{AsArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::Int32Type;
+use parking_lot::Mutex;
+use plimsoll_memory::{Reservation, Revocable};
+use plimsoll_operators::pipeline::{Output, Source, Step};
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::cache::piece::BucketSet;
+
+use super::cursor::{Cursor, find_blocks};
+use super::{CacheReader, SegmentCover};
+use crate::cache_error;
+use crate::format::{MAX_STRIPE_BYTES, Section, SystemColumn};
+
+/// The steps whose reads have started, beyond one for each lane.
+const READ_AHEAD_COUNT: usize = 3;
+
+/// The first rows that no step has.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    /// An index into [`CacheReader::covers`].
+    cover: usize,
+    section_number: u16,
+}
+
+/// The whole buckets of about one stripe. Only whole buckets are known to begin at the same row in all holdings.
+struct PlannedStep {
+    start: Position,
+    end: Position,
+    /// By projection.
+    cursors: Vec<Cursor>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the reservation of its cursors, and the bytes of that and of their reads.
+    steps: VecDeque<(PlannedStep, Reservation, usize)>,
+    end: Position,
+}
+
+/// Emits the rows segment by segment. Within one segment, the rows of one key are consecutive.
+pub struct RangeReader {
+    reader: Arc<CacheReader>,
+    buckets: BucketSet,
+    section: Section,
+    queue: Mutex<Queue>,
+    queued_bytes: AtomicUsize,
+}
+
+impl RangeReader {
+    pub(super) fn new(reader: Arc<CacheReader>, buckets: BucketSet, section: Section) -> Self {
+        Self { reader, buckets, section, queue: Mutex::default(), queued_bytes: AtomicUsize::new(0) }
+    }
+
+    /// Starts the reads of the next steps, as far as memory is free. It may wait for the disk.
+    pub fn start_reads(&self) -> Result<()> {
+        let (context, queue) = (&self.reader.context, &mut *self.queue.lock());
+        while queue.steps.len() < READ_AHEAD_COUNT + context.lane_count
+            && context.memory.get_uncontested_bytes() > MAX_STRIPE_BYTES
+            && let Some(mut step) = self.plan_step(&mut queue.end)?
+        {
+            let (mut reservation, mut bytes) = (context.reservation.create_sibling(), 0);
+            for cursor in &mut step.cursors {
+                if !reservation.try_grow(cursor.measure_unreserved_bytes())
+                    || !cursor.start_read(&self.reader, Some(reservation.create_sibling()))?
+                {
+                    return Ok(());
+                }
+                bytes += cursor.measure_unreserved_bytes() + cursor.get_reserved_bytes();
+            }
+            self.queued_bytes.fetch_add(bytes, Relaxed);
+            queue.end = step.end;
+            queue.steps.push_back((step, reservation, bytes));
+        }
+        Ok(())
+    }
+
+    fn take_step(&self) -> Result<Option<PlannedStep>> {
+        let mut queue = self.queue.lock();
+        if let Some((step, _, bytes)) = queue.steps.pop_front() {
+            self.queued_bytes.fetch_sub(bytes, Relaxed);
+            return Ok(Some(step));
+        }
+        Ok(self.plan_step(&mut queue.end)?.inspect(|step| queue.end = step.end))
+    }
+
+    /// Returns the bitmap of the cover's excluded files, if it has one and its rows are emitted.
+    fn get_excluded_files(&self, cover: &SegmentCover) -> Option<&[u64]> {
+        let words = &self.reader.spec.coverage.segments[cover.segment].excluded_files;
+        (!cover.is_pruned && words.iter().any(|&word| word != 0)).then_some(words)
+    }
+
+    /// Advances `position` past the covers that have no more rows.
+    fn plan_step(&self, position: &mut Position) -> Result<Option<PlannedStep>> {
+        while let Some(segment_cover @ SegmentCover { cover, .. }) = self.reader.covers.get(position.cover) {
+            let remove_numbers =
+                |set: BucketSet, numbers| set.compute_difference(&BucketSet::from_runs([numbers]));
+            let sections = self.section.list_numbers(&self.buckets.compute_intersection(&cover.buckets));
+            let sections = remove_numbers(sections, 0..position.section_number);
+            let first_holding = &cover.projections[0].holding;
+            if !sections.is_empty()
+                && first_holding.header.row_count > 0
+                && let index = self.reader.load_index(first_holding)?
+                && let Some((stripe, _)) = find_blocks(&index, 0, &sections)
+            {
+                let section_number = index.stripes[stripe].get_sections().end;
+                let (sections, mut cursors) =
+                    (remove_numbers(sections, section_number..u16::MAX), Vec::new());
+                for projection in &cover.projections {
+                    let (holding, is_first) = (&projection.holding, cursors.is_empty());
+                    let file_column = (self.get_excluded_files(segment_cover).filter(|_| is_first))
+                        .map(|_| (holding.header.columns.len() + SystemColumn::FileIndex as usize, None));
+                    let columns = projection.columns.iter().map(|&(column, index)| (column, Some(index)));
+                    let index = if is_first { index.clone() } else { self.reader.load_index(holding)? };
+                    cursors.push(Cursor::new(
+                        holding.clone(),
+                        index,
+                        columns.chain(file_column).collect(),
+                        sections.clone(),
+                    ));
+                }
+                return Ok(Some(PlannedStep {
+                    start: *position,
+                    end: Position { section_number, ..*position },
+                    cursors,
+                }));
+            }
+            *position = Position { cover: position.cover + 1, section_number: 0 };
+        }
+        Ok(None)
+    }
+
+    fn run_step(&self, mut step: PlannedStep, output: &mut dyn Output) -> Result<()> {
+        let cover = &self.reader.covers[step.start.cover];
+        let mut batches: Vec<Option<Batch>> = vec![None; step.cursors.len()];
+        loop {
+            for (cursor, batch) in
+                step.cursors.iter_mut().zip(&mut batches).filter(|(_, batch)| batch.is_none())
+            {
+                *batch = cursor.read_batch(&self.reader)?;
+            }
+            let Some(row_count) = batches.iter().flatten().map(|batch| batch.row_count).min() else {
+                return Ok(());
+            };
+            let mut columns = vec![None; self.reader.spec.columns.len() + 1];
+            for (batch, projection) in batches.iter_mut().zip(&cover.cover.projections) {
+                let mut rows = batch.take().ok_or_else(|| self.drop_misaligned_holdings(cover))?;
+                if rows.row_count > row_count {
+                    (*batch, rows) = (Some(rows.slice(row_count..rows.row_count)), rows.slice(0..row_count));
+                }
+                // The file index, if it was read, comes last.
+                let indexes = projection.columns.iter().map(|&(_, index)| index).chain([columns.len() - 1]);
+                indexes.zip(rows.columns).for_each(|(index, array)| columns[index] = Some(array));
+            }
+            self.reader.stored_row_count.fetch_add(row_count as u64, Relaxed);
+            let files = columns.pop().flatten();
+            let mut batch = Batch::new(columns.into_iter().flatten().collect(), row_count);
+            if let Some((files, words)) = files.zip(self.get_excluded_files(cover)) {
+                let files = files.as_primitive::<Int32Type>().values();
+                let is_included =
+                    |file: usize| words.get(file / 64).is_none_or(|word| word >> (file % 64) & 1 == 0);
+                let mask = BooleanBuffer::collect_bool(row_count, |row| is_included(files[row] as usize));
+                batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
+            }
+            if cover.is_pruned || batch.row_count == 0 { output.yield_cpu() } else { output.emit(batch) }?;
+        }
+    }
+
+    #[cold]
+    fn drop_misaligned_holdings(&self, cover: &SegmentCover) -> plimsoll_protocol::Error {
+        let error = cache_error!(Corrupted, "the pieces of one bucket differ in their row counts");
+        for projection in &cover.cover.projections {
+            self.reader.cache.record_read_error(&projection.holding, &error);
+        }
+        error
+    }
+}
+
+impl Source for RangeReader {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        self.start_reads()?;
+        let Some(step) = self.take_step()? else { return Ok(Step::Finished) };
+        self.run_step(step, output).map(|()| Step::Continue)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.reader.get_max_row_bytes()
+    }
+}
+
+impl Revocable for RangeReader {
+    fn get_revocable_bytes(&self) -> usize {
+        self.queued_bytes.load(Relaxed)
+    }
+
+    fn revoke(&self, _: usize) {
+        let Some(mut queue) = self.queue.try_lock() else { return };
+        while let Some((step, _, bytes)) = queue.steps.pop_back() {
+            self.queued_bytes.fetch_sub(bytes, Relaxed);
+            queue.end = step.start;
+        }
+    }
+}
