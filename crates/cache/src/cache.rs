@@ -19,7 +19,7 @@ use crate::cache_error;
 use crate::catalog::{Catalog, StoredHolding, Subscriber};
 use crate::disk::Disk;
 use crate::file::{CacheFile, Directory, ReadBuffer, WriteBuffer, plan_requests};
-use crate::format::{ALIGNMENT, Header, MAX_STRIPE_BYTES, decode_metadata};
+use crate::format::{ALIGNMENT, Header, MAX_STRIPE_BYTES, TRAILER_BYTES, decode_metadata};
 
 /// A holding that nobody has read for this long is deleted.
 pub const IDLE_TIMEOUT: Duration = Duration::from_hours(24);
@@ -37,8 +37,6 @@ pub struct CacheConfig {
     pub catalog_bytes: usize,
     /// While the disk hangs, each holds a buffer of about [`PartitionCache::MAX_ACCESS_BYTES`] in the unreserved heap.
     pub thread_count: usize,
-    /// How long one access may take.
-    pub timeout: Duration,
     /// Runs before each wait for the disk, so that the scheduler can give the CPU to another task.
     pub before_io: fn(),
 }
@@ -56,7 +54,7 @@ impl PartitionCache {
     pub const MAX_ACCESS_BYTES: usize = MAX_STRIPE_BYTES;
 
     fn new(config: CacheConfig) -> Result<Arc<Self>> {
-        let disk = Disk::start_threads(config.thread_count, config.timeout, config.before_io)?;
+        let disk = Disk::start_threads(config.thread_count, config.before_io)?;
         Ok(Arc::new(Self {
             directory: Directory::new(config.path, disk),
             catalog: Mutex::default(),
@@ -73,7 +71,6 @@ impl PartitionCache {
             size_bytes: Some(0),
             catalog_bytes: 0,
             thread_count: 0,
-            timeout: Duration::ZERO,
             before_io: || (),
         };
         Self::new(config).expect("it starts no thread")
@@ -109,12 +106,14 @@ impl PartitionCache {
         let (length, modification_time) =
             self.directory.disk.run_access(move || measured_file.read_metadata())?;
         let create_error = || cache_error!(Corrupted, "a file of {length} bytes has no header");
-        let trailer = length.checked_sub(size_of::<u32>() as u64).ok_or_else(create_error)?..length;
+        let trailer = length.checked_sub(TRAILER_BYTES as u64).ok_or_else(create_error)?..length;
         let mut buffer = file.read_range(&trailer)?;
-        let header_length = u32::from_le(bytemuck::pod_read_unaligned(buffer.get_bytes(&trailer)));
-        let start = trailer.start.checked_sub(header_length.into());
-        let range = start.filter(|_| header_length as usize <= MAX_STRIPE_BYTES).ok_or_else(create_error)?
-            ..trailer.start;
+        let [start, end] =
+            bytemuck::pod_read_unaligned::<[u64; 2]>(buffer.get_bytes(&trailer)).map(u64::from_le);
+        if start >= end || end > trailer.start || end - start > MAX_STRIPE_BYTES as u64 {
+            return Err(create_error());
+        }
+        let range = start..end;
         if range.start < buffer.ranges[0].start {
             buffer = file.read_range(&range)?;
         }
@@ -141,6 +140,11 @@ impl PartitionCache {
     /// The catalog outlives the query that changes it, so its memory is the worker's.
     pub(crate) fn access_catalog<T>(&self, access: impl FnOnce(&mut Catalog) -> T) -> T {
         Owner::WORKER.run(|| access(&mut self.catalog.lock()))
+    }
+
+    /// Sets how long one access may take, instead of [`plimsoll_spill::DISK_OUTAGE_TIMEOUT`]. It is for tests.
+    pub fn set_timeout(&self, timeout: Duration) {
+        *self.directory.disk.timeout.lock() = timeout;
     }
 
     pub fn get_status(&self) -> CacheStatus {

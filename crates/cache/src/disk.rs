@@ -9,17 +9,24 @@ use plimsoll_memory::Reservation;
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, error};
+use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 use plimsoll_storage::access::AccessTracker;
 
 use crate::cache_error;
 
 /// How long the cache stays off after an I/O error.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(60);
-/// A waiter checks for a timeout this many times within it.
-const POLL_COUNT: u32 = 20;
+/// How often a waiter checks for an outage.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// An access, and the reservation of its buffer. The first of a thread and a cancellation takes it.
-type Job = Arc<Mutex<Option<(Box<dyn FnOnce() + Send>, Option<Arc<Reservation>>)>>>;
+struct Job {
+    access: Box<dyn FnOnce() + Send>,
+    reservation: Option<Arc<Reservation>>,
+    completion: mpsc::SyncSender<()>,
+}
+
+/// The first of a thread and a cancellation takes the job.
+type QueuedJob = Arc<Mutex<Option<Job>>>;
 
 struct Threads {
     accesses: AccessTracker,
@@ -28,16 +35,16 @@ struct Threads {
 }
 
 pub struct Disk {
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::Sender<QueuedJob>,
     threads: Arc<Threads>,
-    timeout: Duration,
+    pub timeout: Mutex<Duration>,
     before_wait: fn(),
     failure_time: Mutex<Option<Instant>>,
 }
 
 impl Disk {
-    pub fn start_threads(thread_count: usize, timeout: Duration, before_wait: fn()) -> Result<Self> {
-        let (jobs, receiver) = mpsc::channel::<Job>();
+    pub fn start_threads(thread_count: usize, before_wait: fn()) -> Result<Self> {
+        let (jobs, receiver) = mpsc::channel::<QueuedJob>();
         let reservations = (0..thread_count).map(|_| Mutex::default()).collect();
         let threads = Arc::new(Threads { accesses: AccessTracker::default(), reservations });
         let receiver = Arc::new(Mutex::new(receiver));
@@ -45,29 +52,36 @@ impl Disk {
             let (receiver, threads) = (receiver.clone(), threads.clone());
             let run_jobs = move || {
                 let jobs = std::iter::from_fn(|| receiver.lock().recv().ok());
-                for (access, reservation) in jobs.filter_map(|job| job.lock().take()) {
-                    let _access = threads.accesses.start_access();
-                    *threads.reservations[index].lock() = reservation;
-                    access();
-                    threads.reservations[index].lock().take();
+                for job in jobs.filter_map(|job| job.lock().take()) {
+                    let access = threads.accesses.start_access();
+                    *threads.reservations[index].lock() = job.reservation;
+                    (job.access)();
+                    let reservation = threads.reservations[index].lock().take();
+                    drop((reservation, access, job.completion));
                 }
             };
             (std::thread::Builder::new().name("cache-disk".into()).spawn(run_jobs))
                 .map_err(|source| error!(Io, "cannot start a cache disk thread: {source}"))?;
         }
-        Ok(Self { jobs, threads, timeout, before_wait, failure_time: Mutex::default() })
+        Ok(Self {
+            jobs,
+            threads,
+            timeout: Mutex::new(DISK_OUTAGE_TIMEOUT),
+            before_wait,
+            failure_time: Mutex::default(),
+        })
     }
 
     /// Fails while an access has outlasted the timeout. That access is the probe: its return ends the outage.
     pub fn check_response(&self) -> Result<()> {
-        let duration = self.threads.accesses.get_stall_duration();
-        if duration <= self.timeout {
+        let (duration, timeout) = (self.threads.accesses.get_stall_duration(), *self.timeout.lock());
+        if duration <= timeout {
             return Ok(());
         }
         // The unreserved heap pays for the buffers of hung accesses, so that their queries' accounts can close.
         self.threads.reservations.iter().for_each(|reservation| *reservation.lock() = None);
         let error = cache_error!(Unresponsive, "its disk has not responded for {duration:.0?}");
-        Err(error.with_failure_after(Resource::Cache, Cause::Unresponsive, self.timeout))
+        Err(error.with_failure_after(Resource::Cache, Cause::Unresponsive, timeout))
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -80,15 +94,20 @@ impl Disk {
         self.queue_job(access, None).map(drop)
     }
 
+    /// The returned channel is closed when the job has ended.
     fn queue_job(
         &self,
         access: Box<dyn FnOnce() + Send>,
         reservation: Option<Arc<Reservation>>,
-    ) -> Result<Job> {
+    ) -> Result<(QueuedJob, mpsc::Receiver<()>)> {
         self.check_response()?;
         Owner::WORKER.run(|| {
-            let job = Arc::new(Mutex::new(Some((access, reservation))));
-            self.jobs.send(job.clone()).map(|()| job).map_err(|_| cache_error!(Failed, "it is off"))
+            let (completion, receiver) = mpsc::sync_channel(0);
+            let job = Arc::new(Mutex::new(Some(Job { access, reservation, completion })));
+            self.jobs
+                .send(job.clone())
+                .map(|()| (job, receiver))
+                .map_err(|_| cache_error!(Failed, "it is off"))
         })
     }
 
@@ -98,14 +117,10 @@ impl Disk {
         reservation: Option<Arc<Reservation>>,
         access: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<PendingAccess<T>> {
-        let (result, (sender, completion)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
+        let result = Arc::new(Mutex::new(None));
         let output = result.clone();
-        let run_access = move || {
-            let value = access();
-            *output.lock() = Some(value);
-            drop::<mpsc::SyncSender<()>>(sender);
-        };
-        let job = self.queue_job(Box::new(run_access), reservation.clone())?;
+        let run_access = move || *output.lock() = Some(access());
+        let (job, completion) = self.queue_job(Box::new(run_access), reservation.clone())?;
         Ok(PendingAccess { job, completion, result, reservation })
     }
 
@@ -120,7 +135,7 @@ impl Disk {
     fn wait_for_completion(&self, completion: &mpsc::Receiver<()>) -> Result<()> {
         if completion.try_recv() == Err(mpsc::TryRecvError::Empty) {
             (self.before_wait)();
-            while completion.recv_timeout(self.timeout / POLL_COUNT) == Err(mpsc::RecvTimeoutError::Timeout) {
+            while completion.recv_timeout(POLL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
                 self.check_response()?;
             }
         }
@@ -150,7 +165,7 @@ impl Disk {
 
 /// Dropping it cancels the access, unless that has started.
 pub struct PendingAccess<T> {
-    job: Job,
+    job: QueuedJob,
     completion: mpsc::Receiver<()>,
     result: Arc<Mutex<Option<io::Result<T>>>>,
     pub reservation: Option<Arc<Reservation>>,

@@ -1,7 +1,7 @@
 //! The layout of a holding's file.
 //!
 //! ```text
-//! file   = stripe* manifest index header header_length:u32
+//! file   = stripe* manifest index header padding header_offset:u64 header_end:u64
 //! stripe = the chunk of each block in the first column, then in the second, ...
 //! ```
 //!
@@ -30,6 +30,7 @@ pub const FORMAT_VERSION: u32 = 1;
 /// The alignment of addresses, offsets and lengths that direct I/O requires.
 pub const ALIGNMENT: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;
+pub const TRAILER_BYTES: usize = size_of::<[u64; 2]>();
 pub const MAX_STRIPE_BYTES: usize = 1 << 20;
 pub const SECTION_NUMBER_COUNT: usize = 2 * BUCKET_COUNT;
 

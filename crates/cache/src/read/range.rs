@@ -170,7 +170,11 @@ impl RangeReader {
                 let mask = BooleanBuffer::collect_bool(row_count, |row| is_included(files[row] as usize));
                 batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
             }
-            if cover.is_pruned || batch.row_count == 0 { output.yield_cpu() } else { output.emit(batch) }?;
+            if cover.is_pruned || batch.row_count == 0 {
+                output.yield_cpu()?;
+            } else {
+                batch.split_to_limits().into_iter().try_for_each(|batch| output.emit(batch))?;
+            }
         }
     }
 

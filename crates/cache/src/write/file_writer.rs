@@ -17,7 +17,8 @@ use super::order::get_section_numbers;
 use crate::disk::PendingAccess;
 use crate::file::{CacheFile, compute_buffer_cost};
 use crate::format::{
-    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_STRIPE_BYTES, Stripe, encode_metadata,
+    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_STRIPE_BYTES, Stripe, TRAILER_BYTES,
+    encode_metadata,
 };
 use crate::{PartitionCache, cache_error, coding};
 
@@ -167,12 +168,11 @@ impl FileWriter {
             index_bytes: self.index_bytes.load(Relaxed),
         });
         let records = [&spec.manifest.0[..], &index, &header];
-        let trailer = ((header.len() + CHECKSUM_BYTES) as u32).to_le_bytes();
         let length =
-            records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + trailer.len();
+            records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + TRAILER_BYTES;
         let (file, mut buffer) = (self.file.clone(), self.cache.allocate_buffer(&self.file, length)?);
-        records.iter().for_each(|content| _ = buffer.append_record(content));
-        buffer.append_trailer(&trailer);
+        let [.., range] = records.map(|content| buffer.append_record(content));
+        buffer.append_trailer([range.start, range.end].map(u64::to_le_bytes).as_flattened());
         self.cache.directory.disk.run_access(move || file.write_buffer(buffer))?;
         self.cache.publish_holding(&self.file, &header, SystemTime::now())
     }

@@ -10,9 +10,7 @@ use plimsoll_cache::{CacheConfig, PartitionCache};
 use plimsoll_link::LinkConfig;
 use plimsoll_memory::CapBudget;
 use plimsoll_protocol::Result;
-use plimsoll_spill::{
-    DISK_OUTAGE_TIMEOUT, DiskBuffers, DiskShare, Extent, QUERY_QUOTA_DIVISOR, SpillConfig, SpillDirectory,
-};
+use plimsoll_spill::{DiskBuffers, DiskShare, Extent, QUERY_QUOTA_DIVISOR, SpillConfig, SpillDirectory};
 
 /// By default one query may spill at most this multiple of the memory cap, in case several workers share the disk.
 const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
@@ -154,7 +152,6 @@ impl WorkerConfig {
             size_bytes: self.partition_cache_size.map(|size| size.as_u64()),
             catalog_bytes: budget.unreserved_bytes / CACHE_CATALOG_DIVISOR,
             thread_count: max_thread_count.min(2 * self.get_thread_count()),
-            timeout: DISK_OUTAGE_TIMEOUT,
             before_io: crate::release_cpu,
         })
     }
