@@ -58,6 +58,11 @@ impl Size {
         self.row_count * if build.get_state_bytes() <= CACHE_BYTES { 3.0 } else { 8.0 }
     }
 
+    /// Returns the cost of joining these rows with `build`, a few buckets at a time.
+    pub fn get_bucket_join_cost(self, build: Size) -> f64 {
+        build.get_build_cost() + self.get_probe_cost(Size { row_count: 0.0, ..build })
+    }
+
     pub fn get_sort_cost(self) -> f64 {
         self.get_cost(40.0, 2.0)
     }
@@ -103,7 +108,6 @@ pub struct CostModel {
     /// Applies to every exchange by hash or broadcast that has several destinations.
     pub forced_routing: Option<ExchangeRouting>,
     pub forced_filters: Option<FilterChoice>,
-    #[expect(dead_code, reason = "no plan has cache candidates yet")]
     pub cache_mode: CacheMode,
     /// Omits the stages that only gain speed: run-time filters, hot-key branches, eager aggregations, and the
     /// histograms of sorts. It is set for a query whose plan would otherwise exceed a limit.

@@ -185,16 +185,18 @@ async fn build_plan(
         let bind_query = || bind::bind_query(state, runtime, &plan);
         let plan_stages = |mut query, cost_model| -> Result<_> {
             let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
-            let (stages, tables) =
-                distribute::distribute_query(query.clone(), estimator.clone(), &cost_model)?;
+            let (stages, tables) = distribute::distribute_query(
+                query.clone(),
+                estimator.clone(),
+                &cost_model,
+                &mut Default::default(),
+            )?;
             let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
-            Ok(PlannedQuery {
-                plan: stages,
-                tables,
-                schema: convert_schema(&plan)?,
-                mergeable,
-                cacheable: None,
-            })
+            let schema = convert_schema(&plan)?;
+            let source = mergeable.clone().map(cacheable::PlanSource::Query);
+            let cacheable =
+                source.and_then(|source| CacheablePlan::new(source, cost_model, &stages, &schema));
+            Ok(PlannedQuery { plan: stages, tables, schema, mergeable, cacheable })
         };
         match plan_stages(bind_query()?, cost_model) {
             Ok(planned) if !distribute::is_admissible(&planned.plan, &cost_model.shape) => {}

@@ -227,6 +227,23 @@ impl Node {
         }
     }
 
+    /// Whether the node emits the rows of a broadcast, which every partition has.
+    pub fn is_replicated(&self, stages: &[Stage]) -> bool {
+        match &self.kind {
+            NodeKind::Receive(producer) => {
+                matches!(
+                    stages[*producer].output,
+                    Output::Exchange { distribution: Distribution::Broadcast, .. }
+                )
+            }
+            NodeKind::ReadSpool(spool) => stages[*spool].root.is_replicated(stages),
+            NodeKind::RuntimeFilter { input: Some(input), .. } | NodeKind::Project { input, .. } => {
+                input.is_replicated(stages)
+            }
+            _ => false,
+        }
+    }
+
     pub fn list_cache_reads(&self) -> Vec<CacheRead> {
         match self.kind {
             NodeKind::ReadCache(read) => vec![read],

@@ -1,6 +1,7 @@
 //! Checks the conventions of a plan that workers rely on without checking, and whose breach would be a wrong answer.
 
-use crate::plan::{Distribution, Node, NodeKind, Output, QueryPlan, RowOutput, Stage, StageId};
+use crate::cache::plan::{CacheRead, CachedRows};
+use crate::plan::{Node, NodeKind, Output, QueryPlan, RowOutput, Stage, StageId};
 use crate::routing::Hop;
 use crate::sharing::find_first_waiting_fan_out;
 use crate::{Result, bail};
@@ -24,6 +25,27 @@ struct Validator<'a> {
 }
 
 impl QueryPlan {
+    /// Checks that each cached row is read exactly once.
+    fn check_cached_inputs(&self) -> Result<()> {
+        let width = self.stages.iter().map(|stage| stage.width).max();
+        let mut read_counts = vec![[0; 2]; self.cached_inputs.len()];
+        for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
+            for read in stage.root.list_cache_reads() {
+                require_condition(Some(stage.width) == width, id, "reads the cache on only some workers")?;
+                read_counts[read.input][usize::from(read.rows == CachedRows::Hot)] += 1;
+            }
+        }
+        for (index, (input, counts)) in self.cached_inputs.iter().zip(read_counts).enumerate() {
+            let mut spread_keys = input.coverage.segments.iter().flat_map(|segment| &segment.hot_keys);
+            if counts != [1, usize::from(!input.hot_hashes.is_empty())]
+                || spread_keys.any(|key| input.hot_hashes.binary_search(&key.hash).is_err())
+            {
+                bail!(Internal, "invalid plan: the rows of cached input {index} are not read exactly once");
+            }
+        }
+        Ok(())
+    }
+
     pub fn validate(&self) -> Result<()> {
         let mut validator = Validator {
             plan: self,
@@ -32,6 +54,7 @@ impl QueryPlan {
             is_scanned: vec![false; self.scans.len()],
         };
         require_condition(!self.stages.is_empty(), StageId(0), "is missing")?;
+        self.check_cached_inputs()?;
         for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
             let is_last = id.to_index() + 1 == self.stages.len();
             require_condition(
@@ -72,11 +95,45 @@ impl<'a> Validator<'a> {
         require_condition(!std::mem::replace(&mut self.is_complete[id], true), id, "has two receivers")
     }
 
+    fn is_bucket_local(&self, node: &Node) -> bool {
+        use NodeKind::{Aggregate, Expand, Filter, Join, Project, RankFilter, ReadCache, Union, Window};
+        let stages = &self.plan.stages;
+        match &node.kind {
+            ReadCache(read) => read.rows == CachedRows::Ordinary,
+            Join { build, probe, spec } if build.is_replicated(stages) => {
+                build.list_source_stages().iter().all(|&source| stages[source].output == Output::Spool)
+                    && spec.build_rows == RowOutput::None
+                    && self.is_bucket_local(probe)
+            }
+            Filter { .. }
+            | Project { .. }
+            | Expand { .. }
+            | Union(_)
+            | Join { .. }
+            | Aggregate { .. }
+            | Window { .. }
+            | RankFilter { .. } => node.get_inputs().into_iter().all(|input| self.is_bucket_local(input)),
+            _ => false,
+        }
+    }
+
     fn check_node(&mut self, node: &Node, id: StageId) -> Result<()> {
         node.get_inputs().into_iter().try_for_each(|input| self.check_node(input, id))?;
         let (stage, require) = (self.get_stage(id), |is_met, defect| require_condition(is_met, id, defect));
         match &node.kind {
-            NodeKind::Scan(scan) => {
+            NodeKind::ForEachBucket { input, .. } => {
+                require(self.is_bucket_local(input), "loops over rows that do not belong to one bucket")?;
+                let inputs = Vec::from_iter(
+                    input.list_cache_reads().iter().map(|read| &self.plan.cached_inputs[read.input]),
+                );
+                require(
+                    inputs.iter().all(|input| {
+                        input.hot_hashes == inputs[0].hot_hashes && input.keys.len() == inputs[0].keys.len()
+                    }),
+                    "loops over inputs that are not co-partitioned",
+                )
+            }
+            NodeKind::Scan(scan) | NodeKind::ReadCache(CacheRead { scan, .. }) => {
                 let is_first = self
                     .is_scanned
                     .get_mut(scan.to_index())
@@ -133,14 +190,10 @@ impl<'a> Validator<'a> {
                     .iter()
                     .all(|key| build.types[key.build_column] == probe.types[key.probe_column]);
                 require(has_equal_types, "joins keys of different types, which hash differently")?;
-                let mut build = build;
-                while let NodeKind::RuntimeFilter { input: Some(input), .. } = &build.kind {
-                    build = input;
-                }
-                let is_broadcast = matches!(build.kind, NodeKind::Receive(producer)
-                    if matches!(self.get_stage(producer).output, Output::Exchange { distribution: Distribution::Broadcast, .. }));
                 require(
-                    !is_broadcast || stage.width == 1 || spec.build_rows == RowOutput::None,
+                    !build.is_replicated(&self.plan.stages)
+                        || stage.width == 1
+                        || spec.build_rows == RowOutput::None,
                     "emits the rows of a broadcast input",
                 )
             }
@@ -152,7 +205,7 @@ impl<'a> Validator<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::ScanId;
+    use crate::plan::{Distribution, ScanId};
 
     /// Validates a plan whose last stage, of `width`, is the union of `inputs` from a stage of width 2.
     fn validate_union(inputs: &[NodeKind], width: u32) -> Result<()> {

@@ -50,7 +50,8 @@ impl Distributor<'_> {
         let partial =
             Size { row_count: input.get_row_count().min(group_count * f64::from(layout.width)), ..groups };
         let width = self.cost_model.choose_width(partial.get_build_cost(), groups.get_state_bytes());
-        let is_local = layout.match_partitioning(&keys).is_some()
+        let is_local = self.is_in_ordinary_branch()
+            || layout.match_partitioning(&keys).is_some()
             || layout.width == 1 && (width <= 2 || keys.is_empty());
         // A partial aggregation that does not halve its input passes rows on, those of hot groups too.
         let is_partial_bypassed = !keys.is_empty() && partial.row_count * 2.0 > input.get_row_count();

@@ -1,25 +1,22 @@
 //! The stages of a merged plan: one fan-out stage for each source of the pass, and then each member's own.
 
-use std::sync::Arc;
-
 use plimsoll_protocol::Result;
-use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::sharing::{self, MaskTest};
-use plimsoll_table::Table;
 
 use super::fragment::{Fragment, Layout};
-use super::{Distributor, Shared};
+use super::{CacheInputs, DistributedPlan, Distributor, Shared};
 use crate::cost::{CostModel, Size};
 use crate::merge::{Part, Pass, Subscription};
 use crate::relation::{ColumnId, ColumnSet};
 
-/// Returns the plan, and the table of each of its scans.
 pub fn distribute_pass(
     pass: Pass,
     parts: Vec<Part>,
     cost_model: &CostModel,
-) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
-    let mut distributor = Distributor::new(pass.estimator, cost_model);
+    cache: &mut CacheInputs,
+) -> Result<DistributedPlan> {
+    let mut distributor = Distributor::new(pass.estimator, cost_model, cache);
     (distributor.types, distributor.mask_keys) = (pass.types, pass.mask_keys);
     distributor.join_tests = pass.join_tests;
     distributor.shared = pass.subscriptions.into_iter().map(Shared::Subscribed).collect();
@@ -96,7 +93,7 @@ impl Distributor<'_> {
             width: source.width,
             is_width_fixed: true,
             partitioning: partitioning.collect::<Option<_>>().unwrap_or_default(),
-            order: Vec::new(),
+            ..Layout::default()
         };
         let fragment = Fragment {
             hot_key_stage: self.find_hot_key_stage(*stage),

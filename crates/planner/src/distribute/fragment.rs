@@ -22,6 +22,8 @@ pub struct Layout {
     pub width: u32,
     /// Scans and exchanges work at any width. A spool, or a node that must see all rows, does not.
     pub is_width_fixed: bool,
+    /// Whether every partition has all rows.
+    pub is_replicated: bool,
     /// The keys of the hash exchange that placed the rows, each as a set of equal columns, or none.
     pub partitioning: Vec<ColumnSet>,
     /// The order of the rows, which only a fragment of width 1 has.

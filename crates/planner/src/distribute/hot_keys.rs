@@ -83,7 +83,14 @@ impl Distributor<'_> {
             matches!(probe.keys[..], [key] if self.types[key].is_integer()) && !join.nulls_match[0];
         let is_correct = build.rows == RowOutput::None
             || has_distinct_hashes && join.residual.is_empty() && probe.rows == RowOutput::None;
-        let layout = &probe.fragment.layout;
+        // Of a cached input, only the rows of hot keys are sent. The senders must hash them as the join does.
+        let all_keys = Some(Vec::from_iter(0..probe.keys.len()));
+        let hot_rows = probe
+            .hot_rows
+            .as_ref()
+            .filter(|_| probe.fragment.layout.match_partitioning(&probe.keys) == all_keys);
+        let sent = hot_rows.unwrap_or(&probe.fragment);
+        let layout = &sent.layout;
         let may_reuse_partitioning = probe
             .keys
             .iter()
@@ -92,10 +99,10 @@ impl Distributor<'_> {
         is_correct
             && (width >= MIN_SEVERE_SKEW_WIDTH || !may_reuse_partitioning)
             && !probe.keys.is_empty()
-            && !probe.is_partitioned()
+            && (hot_rows.is_some() || !probe.is_partitioned())
             && !build.is_partitioned()
             && (layout.width >= width || !layout.is_width_fixed)
-            && self.is_skew_costly(&probe.fragment, width.max(layout.width))
+            && self.is_skew_costly(sent, width.max(layout.width))
     }
 
     /// Joins the probe rows of hot keys where they are, with a broadcast of the build rows of those keys.
@@ -108,9 +115,12 @@ impl Distributor<'_> {
     ) -> Fragment {
         let width = width.max(join.probe.fragment.layout.width);
         join.probe.fragment.layout.width = width;
-        let spool;
-        (join.probe.fragment, spool) =
-            self.partition_except_hot_keys(join.probe.fragment, &join.probe.keys, width);
+        let (sent, resident) = match join.probe.hot_rows.take() {
+            Some(hot_rows) => (hot_rows, Some(join.probe.fragment)),
+            None => (join.probe.fragment, None),
+        };
+        let (received, spool) = self.partition_except_hot_keys(sent, &join.probe.keys, width);
+        join.probe.fragment = resident.into_iter().fold(received, concatenate);
         join.build.fragment = self.partition(join.build.fragment, &join.build.keys, width);
         if !join.kind.emits_pairs() && join.probe.rows == RowOutput::None {
             return join.build_fragment(required, row_count, &self.types);
@@ -134,8 +144,8 @@ impl Distributor<'_> {
         let hot_rows = Fragment::new(NodeKind::ReadHotBuildRows(sender), layout, 0.0, &self.types);
         let hot_rows = self.exchange(hot_rows, Distribution::Broadcast, width);
         let second = Join {
-            build: Side { fragment: hot_rows, keys: join.build.keys.clone(), rows: RowOutput::None },
-            probe: Side { fragment: hot_probe_rows, keys: join.probe.keys.clone(), rows: join.probe.rows },
+            build: Side::new(hot_rows, join.build.keys.clone(), RowOutput::None),
+            probe: Side::new(hot_probe_rows, join.probe.keys.clone(), join.probe.rows),
             nulls_match: join.nulls_match.clone(),
             residual: join.residual.clone(),
             member_tests: join.member_tests.clone(),

@@ -7,8 +7,10 @@ use plimsoll_protocol::runtime_filter::KeyEstimate;
 use plimsoll_protocol::sharing::{JoinSharing, MaskTest};
 
 use super::Distributor;
+use super::cache::CachedJoinInput;
 use super::fragment::{Fragment, Layout};
-use crate::cost::{JoinDistribution, Size};
+use super::hot_keys::concatenate;
+use crate::cost::{JoinDistribution, JoinMethod, Size};
 use crate::expression::{build_join_keys, build_predicate, collect_columns, has_identical_equals, split_key};
 use crate::guard::build_filter_predicate;
 use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind};
@@ -24,9 +26,20 @@ pub struct Side {
     pub fragment: Fragment,
     pub keys: Vec<ColumnId>,
     pub rows: RowOutput,
+    /// The cached rows of hot keys, which `fragment` lacks. They are not partitioned.
+    pub hot_rows: Option<Fragment>,
 }
 
 impl Side {
+    pub fn new(fragment: Fragment, keys: Vec<ColumnId>, rows: RowOutput) -> Self {
+        Self { fragment, keys, rows, hot_rows: None }
+    }
+
+    /// Adds the hot rows where they are.
+    fn concatenate_hot_rows(self) -> Self {
+        Self::new(self.hot_rows.into_iter().fold(self.fragment, concatenate), self.keys, self.rows)
+    }
+
     pub fn is_partitioned(&self) -> bool {
         self.fragment.layout.match_partitioning(&self.keys).is_some()
     }
@@ -51,10 +64,21 @@ fn get_row_outputs(kind: JoinKind) -> [RowOutput; 2] {
     }
 }
 
+/// If `condition` is a key of a hash join, returns the hashed values of its left and right input, and whether NULLs match.
+pub fn split_join_key(
+    condition: &Expr,
+    is_left: &impl Fn(ColumnId) -> bool,
+    types: &[DataType],
+) -> Option<([Expr; 2], bool)> {
+    let (left, right, nulls_match) = split_key(condition, is_left)?;
+    Some((build_join_keys([left, right], types)?, nulls_match))
+}
+
 impl Distributor<'_> {
     pub(super) fn lower_join(
         &mut self,
         inputs: [Fragment; 2],
+        mut cached: Vec<CachedJoinInput>,
         kind: JoinKind,
         conditions: &[Expr],
         required: &ColumnSet,
@@ -62,10 +86,10 @@ impl Distributor<'_> {
     ) -> Fragment {
         let (mut operands, mut nulls_match, mut residual) = ([vec![], vec![]], vec![], vec![]);
         for condition in conditions {
-            match split_key(condition, &|column| inputs[0].layout.find_position(column).is_some()).and_then(
-                |(left, right, nulls_match)| {
-                    Some((build_join_keys([left, right], &self.types)?, nulls_match))
-                },
+            match split_join_key(
+                condition,
+                &|column| inputs[0].layout.find_position(column).is_some(),
+                &self.types,
             ) {
                 Some((pair, is_null_matched)) => {
                     operands.iter_mut().zip(pair).for_each(|(operands, operand)| operands.push(operand));
@@ -77,8 +101,9 @@ impl Distributor<'_> {
         let kept = required | &collect_columns(&residual);
         let [left, right] = inputs;
         let [left_rows, right_rows] = get_row_outputs(kind);
-        let left = self.compute_keys(left, &operands[0], &kept, left_rows);
-        let right = self.compute_keys(right, &operands[1], &kept, right_rows);
+        let right_cached = cached.pop_if(|input| input.side == 1);
+        let left = self.compute_keys(left, cached.pop(), &operands[0], &kept, left_rows);
+        let right = self.compute_keys(right, right_cached, &operands[1], &kept, right_rows);
         let sizes = [&left, &right].map(|side| self.get_size(&side.fragment));
         let has_keys = !nulls_match.is_empty();
         let mut estimates = [[&right, &left], [&left, &right]].map(|sides| {
@@ -87,18 +112,31 @@ impl Distributor<'_> {
                 sides.map(|side| side.fragment.get_row_count()),
             )
         });
-        let (method, _) = self.cost_model.choose_join_method(
-            kind,
-            has_keys,
-            sizes,
-            [left.is_partitioned(), right.is_partitioned()],
-            &|build_index| estimates[build_index][0],
-        );
+        let is_in_place = self.is_in_ordinary_branch();
+        let method = match [&left, &right].iter().position(|side| side.fragment.layout.is_replicated) {
+            Some(build_index) => JoinMethod { build_index, distribution: JoinDistribution::Broadcast },
+            None if is_in_place => JoinMethod {
+                build_index: usize::from(
+                    sizes[0].get_bucket_join_cost(sizes[1]) <= sizes[1].get_bucket_join_cost(sizes[0]),
+                ),
+                distribution: JoinDistribution::Partitioned,
+            },
+            None => {
+                let is_partitioned = [left.is_partitioned(), right.is_partitioned()];
+                let estimate_keys = |build_index: usize| estimates[build_index][0];
+                self.cost_model.choose_join_method(kind, has_keys, sizes, is_partitioned, &estimate_keys).0
+            }
+        };
         let (mut build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
         let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
-        let cost = self.cost_model.get_local_join_cost(has_keys, build_size, probe_size, 1.0, 1.0)
-            + self.cost_model.get_output_cost(Size { row_count, ..probe_size });
-        let width = self.cost_model.choose_width(cost, build_size.get_state_bytes());
+        let output_cost = self.cost_model.get_output_cost(Size { row_count, ..probe_size });
+        let (cost, width) = if is_in_place && has_keys {
+            (probe_size.get_bucket_join_cost(build_size) + output_cost, probe.fragment.layout.width)
+        } else {
+            let cost =
+                self.cost_model.get_local_join_cost(has_keys, build_size, probe_size, 1.0, 1.0) + output_cost;
+            (cost, self.cost_model.choose_width(cost, build_size.get_state_bytes()))
+        };
         let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         self.add_cost(cost, build_size.get_state_bytes(), if is_broadcast { 1 } else { width });
         let estimates = std::mem::take(&mut estimates[method.build_index]);
@@ -122,12 +160,17 @@ impl Distributor<'_> {
             member_tests: self.join_tests.clone(),
             pairs_per_row: row_count / (build_size.row_count + probe_size.row_count).max(1.0),
         };
-        [join.build, join.probe] = if is_broadcast {
-            self.broadcast_build(join.build, join.probe, width)
-        } else if self.needs_hot_key_join(&join, width, required) {
-            return self.join_with_hot_keys(join, width, required, row_count);
+        [join.build, join.probe] = if is_in_place {
+            [join.build, join.probe]
+        } else if is_broadcast {
+            self.broadcast_build(join.build.concatenate_hot_rows(), join.probe.concatenate_hot_rows(), width)
         } else {
-            self.partition_sides([join.build, join.probe], &join.nulls_match, width)
+            join.build = self.partition_hot_rows(join.build, kind.emits_pairs());
+            if self.needs_hot_key_join(&join, width, required) {
+                return self.join_with_hot_keys(join, width, required, row_count);
+            }
+            let probe = self.partition_hot_rows(join.probe, kind.emits_pairs());
+            self.partition_sides([join.build, probe], &join.nulls_match, width)
         };
         self.finish_join(join, required, row_count)
     }
@@ -135,6 +178,7 @@ impl Distributor<'_> {
     fn compute_keys(
         &mut self,
         fragment: Fragment,
+        cached: Option<CachedJoinInput>,
         operands: &[Expr],
         kept: &ColumnSet,
         rows: RowOutput,
@@ -151,10 +195,22 @@ impl Distributor<'_> {
         };
         let keys: Vec<_> = operands.iter().map(define).collect();
         let kept = kept.iter().chain(&keys).copied().collect();
-        Side { fragment: fragment.extend(&kept, &definitions, &self.types), keys, rows }
+        let extend = |fragment: Fragment| fragment.extend(&kept, &definitions, &self.types);
+        let mut side = Side::new(extend(fragment), keys, rows);
+        if let Some(CachedJoinInput { key_indexes, hot_rows, .. }) = cached {
+            let layout = &mut side.fragment.layout;
+            let positions = key_indexes.into_iter().map(|index| layout.get_position(side.keys[index]));
+            layout.partitioning = positions.map(|position| layout.columns[position].clone()).collect();
+            side.hot_rows = hot_rows.map(extend);
+        }
+        side
     }
 
     fn broadcast_build(&mut self, mut build: Side, mut probe: Side, width: u32) -> [Side; 2] {
+        if build.fragment.layout.is_replicated {
+            probe.fragment = self.set_width(probe.fragment, build.fragment.layout.width);
+            return [build, probe];
+        }
         if probe.fragment.layout.width * 4 <= width {
             probe.fragment = self.exchange(probe.fragment, Distribution::Any, width);
         }
@@ -239,7 +295,7 @@ impl Join {
             width: probe.width,
             is_width_fixed: probe.is_width_fixed || build.is_width_fixed,
             partitioning: self.derive_partitioning(),
-            order: vec![],
+            ..Layout::default()
         };
         let spec = JoinSpec {
             sharing: (!self.member_tests.is_empty()).then(|| self.build_sharing().into()),

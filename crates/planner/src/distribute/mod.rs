@@ -27,9 +27,11 @@ use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::sharing::MaskTest;
 use plimsoll_table::Table;
 
-pub use self::cache::{FillRequest, plan_fill};
+use self::cache::Branch;
+pub use self::cache::{CacheInput, CacheInputs, FillRequest, plan_fill};
 pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};
+pub use self::join::split_join_key;
 pub use self::limits::is_admissible;
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
@@ -38,14 +40,18 @@ use crate::merge::Subscription;
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, Operator, PositionalExpr, Query, Relation, Scan,
 };
+use plimsoll_protocol::cache::plan::CachedInput;
 
-/// Returns the plan, and the table of each of its scans.
+/// A plan, and the table of each of its scans.
+pub type DistributedPlan = (QueryPlan, Vec<Arc<Table>>);
+
 pub fn distribute_query(
     query: Query,
     estimator: Estimator,
     cost_model: &CostModel,
-) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
-    let mut distributor = Distributor::new(estimator, cost_model);
+    cache: &mut CacheInputs,
+) -> Result<DistributedPlan> {
+    let mut distributor = Distributor::new(estimator, cost_model, cache);
     distributor.add_query(query, Vec::new());
     distributor.finish_plan()
 }
@@ -67,6 +73,9 @@ struct Distributor<'a> {
     output_sizes: Vec<Size>,
     scans: Vec<ScanSpec>,
     tables: Vec<Arc<Table>>,
+    cache: &'a mut CacheInputs,
+    cached_inputs: Vec<CachedInput>,
+    branch: Option<Branch>,
     shared: Vec<Shared>,
     /// The stage of each source of a pass, and its layout in the pass's columns.
     sources: Vec<Option<(StageId, Layout)>>,
@@ -80,7 +89,7 @@ struct Distributor<'a> {
 }
 
 impl<'a> Distributor<'a> {
-    fn new(estimator: Estimator, cost_model: &'a CostModel) -> Self {
+    fn new(estimator: Estimator, cost_model: &'a CostModel, cache: &'a mut CacheInputs) -> Self {
         Self {
             types: ColumnTypes::default(),
             estimator,
@@ -89,6 +98,9 @@ impl<'a> Distributor<'a> {
             output_sizes: vec![],
             scans: vec![],
             tables: vec![],
+            cache,
+            cached_inputs: vec![],
+            branch: None,
             shared: vec![],
             sources: vec![],
             mask_keys: ColumnSet::new(),
@@ -110,7 +122,7 @@ impl<'a> Distributor<'a> {
         self.add_stage(fragment, Output::Result);
     }
 
-    fn finish_plan(mut self) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
+    fn finish_plan(mut self) -> Result<DistributedPlan> {
         self.route_exchanges();
         self.add_runtime_filters();
         self.stages
@@ -131,7 +143,7 @@ impl<'a> Distributor<'a> {
             estimated_cpu_ms: (self.total_cost / 1e6).ceil() as u64,
             stages: self.stages,
             scans: self.scans,
-            cached_inputs: Vec::new(),
+            cached_inputs: self.cached_inputs,
         };
         limits::check_plan(&plan, self.cost_model.is_local)?;
         plan.validate()?;
@@ -141,10 +153,13 @@ impl<'a> Distributor<'a> {
     /// Returns a fragment that emits those columns of `relation` that are in `required`.
     fn lower_relation(&mut self, relation: &Relation, required: &ColumnSet) -> Fragment {
         plimsoll_budget::check_budget();
+        if let Some(fragment) = self.lower_cached_operator(relation, required) {
+            return fragment;
+        }
         let row_count = relation.row_count;
         let input_columns = relation.operator.collect_input_columns(required);
-        let mut inputs: Vec<_> =
-            relation.inputs.iter().map(|input| self.lower_relation(input, &input_columns)).collect();
+        let (mut inputs, cached): (Vec<_>, Vec<_>) =
+            (0..relation.inputs.len()).map(|index| self.lower_input(relation, index, &input_columns)).unzip();
         if !matches!(
             relation.operator,
             Operator::Filter(_) | Operator::Map(_) | Operator::Join { .. } | Operator::Aggregate { .. }
@@ -170,7 +185,8 @@ impl<'a> Distributor<'a> {
             }
             Operator::Union(columns) => self.lower_union(inputs, columns, row_count),
             Operator::Join { kind, conditions } => {
-                self.lower_join([take_input(), take_input()], *kind, conditions, required, row_count)
+                let cached = cached.into_iter().flatten().collect();
+                self.lower_join([take_input(), take_input()], cached, *kind, conditions, required, row_count)
             }
             Operator::Aggregate { keys, aggregates } => {
                 self.lower_aggregate(take_input(), keys, aggregates, row_count)
@@ -252,6 +268,15 @@ impl<'a> Distributor<'a> {
         self.exchange(fragment, Distribution::Hash(positions), width)
     }
 
+    /// Brings the rows to a stage of `width`, in any partitions.
+    fn set_width(&mut self, mut fragment: Fragment, width: u32) -> Fragment {
+        if fragment.layout.is_width_fixed && fragment.layout.width != width {
+            return self.exchange(fragment, Distribution::Any, width);
+        }
+        fragment.layout.width = width;
+        fragment
+    }
+
     fn lower_scan(&mut self, scan: &Scan, required: &ColumnSet, row_count: f64) -> Fragment {
         let columns = scan.columns.iter().map(|(column, _)| *column);
         let size =
@@ -267,15 +292,12 @@ impl<'a> Distributor<'a> {
         };
         self.total_cost += Size { row_count, ..size }.get_scan_cost() + rejected.get_scan_cost();
         let width = self.cost_model.choose_scan_width(scan.size.split_count);
-        let kind = NodeKind::Scan(ScanId::from_index(self.scans.len()));
+        let id = ScanId::from_index(self.scans.len());
         self.scans.push(scan.build_spec(required));
         self.tables.push(scan.table.clone());
-        Fragment::new(
-            kind,
-            Layout::new(columns.filter(|column| required.contains(column)), width),
-            row_count,
-            &self.types,
-        )
+        let mut layout = Layout::new(columns.filter(|column| required.contains(column)), width);
+        let kind = self.read_cache(scan, id, &mut layout).unwrap_or(NodeKind::Scan(id));
+        Fragment::new(kind, layout, row_count, &self.types)
     }
 
     fn read_shared(&mut self, index: usize, columns: &[(ColumnId, ColumnId)], row_count: f64) -> Fragment {
@@ -353,10 +375,7 @@ impl<'a> Distributor<'a> {
         let (mut nodes, mut producers, mut partitionings) = (Vec::new(), Vec::new(), Vec::new());
         for (index, input) in inputs.into_iter().enumerate() {
             let sources = Vec::from_iter(columns.iter().map(|(_, sources)| sources[index]));
-            let mut input = input.select(&sources, &self.types);
-            if input.layout.is_width_fixed && input.layout.width != width {
-                input = self.exchange(input, Distribution::Any, width);
-            }
+            let input = self.set_width(input.select(&sources, &self.types), width);
             layout.is_width_fixed |= input.layout.is_width_fixed;
             partitionings.push(input.layout.match_partitioning(&sources));
             producers.extend(input.producers);

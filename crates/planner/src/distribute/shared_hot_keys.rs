@@ -175,9 +175,15 @@ impl Distributor<'_> {
         join.build_fragment(required, row_count, &self.types)
     }
 
-    /// Duplicates do not matter on a side of which a join asks only whether a match exists.
     fn restore_side(&mut self, mut side: Side, emits_pairs: bool) -> Side {
-        let Some(mut hot_rows) = self.take_hot_rows(&mut side.fragment) else { return side };
+        side.hot_rows = self.take_hot_rows(&mut side.fragment);
+        self.partition_hot_rows(side, emits_pairs)
+    }
+
+    /// Sends [`Side::hot_rows`] to their partitions. Duplicates do not matter on a side of which a join asks only
+    /// whether a match exists.
+    pub(super) fn partition_hot_rows(&mut self, mut side: Side, emits_pairs: bool) -> Side {
+        let Some(mut hot_rows) = side.hot_rows.take() else { return side };
         if !emits_pairs
             && side.rows == RowOutput::None
             && hot_rows.node.types.iter().all(crate::expression::has_identical_equals)

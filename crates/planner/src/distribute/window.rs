@@ -36,7 +36,8 @@ impl Distributor<'_> {
             fragment = fragment.add_node(row_count, |input| NodeKind::RankFilter { input, spec });
         }
         let size = self.get_size(&fragment);
-        if fragment.layout.match_partitioning(&spec.partition_keys).is_none() {
+        if !self.is_in_ordinary_branch() && fragment.layout.match_partitioning(&spec.partition_keys).is_none()
+        {
             let width = self.cost_model.choose_width(size.get_sort_cost(), size.get_state_bytes());
             fragment = self.partition(fragment, &spec.partition_keys, width);
         }

@@ -168,6 +168,21 @@ impl Estimator {
             .and_modify(|column| column.distinct_count = column.distinct_count.min(limit));
     }
 
+    /// Describes `column` within the `row_fraction` of its rows that have `value_count` hot values, NULL being one.
+    pub fn restrict_to_hot_values(
+        &mut self,
+        column: ColumnId,
+        value_count: f64,
+        row_fraction: f64,
+        hot_fraction: f64,
+    ) {
+        self.limit_distinct_count(column, value_count);
+        self.columns.entry(column).and_modify(|column| {
+            (column.null_fraction, column.hot_fraction) =
+                ((column.null_fraction / row_fraction).min(1.0), hot_fraction);
+        });
+    }
+
     /// Returns the minimum, in the units of the stored values.
     pub fn get_lower_bound(&self, column: ColumnId) -> Option<f64> {
         self.get_column(column).bounds.map(|(low, _)| low)

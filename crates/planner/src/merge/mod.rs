@@ -24,7 +24,9 @@ use plimsoll_protocol::sharing::MergeOptions;
 use tokio::runtime::Handle;
 
 use self::sites::Sites;
+use crate::cacheable::{CacheablePlan, PlanSource};
 use crate::cost::CostModel;
+use crate::distribute::{CacheInputs, DistributedPlan, distribute_query};
 use crate::estimate::Estimator;
 use crate::relation::Query;
 use crate::{ClusterShape, PlannedQuery};
@@ -65,6 +67,20 @@ impl MergeableQuery {
         })
     }
 
+    /// Returns the same query with the figures of another plan.
+    pub(crate) fn replace_plan(&self, plan: &QueryPlan) -> Option<Self> {
+        Self::new(self.query.clone(), self.lock_estimator().clone(), self.cost_model, plan)
+    }
+
+    pub(crate) fn distribute_plan(
+        &self,
+        cost_model: &CostModel,
+        cache: &mut CacheInputs,
+    ) -> Result<DistributedPlan> {
+        let estimator = self.lock_estimator().clone();
+        distribute_query(self.query.clone(), estimator, cost_model, cache)
+    }
+
     fn lock_estimator(&self) -> MutexGuard<'_, Estimator> {
         self.estimator.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -95,19 +111,11 @@ pub async fn merge_queries(
         if batch.unit_indexes.len() == 1 {
             return Ok((batch.unit_indexes, None));
         }
-        let (pass, members) =
-            pass::build_pass(&batch.shape, &batch.usages, options.is_forced, &cost_model, &runtime)?;
-        let (plan, tables) = crate::distribute::distribute_pass(pass, members, &cost_model)?;
-        Ok((
-            batch.unit_indexes,
-            Some(PlannedQuery {
-                plan,
-                tables,
-                schema: Arc::new(Schema::empty()),
-                mergeable: None,
-                cacheable: None,
-            }),
-        ))
+        let pass = pass::build_pass(&batch.shape, &batch.usages, options.is_forced, &cost_model, &runtime)?;
+        let (source, schema) = (PlanSource::Pass(Box::new(pass.into())), Arc::new(Schema::empty()));
+        let (plan, tables) = source.distribute_plan(&cost_model, &mut CacheInputs::default())?;
+        let cacheable = CacheablePlan::new(source, cost_model, &plan, &schema);
+        Ok((batch.unit_indexes, Some(PlannedQuery { plan, tables, schema, mergeable: None, cacheable })))
     });
     merging.await.inspect(|_| budget.release_unused_bytes())
 }

@@ -32,6 +32,7 @@ pub struct Subscription {
 }
 
 /// A relation that fans out.
+#[derive(Clone)]
 pub struct Source {
     pub relation: Relation,
     pub columns: ColumnSet,
@@ -41,6 +42,7 @@ pub struct Source {
     pub is_largest: bool,
 }
 
+#[derive(Clone)]
 pub struct Pass {
     pub types: ColumnTypes,
     pub estimator: Estimator,
@@ -57,6 +59,7 @@ pub struct Pass {
 }
 
 /// One member's part of a merged plan.
+#[derive(Clone)]
 pub struct Part {
     pub query: Query,
     pub estimator: Estimator,
@@ -64,6 +67,7 @@ pub struct Part {
     pub subscriptions: [Option<Subscription>; 2],
 }
 
+#[derive(Clone)]
 pub struct Mask {
     pub column: ColumnId,
     /// For each bit, the members that require it and the conjuncts that set it.

@@ -3,13 +3,15 @@
 //! A [`PositionalExpr`] here refers to columns by their index in a table's schema, so it is comparable between queries.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use plimsoll_protocol::Result;
 use plimsoll_table::ScanFiles;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
-use crate::expression::{build_join_keys, collect_columns, is_speculatable, split_conjuncts, split_key};
+use crate::distribute::split_join_key;
+use crate::expression::{collect_columns, is_speculatable, split_conjuncts};
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, PositionalExpr, Query, Relation, Scan,
 };
@@ -21,6 +23,7 @@ const MAX_SHARED_CALL_COUNT: usize = 64;
 /// An index into [`Query::list_trees`], followed by an input's index at each level.
 pub type Path = Vec<usize>;
 
+#[derive(Clone)]
 pub struct ScanSite {
     pub path: Path,
     pub scan: Scan,
@@ -36,10 +39,11 @@ pub struct ScanSite {
     pub joined_scan: Option<usize>,
     /// Whether a `LIMIT` may end the scan early.
     pub feeds_limit: bool,
-    files: OnceCell<ScanFiles>,
+    files: Arc<OnceCell<ScanFiles>>,
 }
 
 /// An inner or left join that gives the same result if it joins its two scans first.
+#[derive(Clone)]
 pub struct JoinSite {
     pub path: Path,
     pub is_left_join: bool,
@@ -53,7 +57,7 @@ pub struct JoinSite {
     pub deferred_join_count: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sites {
     pub scans: Vec<ScanSite>,
     pub joins: Vec<JoinSite>,
@@ -168,7 +172,7 @@ impl Sites {
                     consumer_keys: Vec::new(),
                     joined_scan: None,
                     feeds_limit,
-                    files: OnceCell::new(),
+                    files: Arc::default(),
                 });
                 vec![Stream { scan: self.scans.len() - 1, is_speculatable, join_count: 0 }]
             }
@@ -235,10 +239,8 @@ impl Sites {
         types: &ColumnTypes,
     ) {
         let left_columns = join.inputs[0].collect_columns();
-        let split_condition = |condition| {
-            let (left, right, nulls_match) = split_key(condition, &|column| left_columns.contains(&column))?;
-            Some((build_join_keys([left, right], types)?, nulls_match))
-        };
+        let split_condition =
+            |condition| split_join_key(condition, &|column| left_columns.contains(&column), types);
         let keys = Vec::from_iter(conditions.iter().map(split_condition));
         for (side, streams) in inputs.iter().enumerate() {
             self.set_consumer_keys(

@@ -68,7 +68,7 @@ pub fn order_joins(
 }
 
 /// Shrinks the right input of a join that asks only whether a match exists.
-fn reduce_duplicates(
+pub fn reduce_duplicates(
     relation: &mut Relation,
     conditions: &mut [Expr],
     types: &mut ColumnTypes,

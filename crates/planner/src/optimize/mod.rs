@@ -16,6 +16,7 @@ use datafusion::execution::SessionState;
 use plimsoll_protocol::Result;
 use tokio::runtime::Handle;
 
+pub use self::join_order::reduce_duplicates;
 use self::rewriter::Rewriter;
 use crate::cost::CostModel;
 use crate::estimate::Estimator;

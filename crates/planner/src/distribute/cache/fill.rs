@@ -44,8 +44,8 @@ pub fn plan_fill(request: FillRequest, shape: &ClusterShape) -> Result<QueryPlan
         output,
         width: shape.worker_count,
     };
-    let cost_model = CostModel::new(*shape);
-    let mut distributor = Distributor::new(Estimator::new(Handle::current()), &cost_model);
+    let (cost_model, mut cache) = (CostModel::new(*shape), super::CacheInputs::default());
+    let mut distributor = Distributor::new(Estimator::new(Handle::current()), &cost_model, &mut cache);
     distributor.stages = vec![
         create_stage(
             NodeKind::AssignBuckets { input: input.into(), spec: assignment.into() },

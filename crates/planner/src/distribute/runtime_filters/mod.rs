@@ -83,17 +83,18 @@ impl Distributor<'_> {
         self.stages.splice(..0, inserter.senders);
     }
 
-    /// Appends the filters of each join in `node`, in post-order.
+    /// Appends the filters of each join in `node`, in post-order. A join within a loop never has all its build rows.
     fn plan_filters(&self, node: &Node, stage: StageId, filters: &mut VecDeque<Vec<PlannedFilter>>) {
+        if matches!(node.kind, NodeKind::ForEachBucket { .. }) {
+            return;
+        }
         node.get_inputs().into_iter().for_each(|input| self.plan_filters(input, stage, filters));
         let NodeKind::Join { build, probe, spec } = &node.kind else { return };
         let max_count = MAX_FILTERS_PER_PLAN - filters.iter().map(Vec::len).sum::<usize>();
         if max_count == 0 || !matches!(spec.probe_rows, RowOutput::None | RowOutput::Matched) {
             return filters.push_back(vec![]);
         }
-        let is_broadcast = matches!(build.kind, NodeKind::Receive(producer)
-            if matches!(self.stages[producer].output, Output::Exchange { distribution: Distribution::Broadcast, .. }));
-        let shard_count = if is_broadcast { 1 } else { self.stages[stage].width };
+        let shard_count = if build.is_replicated(&self.stages) { 1 } else { self.stages[stage].width };
         let join = FilteringJoin { build, probe, spec, stage, shard_count };
         let summaries =
             list_comparisons(&join).into_iter().filter_map(|comparison| self.plan_summary(&join, comparison));
@@ -115,7 +116,11 @@ impl Distributor<'_> {
             self.cost_model.forced_filters.is_some()
                 || collect_columns(&origin.exprs).into_iter().all(is_clustered)
         };
-        let origins = self.trace_probe_exprs(join, &[probe_operand]).into_iter().filter(can_prune);
+        let origins = self
+            .trace_probe_exprs(join, &[probe_operand])
+            .into_iter()
+            .filter(|origin| origin.has_splits)
+            .filter(can_prune);
         let targets = Vec::from_iter(origins.map(|mut origin| ComparisonTarget {
             scan: origin.scan,
             operand: origin.exprs.remove(0),
@@ -199,6 +204,9 @@ struct Inserter<'a> {
 
 impl Inserter<'_> {
     fn insert_steps(&mut self, node: &mut Node) {
+        if matches!(node.kind, NodeKind::ForEachBucket { .. }) {
+            return;
+        }
         node.get_inputs_mut().into_iter().for_each(|input| self.insert_steps(input));
         let NodeKind::Join { build, .. } = &mut node.kind else { return };
         for PlannedFilter { step, broadcast, .. } in self.filters.pop_front().expect("each join is planned") {
@@ -228,10 +236,15 @@ impl Inserter<'_> {
 
     /// A union runs its inputs in order, and a merge emits no row.
     fn insert_merges(&mut self, node: &mut Node) {
-        node.get_inputs_mut().into_iter().for_each(|input| self.insert_merges(input));
-        if let NodeKind::Scan(scan) = node.kind
-            && let Some(merges) = self.merges.remove(&scan)
-        {
+        let scans = match node.kind {
+            NodeKind::Scan(scan) => vec![scan],
+            NodeKind::ReadCache(_) | NodeKind::ForEachBucket { .. } => {
+                node.list_cache_reads().iter().map(|read| read.scan).collect()
+            }
+            _ => return node.get_inputs_mut().into_iter().for_each(|input| self.insert_merges(input)),
+        };
+        let merges = Vec::from_iter(scans.iter().filter_map(|scan| self.merges.remove(scan)).flatten());
+        if !merges.is_empty() {
             let types = node.types.clone();
             let merges =
                 merges.into_iter().map(|kind| Node { kind, types: types.clone(), estimated_row_count: 0 });

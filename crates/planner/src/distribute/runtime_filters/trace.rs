@@ -4,6 +4,7 @@
 //! if the node has one consumer. A kind of node that is not listed here stops it.
 
 use plimsoll_expr::is_deterministic;
+use plimsoll_protocol::cache::plan::CacheRead;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{JoinColumn, JoinSpec, Node, NodeKind, RowOutput, ScanId, Stage, StageId};
 use plimsoll_protocol::scan::ScanSpec;
@@ -17,6 +18,7 @@ const MAX_TRACED_NODES: usize = 16;
 /// A scan that the traced expressions come from.
 pub struct Origin {
     pub scan: ScanId,
+    pub has_splits: bool,
     pub stage: StageId,
     /// Over the scan's columns.
     pub exprs: Vec<Expr>,
@@ -74,18 +76,28 @@ impl Tracer<'_> {
             exprs.map_or(vec![], |exprs| self.trace_exprs(input, stage, &exprs, path_cost + cost))
         };
         match &node.kind {
-            NodeKind::Scan(scan) => {
+            NodeKind::Scan(scan) | NodeKind::ReadCache(CacheRead { scan, .. }) => {
                 let (size, output) = (estimate_size(node), &self.scans[*scan].output);
                 let exprs = substitute_columns(exprs, |column| output.get(column).copied().map(Expr::Column));
                 let (row_count, path_cost) = (size.row_count, path_cost + size.get_scan_cost() / 4.0);
-                Vec::from_iter(exprs.map(|exprs| Origin { scan: *scan, stage, exprs, row_count, path_cost }))
+                let has_splits = matches!(node.kind, NodeKind::Scan(_));
+                Vec::from_iter(exprs.map(|exprs| Origin {
+                    scan: *scan,
+                    has_splits,
+                    stage,
+                    exprs,
+                    row_count,
+                    path_cost,
+                }))
             }
             // The rows that the exchange spools for hot keys are an arbitrary part of those that it would send.
             NodeKind::Receive(producer) => {
                 let path_cost = path_cost + estimate_size(node).get_exchange_cost();
                 self.trace_exprs(&self.stages[*producer].root, *producer, exprs, path_cost)
             }
-            NodeKind::Filter { input, .. } => trace_input(input, 0.0, &|column| Some(Expr::Column(column))),
+            NodeKind::Filter { input, .. } | NodeKind::ForEachBucket { input, .. } => {
+                trace_input(input, 0.0, &|column| Some(Expr::Column(column)))
+            }
             NodeKind::Union(inputs) => {
                 let trace_part = |input: &Node| {
                     let share = input.estimated_row_count as f64 / node.estimated_row_count.max(1) as f64;
