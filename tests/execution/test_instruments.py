@@ -57,7 +57,8 @@ def test_cpu_times_add_up_on_an_oversubscribed_core(freight, tmp_path, worker_ar
                 """SELECT sum(query_cpu_ms)::int, sum(network_cpu_ms)::int, sum(cpu_ms)::int
                 FROM system.workers"""
             )
-            return times[0] >= total_ms and times
+            # Each worker rounds its own total down, and a query only the sum over all workers.
+            return times[0] > total_ms - len(cluster.workers) and times
 
         query_ms, network_ms, process_ms = wait_until(
             fetch_worker_times, "the workers report their CPU times"
