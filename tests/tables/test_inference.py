@@ -124,6 +124,20 @@ def test_unsampled_directory_with_rows_decides_the_type(cluster, table):
     assert cluster.fetch_rows(f"SELECT count(*), min(batch) FROM {table.name}") == [(61, "100")]
 
 
+def test_filter_finds_a_stored_value_in_another_values_directory(cluster, table):
+    for day in range(100, 140):
+        write_file(table / f"day={day}/a", day=[7 if day == 102 else day])
+    for day, expected_count in [(7, 1), (101, 1), (102, 0)]:
+        assert cluster.fetch_value(f"SELECT count(*) FROM {table.name} WHERE day = {day}") == expected_count
+
+
+def test_unsampled_file_cannot_contradict_the_directories_that_define_a_column(cluster, table):
+    for day in range(100, 140):
+        write_file(table / f"day={day}/a", id=[1], **({"day": [7]} if day == 102 else {}))
+    with raises_sqlstate("42804", "day=102"):
+        cluster.execute(f"SELECT min(day) FROM {table.name}")
+
+
 @pytest.mark.parametrize("value", ["12_tmp", "11.tmp-42", "11~"])
 def test_partition_that_may_be_a_staged_copy_is_refused(cluster, table, value):
     for batch in (9, 11, value):
@@ -205,13 +219,15 @@ def test_stored_values_take_precedence_over_the_directory(cluster, table, option
     assert rows == [(moments[1],), (datetime(2026, 3, 2),)]
 
 
-def test_key_that_files_repeat_still_prunes_directories(cluster, table):
+def test_key_that_files_repeat_skips_files_by_their_footers(cluster, table):
     for day in range(100, 140):
-        write_file(table / f"day={day}/a", day=[day, 7 if day == 102 else day])
-    (table / "day=103/a").write_bytes(b"truncated")
-    assert cluster.fetch_value(f"SELECT count(*) FROM {table.name} WHERE day = 104") == 2
-    with raises_sqlstate("42804", "day=102/a"):
-        cluster.execute(f"SELECT count(*) FROM {table.name} WHERE day = 102")
+        write_file(table / f"day={day}/a", id=[1, 2], day=[day, 7 if day == 102 else day])
+    content = (table / "day=103/a").read_bytes()
+    (table / "day=103/a").write_bytes(content[:4] + bytes(20) + content[24:])
+    for day, expected_sum in [(104, 3), (102, 1), (7, 2)]:
+        assert cluster.fetch_value(f"SELECT sum(id) FROM {table.name} WHERE day = {day}") == expected_sum
+    with raises_sqlstate("XX001", "day=103/a"):
+        cluster.execute(f"SELECT sum(id) FROM {table.name}")
 
 
 @pytest.mark.parametrize("other_ids", [[5, 8, 9], [5, 6, 7]])

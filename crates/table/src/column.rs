@@ -55,8 +55,18 @@ pub struct TableColumn {
     pub statistics_index: Option<usize>,
     /// The unit of a `bigint` that the files mark as a duration.
     pub(crate) duration_unit: Option<TimeUnit>,
-    /// It is false if files store other values than their partition has, such as the times within its day.
-    pub(crate) prunes_partitions: bool,
+    pub(crate) partition_role: PartitionRole,
+}
+
+/// What a partition's value says about the column of its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum PartitionRole {
+    /// It defines the column's value, so a filter can skip the partition. A file that contradicts it is an error.
+    Source,
+    /// Files store the column, and the sampled ones repeat the value. Only its own footer shows whether another does.
+    Duplicate,
+    /// Files store other values, such as the times within the partition's day.
+    Label,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -122,7 +132,7 @@ impl TableColumn {
             type_source: TypeSource::Declaration,
             statistics_index: None,
             duration_unit: None,
-            prunes_partitions: true,
+            partition_role: PartitionRole::Source,
         }
     }
 

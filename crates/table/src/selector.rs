@@ -12,7 +12,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::select_checksums;
 use plimsoll_storage::name_file;
 
-use crate::column::{Placement, TableColumn, TableDefinition};
+use crate::column::{PartitionRole, Placement, TableColumn, TableDefinition};
 use crate::deletion::count_deleted_rows;
 use crate::file::{File, Origin};
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
@@ -124,7 +124,7 @@ impl Selector {
         let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
         for &index in &self.filter_columns {
             let column = self.get_column(index);
-            if column.prunes_partitions
+            if column.partition_role == PartitionRole::Source
                 && let Ok(Some(text)) = find_partition_text(partition, column)
                 && let Ok(value) = parse_partition_value(text, column, &self.definition.time_zone)
             {
@@ -153,27 +153,28 @@ impl Selector {
         })
     }
 
-    /// A file's own values take precedence over that of its partition, unless that is from a log.
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = column.find_stored_column(footer)?;
         if let Some(text) = find_partition_text(&file.partition, column)? {
             let has_partition_value = match stored {
-                None => Some(true),
-                Some(_) if file.origin == Origin::Logged => Some(true),
+                None => true,
+                Some(_) if file.origin == Origin::Logged => true,
                 // NULLs are a placeholder only if the other files repeat the value of their partition.
-                Some(stored) if stored.is_all_null => Some(column.prunes_partitions),
-                Some(stored) => compare_stored_values(stored, text, time_zone),
+                Some(stored) if stored.is_all_null => column.partition_role != PartitionRole::Label,
+                Some(stored) => match (compare_stored_values(stored, text, time_zone), column.partition_role)
+                {
+                    (Some(false), PartitionRole::Source) => bail!(
+                        TypeMismatch,
+                        "the file stores other values of column \"{}\" than its partition's name, which defines that \
+                         column in the sampled files: move the rows, or give the directories another key",
+                        column.name
+                    ),
+                    (is_equal, role) => is_equal.unwrap_or(role == PartitionRole::Source),
+                },
             };
-            match has_partition_value {
-                Some(true) => return parse_partition_value(text, column, time_zone).map(Placement::Constant),
-                Some(false) if column.prunes_partitions && self.filter_columns.contains(&index) => bail!(
-                    TypeMismatch,
-                    "unlike in the sampled files, column \"{}\" has other values than the partition's name, so the \
-                     filter may have skipped matching rows: move the rows, or give the directories another key",
-                    column.name
-                ),
-                _ => {}
+            if has_partition_value {
+                return parse_partition_value(text, column, time_zone).map(Placement::Constant);
             }
         }
         column.locate_values(footer, stored)

@@ -10,7 +10,9 @@ use plimsoll_scan::types::{get_engine_type, merge_types};
 
 use super::Declaration;
 use super::sample::SampledFile;
-use crate::column::{FieldId, INTERVAL, TableColumn, TableDefinition, TypeSource, is_same_name};
+use crate::column::{
+    FieldId, INTERVAL, PartitionRole, TableColumn, TableDefinition, TypeSource, is_same_name,
+};
 use crate::partition::{compare_stored_values, find_partition_text};
 
 /// The columns are the declared ones, if those are a complete list. Otherwise they are the files' columns and then
@@ -50,7 +52,8 @@ pub fn build_definition(
     let time_zone = if has_instants { &declaration.time_zone } else { "UTC" };
     for column in &mut columns {
         column.duration_unit = duration_units.get(&column.name.to_lowercase()).copied();
-        column.prunes_partitions = sample.iter().all(|file| agrees_with_partition(column, file, time_zone));
+        let roles = sample.iter().filter_map(|file| find_partition_role(column, file, time_zone));
+        column.partition_role = roles.max().unwrap_or(PartitionRole::Source);
     }
     Ok(TableDefinition {
         url: url.into(),
@@ -74,11 +77,16 @@ fn merge_columns(
     }
 }
 
-/// Returns false if the file may store a value of `column` that differs from that of its partition.
-fn agrees_with_partition(column: &TableColumn, (file, footer): &SampledFile, time_zone: &str) -> bool {
-    let Ok(Some(text)) = find_partition_text(&file.partition, column) else { return true };
-    let Ok(Some(stored)) = column.find_stored_column(footer) else { return true };
-    stored.is_all_null || compare_stored_values(stored, text, time_zone) == Some(true)
+/// Returns `None` unless the file stores values of `column`, and its partition has one too.
+fn find_partition_role(
+    column: &TableColumn,
+    (file, footer): &SampledFile,
+    time_zone: &str,
+) -> Option<PartitionRole> {
+    let text = find_partition_text(&file.partition, column).ok()??;
+    let stored = column.find_stored_column(footer).ok()?.filter(|stored| !stored.is_all_null)?;
+    let is_duplicate = compare_stored_values(stored, text, time_zone) == Some(true);
+    Some(if is_duplicate { PartitionRole::Duplicate } else { PartitionRole::Label })
 }
 
 /// One column of the table, as each sampled file has it.
