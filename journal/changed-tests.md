@@ -132,3 +132,6 @@ A tester (a model) read these, and wrote none of them.
 `test_random_plans` now omits seed 19, which edab888 answers and this release usually refuses. **That is weaker, and nobody else has checked it.** Guarding a view's outputs moved
 two `repeat` calls of 1.3 MB from below a `LEFT JOIN` to above it. The plan then needs 31.2 MB of scratch, and a worker of 103 MB has 30.4. Once it succeeded on a second run, so its expected failure is not strict.
 Treating a `CASE` of literal counts as infallible would probably restore this plan, but would also remove all such plans from the fuzzer, and help no other query.
+
+The seed is back in its test. The cause was the bound on a row: a pipeline added the largest growth of each projection, though the two grew different rows. A projection now also
+bounds its output row itself. The known-bug test of a stored partition key had been deleted by mistake in a336bb0, and is back in `test_inference.py`, with its fix.

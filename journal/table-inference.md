@@ -51,3 +51,13 @@ The reverse cast restored 2.5, so the round trip did not detect it. The cost of 
 Refusing such a reference would have kept PostgreSQL's rule, but a copy would then not answer its source's queries. Recording which names were inferred would change the store's format.
 
 **Any level of a pandas index can be a range,** as after `set_index(..., append=True)`. The first version assumed an index of one level.
+
+## Files that store their partition key
+
+Skipping a directory because the *sampled* files repeat their directories' values missed the rows of an unsampled file that does not. DuckDB and Polars miss them too.
+
+| Option | Result |
+|---|---|
+| The directory always wins, as in Hive | Loses the times in `scanned_at=2026-03-01/` |
+| Read every footer of every partitioned table | A one-partition query over 300,000 files would cost as much as a plan of all: 0.96 s instead of 0.087 s |
+| **Read every footer if a sampled file stores the key** | Only those tables pay. In the others the directories define the column, and reading it from a file that contradicts them is an error, so no two answers disagree |

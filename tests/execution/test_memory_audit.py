@@ -159,21 +159,13 @@ def test_direct_tables_are_freed_before_their_reservation(tables, tmp_path):
 
 # These plans never fit on their clusters.
 REFUSED_SEEDS = {13}
-LONG_VIEW_OUTPUTS_SEED = 19
 
 
 @pytest.mark.parametrize("index", range(12))
 def test_random_plans(tables, tmp_path, index):
     seeds = range(index * PLANS_PER_CLUSTER, (index + 1) * PLANS_PER_CLUSTER)
-    seeds = [seed for seed in seeds if seed != LONG_VIEW_OUTPUTS_SEED]
     report = check_cluster(seeds, tables, tmp_path, budget_bytes=100_000_000)
     assert report.list_failures() == []
     assert {
         result.seed for result in report.results if result.outcome is not Outcome.CORRECT
     } <= REFUSED_SEEDS
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue that depends on timing")
-def test_long_outputs_of_an_outer_joined_view_fit_the_smallest_cap(tables, tmp_path):
-    [result] = check_cluster([LONG_VIEW_OUTPUTS_SEED], tables, tmp_path, budget_bytes=100_000_000).results
-    assert result.outcome is Outcome.CORRECT

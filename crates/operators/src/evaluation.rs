@@ -31,6 +31,8 @@ struct RowScratch {
     text_bytes: usize,
     /// The bytes by which an output row exceeds its input row.
     added_row_bytes: usize,
+    /// The bytes of an output row that exceeds its input row.
+    grown_row_bytes: usize,
 }
 
 impl RowScratch {
@@ -38,6 +40,7 @@ impl RowScratch {
         Self {
             text_bytes: self.text_bytes.max(other.text_bytes),
             added_row_bytes: self.added_row_bytes.max(other.added_row_bytes),
+            grown_row_bytes: self.grown_row_bytes.max(other.grown_row_bytes),
         }
     }
 }
@@ -85,7 +88,7 @@ impl Evaluation {
             context: context.clone(),
             expressions,
             input_types: input_types.to_vec(),
-            required: Mutex::new(RowScratch { text_bytes, added_row_bytes: 0 }),
+            required: Mutex::new(RowScratch { text_bytes, ..RowScratch::default() }),
             lanes: (0..context.lane_count).map(|_| Mutex::default()).collect(),
         }
     }
@@ -106,7 +109,7 @@ impl Evaluation {
             }
             Ok(())
         };
-        let require_text = &mut |text_bytes| require(RowScratch { text_bytes, added_row_bytes: 0 });
+        let require_text = &mut |text_bytes| require(RowScratch { text_bytes, ..RowScratch::default() });
         let result = match &self.expressions {
             Expressions::Predicate(predicate) => predicate
                 .evaluate_predicate_in_scratch(batch, require_text)
@@ -116,12 +119,13 @@ impl Evaluation {
                     if rows.row_count == 1
                         && let row_bytes = rows.get_decoded_bytes()
                         && row_bytes > MAX_BATCH_BYTES
+                        && let input_bytes = batch.slice(row_count..row_count + 1).get_decoded_bytes()
+                        && row_bytes > input_bytes
                     {
-                        let input_bytes = batch.slice(row_count..row_count + 1).get_decoded_bytes();
                         // Rounding limits how often rows of increasing size are deferred.
-                        let added_row_bytes =
-                            row_bytes.saturating_sub(input_bytes).next_multiple_of(MAX_BATCH_BYTES / 2);
-                        require(RowScratch { text_bytes: 0, added_row_bytes })?;
+                        let [added_row_bytes, grown_row_bytes] = [row_bytes - input_bytes, row_bytes]
+                            .map(|bytes| bytes.next_multiple_of(MAX_BATCH_BYTES / 2));
+                        require(RowScratch { text_bytes: 0, added_row_bytes, grown_row_bytes })?;
                     }
                     row_count += rows.row_count;
                     output.emit(rows)
@@ -153,8 +157,10 @@ impl Operator for Evaluation {
             .append_batch(0, &batch.slice(row..batch.row_count))
     }
 
-    fn get_max_row_bytes(&self) -> usize {
-        self.required.lock().added_row_bytes
+    /// The row that grows most need not be the largest input row.
+    fn bound_row_bytes(&self, input_bytes: usize) -> usize {
+        let required = *self.required.lock();
+        required.grown_row_bytes.clamp(input_bytes, input_bytes + required.added_row_bytes)
     }
 
     fn get_extra_scratch_bytes(&self) -> usize {

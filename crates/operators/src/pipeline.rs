@@ -57,6 +57,11 @@ pub trait Operator: Send + Sync {
         0
     }
 
+    /// Returns an upper bound on the bytes of its input and output rows, if the former have at most `input_bytes`.
+    fn bound_row_bytes(&self, input_bytes: usize) -> usize {
+        input_bytes + self.get_max_row_bytes()
+    }
+
     /// Returns the scratch that the operator needs beyond what every operator gets.
     fn get_extra_scratch_bytes(&self) -> usize {
         0

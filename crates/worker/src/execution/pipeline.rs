@@ -240,7 +240,7 @@ impl Pipeline {
 
 fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usize {
     let operators = nodes.iter().filter_map(PipelineNode::get_operator);
-    let row_bytes = source_row_bytes + operators.map(|operator| operator.get_max_row_bytes()).sum::<usize>();
+    let row_bytes = operators.fold(source_row_bytes, |bytes, operator| operator.bound_row_bytes(bytes));
     // Branches run one at a time, and each counts the copies of an oversize row.
     let branches = nodes.iter().flat_map(PipelineNode::iterate_open_branches);
     let oversize_bytes = branches
