@@ -16,7 +16,15 @@ from bench import machine, report
 from bench.benchmark import Benchmark
 from bench.client import ClientPool, ClusterClients
 from bench.data import prepare_data
-from bench.engines import BASELINE, PLIMSOLL, DuckDbEngine, PlimsollEngine, Run, connect_pinned_duckdb
+from bench.engines import (
+    BASELINE,
+    CACHE_ENGINE_NAMES,
+    DuckDbEngine,
+    PlimsollEngine,
+    Run,
+    connect_pinned_duckdb,
+    load_duckdb_tables,
+)
 from bench.options import parse_options
 from bench.verification import find_wrong_answers
 from faults.lasting import FAULT_KINDS
@@ -39,7 +47,7 @@ def check_clock_offset(cluster: Cluster) -> None:
 
 
 def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitStack) -> list[PlimsollEngine]:
-    """Start a cluster with its clients for this build, and another for `--baseline`."""
+    """Start a cluster with its clients for each of `--partition-cache`, and another for `--baseline`."""
     client_cores = os.sched_getaffinity(0).difference(options.cores) or options.cores
     config = ClusterConfig(
         data=data_directory,
@@ -66,9 +74,12 @@ def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitS
         config = dataclasses.replace(config, data=url, environment=minio.client_environment)
 
     def start_build(name: str, binary_directory: Path | None) -> PlimsollEngine:
-        for directory_name in ("spill", "store"):
+        for directory_name in ("spill", "store", "cache"):
             stack.callback(shutil.rmtree, state_directory / name / directory_name, ignore_errors=True)
-        build_config = dataclasses.replace(config, binary_directory=binary_directory)
+        environment = dict(config.environment)
+        if name == CACHE_ENGINE_NAMES["off"]:
+            environment["PLIMSOLL_PARTITION_CACHE_SIZE"] = "0"
+        build_config = dataclasses.replace(config, binary_directory=binary_directory, environment=environment)
         cluster = stack.enter_context(Cluster(build_config, state_directory / name, options.coordinators))
         if network:
             network.add_cluster(cluster)
@@ -82,7 +93,7 @@ def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitS
         ]
         return PlimsollEngine(name, cluster, ClusterClients(pools, options.timeout), network)
 
-    builds = [start_build(PLIMSOLL, None)]
+    builds = [start_build(CACHE_ENGINE_NAMES[state], None) for state in options.partition_cache]
     return [*builds, start_build(BASELINE, options.baseline)] if options.baseline else builds
 
 
@@ -111,9 +122,16 @@ def main() -> int:
         benchmark.precompute_references()
         return 0
     with ExitStack() as stack:
+        if options.duckdb_loaded:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_dir))
+            load_duckdb_tables(reference, Path(directory, "tables.duckdb"))
         builds = start_builds(options, data_directory, stack)
         benchmark.run_engines([*builds, *peers])
-        samples = [sample for run in (*benchmark.idle_runs, *benchmark.runs) for sample in run.samples]
+        samples = [
+            sample
+            for run in (*benchmark.warm_up_runs, *benchmark.idle_runs, *benchmark.runs)
+            for sample in run.samples
+        ]
         errors = Counter(sample.error for sample in samples if sample.error)
         for error, count in errors.most_common(10):
             print(f"{count} queries failed: {error}")

@@ -11,12 +11,13 @@ from pathlib import Path
 
 from bench import loads, report
 from bench.data import list_parcel_ids
-from bench.engines import DuckDbEngine, Engine, Run
+from bench.engines import CACHE_ENGINE_NAMES, DuckDbEngine, Engine, Run
 from bench.verification import precompute_digests
 from harness.workload import OCCASIONAL_NAMES, VARIANT, Query, draw_query
 
 WORKDAY_UTILIZATION = 0.7
 IDLE_REPEAT_COUNT = 7
+WARM_UP_COUNT = 3
 
 
 class Benchmark:
@@ -25,6 +26,7 @@ class Benchmark:
         self.parcel_ids = list_parcel_ids(data_directory) if options.occasional else []
         self.runs: list[Run] = []
         self.idle_runs: list[Run] = []
+        self.warm_up_runs: list[Run] = []
 
     @cached_property
     def arrival_rate(self) -> float:
@@ -99,7 +101,25 @@ class Benchmark:
         ):
             report.print_cluster_summary(run.cluster, run.wall_seconds)
 
+    def warm_cache(self, engine: Engine) -> None:
+        """Run each query of `solo`, or else bursts of the mix, with seeds that no timed load has."""
+        options = self.options
+        mixes = {options.benchmark: options.mix}
+        if options.benchmark == "solo":
+            mixes = {
+                name: loads.Mix({name: count if name == VARIANT else 1})
+                for name, count in options.queries.items()
+            }
+        for (name, mix), index in itertools.product(mixes.items(), range(WARM_UP_COUNT)):
+            self.warm_up_runs.append(
+                engine.measure_load(loads.ClosedLoad(mix, 0, f"{options.seed} warm-up {index}"))
+            )
+            print(f"Warm-up {index + 1} of {name}:", report.describe_run(self.warm_up_runs[-1]), flush=True)
+
     def run_engines(self, engines: Sequence[Engine]) -> None:
+        for engine in engines:
+            if engine.name == CACHE_ENGINE_NAMES["warm"]:
+                self.warm_cache(engine)
         if self.options.benchmark == "solo":
             self.run_solo(engines)
         else:

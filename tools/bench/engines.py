@@ -18,11 +18,13 @@ from bench.monitor import ClusterMonitor, ClusterSummary, compute_recovery_secon
 from faults.lasting import Fault, FaultDriver
 from faults.network import PrivateNetwork
 from harness.cluster import Cluster
-from harness.process import read_peak_rss_bytes, read_written_bytes
+from harness.process import read_peak_rss_bytes, read_proc_field, read_written_bytes
 from harness.reference import connect_duckdb
 from harness.workload import Query
 
 PLIMSOLL, BASELINE, DUCKDB = "plimsoll", "baseline", "duckdb"
+# The engine's name for each value of `--partition-cache`.
+CACHE_ENGINE_NAMES = {"empty": PLIMSOLL, "warm": "warm", "off": "uncached"}
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,9 @@ class Run:
     wall_seconds: float
     cpu_seconds: float
     written_bytes: int
+    read_bytes: int
+    exchanged_bytes: int
+    """What the workers sent over the network."""
     peak_rss_bytes: int
     """DuckDB's process, or the largest of Plimsoll's workers."""
     cluster: ClusterSummary | None = None
@@ -70,9 +75,16 @@ class PlimsollEngine:
         if events:
             summary.fault_events = [(max(0, event.time - start_time), event.description) for event in events]
             summary.recovery_seconds = compute_recovery_seconds(monitor.list_attempt_times(), events[0].time)
-        cpu_seconds, written_bytes = totals["cpu_seconds"], int(totals["written_bytes"])
         return Run(
-            self.name, samples, wall_seconds, cpu_seconds, written_bytes, monitor.peak_rss_bytes, summary
+            self.name,
+            samples,
+            wall_seconds,
+            totals["cpu_seconds"],
+            int(totals["written_bytes"]),
+            int(totals["read_bytes"]),
+            int(sum(counters["sent_bytes"] for counters in summary.worker_counters.values())),
+            monitor.peak_rss_bytes,
+            summary,
         )
 
 
@@ -84,6 +96,16 @@ def connect_pinned_duckdb(data_directory: Path, cores: Collection[int]) -> duckd
     """Open DuckDB with one thread a core; its threads inherit the affinity of the thread that opens it."""
     with create_pinned_executor(1, cores) as executor:
         return executor.submit(connect_duckdb, data_directory, len(cores)).result()
+
+
+def load_duckdb_tables(connection: duckdb.DuckDBPyConnection, database_path: Path) -> None:
+    """Copy each view's rows into a table in DuckDB's own format, and make the view read that."""
+    names = [name for (name,) in connection.execute("SHOW TABLES").fetchall()]
+    connection.execute(f"ATTACH '{database_path}' AS loaded")
+    for name in names:
+        connection.execute(f"CREATE TABLE loaded.{name} AS FROM {name}")
+        connection.execute(f"CREATE OR REPLACE VIEW {name} AS FROM loaded.{name}")
+    connection.execute("CHECKPOINT loaded")
 
 
 class DuckDbEngine:
@@ -110,7 +132,7 @@ class DuckDbEngine:
         """DuckDB has no workers, so `fault` does not apply. What it spills shows in `written_bytes`."""
         pid = os.getpid()
         initial_cpu_seconds, initial_written_bytes = time.process_time(), read_written_bytes(pid)
-        start_time = time.monotonic()
+        initial_read_bytes, start_time = read_proc_field(pid, "io", "read_bytes"), time.monotonic()
         samples = load.run_queries(self.run_query)
         return Run(
             self.name,
@@ -118,5 +140,7 @@ class DuckDbEngine:
             time.monotonic() - start_time,
             time.process_time() - initial_cpu_seconds,
             read_written_bytes(pid) - initial_written_bytes,
+            read_proc_field(pid, "io", "read_bytes") - initial_read_bytes,
+            0,
             read_peak_rss_bytes(pid),
         )

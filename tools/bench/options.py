@@ -7,6 +7,7 @@ import os
 import re
 from pathlib import Path
 
+from bench.engines import CACHE_ENGINE_NAMES
 from bench.loads import MIXES, WORKDAY_WEIGHTS, Mix
 from faults.lasting import FAULT_KINDS, Fault
 from harness.cgroup import can_create_cgroups
@@ -134,6 +135,14 @@ def create_parser() -> argparse.ArgumentParser:
     )
     add("--s3", action="store_true", help="Plimsoll reads the tables from a local MinIO server")
     add("--baseline", type=Path, metavar="DIRECTORY", help="also time the binaries in this directory")
+    add(
+        "--partition-cache",
+        nargs="+",
+        choices=CACHE_ENGINE_NAMES,
+        default=["empty"],
+        help="the cache's state at the start, each in a cluster of its own; "
+        "warm first runs the load with other parameters and variants (default: empty)",
+    )
     add("--coordinators", type=int, default=1, help="clients are spread over them (default: 1)")
     add("--workers", type=int, default=8, help="default: 8")
     add("--threads", type=int, default=2, help="per worker (default: 2)")
@@ -143,6 +152,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--repeats", type=int, help="runs of each engine (default: 3 for solo, otherwise 1)")
     add("--timeout", type=float, default=600, help="seconds until a query counts as a miss (default: 600)")
     add("--duckdb-limits", type=parse_numbers, default="1,2,4", help="concurrency limits (default: 1,2,4)")
+    add("--duckdb-loaded", action="store_true", help="DuckDB first loads the tables into its own format")
     add("--skip-duckdb", action="store_true", help="do not time DuckDB; answers are still checked")
     add("--skip-check", action="store_true", help="do not check answers, so that the run does not count")
     add(

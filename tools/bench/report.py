@@ -46,6 +46,7 @@ def describe_run(run: Run) -> str:
     return (
         f"{run.engine_name:<10} {run.wall_seconds:7.3f} s, {run.cpu_seconds:7.2f} CPU s, "
         f"{len(run.samples) - miss_count} completed, {miss_count} missed, "
+        f"{run.exchanged_bytes / 1e6:.0f} MB exchanged, {run.read_bytes / 1e6:.0f} MB read, "
         f"{run.written_bytes / 1e6:.0f} MB written, peak RSS {run.peak_rss_bytes / 2**20:.1f} MiB"
     )
 
