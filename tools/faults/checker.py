@@ -88,14 +88,24 @@ class Checker:
             self.refresh_statistics(coordinator)
 
     def refresh_statistics(self, coordinator: Coordinator) -> None:
-        columns = "query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count"
+        columns = "query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count, elapsed_ms"
         rows = coordinator.fetch_rows(f"SELECT {columns} FROM system.queries")
         requests = {request.query_id: request for request in self.clients.requests}
         with self.statistics_lock:
-            for query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count in rows:
+            for (
+                query_id,
+                state,
+                attempt_count,
+                spilled_bytes,
+                retry_reason,
+                shared_with_count,
+                elapsed_ms,
+            ) in rows:
                 if request := requests.get(query_id):
                     if request.coordinator == coordinator.log_path.stem:
                         request.last_state = state
+                    if state == "finished":
+                        request.finish_time = request.query_id_time + elapsed_ms / 1000
                     request.record_attempts(attempt_count, retry_reason)
                     request.spilled_bytes = max(request.spilled_bytes, spilled_bytes)
                     request.is_separated |= retry_reason == SEPARATION_REASON

@@ -33,6 +33,8 @@ class Request:
     reply_time: float = math.inf
     """When its last statement's reply had arrived. `end_time` also includes the digest of the rows."""
     query_id_time: float = math.inf
+    finish_time: float = math.inf
+    """By `system.queries`, no earlier than when its coordinator had finished it."""
     connection_time: float = math.inf
     """When its connection was opened, which precedes `start_time` in a transaction."""
     rows: list[Row] | None = None

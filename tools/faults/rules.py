@@ -169,7 +169,9 @@ def compute_cancellation_seconds(request: Request, faults: list[Fault]) -> float
     """A fault of a coordinator or of the store may delay a cancellation, which then counts as immediate."""
     faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
     if all(str(fault.target).startswith("worker") for fault in faults):
-        return max(0, min(request.reply_time, request.get_end_time()) - request.cancellation_time)
+        # A client that is short of CPU time can take seconds to receive a result that was already sent.
+        end_time = min(request.reply_time, request.finish_time if request.digest else request.get_end_time())
+        return max(0, end_time - request.cancellation_time)
     return 0
 
 
