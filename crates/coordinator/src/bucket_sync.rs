@@ -6,7 +6,7 @@
 use std::sync::Weak;
 use std::time::Duration;
 
-use plimsoll_protocol::bucket_map::NodeWeights;
+use plimsoll_protocol::bucket_map::{BucketMap, NodeWeights};
 use tokio::time::Instant;
 
 use crate::cluster::Shared;
@@ -16,6 +16,12 @@ const CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 pub async fn synchronize_bucket_map(cluster: Weak<Shared>) {
+    // The first queries need the stored map to find the workers' cached rows.
+    if let Some(shared) = cluster.upgrade()
+        && let Ok(Some(map)) = shared.store.read_bucket_map().await
+    {
+        shared.update_state(|state, _| state.scheduler.buckets.map = map.into());
+    }
     let (mut previous_weights, mut refresh_time) = (NodeWeights::new(), Instant::now());
     loop {
         tokio::time::sleep(CHANGE_INTERVAL).await;
@@ -34,10 +40,10 @@ pub async fn synchronize_bucket_map(cluster: Weak<Shared>) {
 /// While the store is unreadable, the coordinator goes on with its own copy.
 async fn update_bucket_map(shared: &Shared, weights: &NodeWeights) {
     let stored = shared.store.read_bucket_map().await;
-    let get_own_map = || shared.update_state(|state, _| state.scheduler.buckets.map.clone());
+    let get_own_map = || shared.update_state(|state, _| BucketMap::clone(&state.scheduler.buckets.map));
     let mut map = stored.clone().ok().flatten().unwrap_or_else(get_own_map);
     map.rebalance_buckets(weights);
-    shared.update_state(|state, _| state.scheduler.buckets.map = map.clone());
+    shared.update_state(|state, _| state.scheduler.buckets.map = map.clone().into());
     let outcome = match stored {
         Ok(stored) if stored.as_ref() != Some(&map) => shared.store.write_bucket_map(map).await,
         other => other.map(drop),

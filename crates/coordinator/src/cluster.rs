@@ -19,6 +19,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::bucket_sync::synchronize_bucket_map;
+use crate::cache::PartitionCache;
 use crate::execution::MergeablePlan;
 use crate::part_check::deliver_message;
 use crate::registry::Registry;
@@ -35,6 +36,7 @@ pub struct ClusterConfig {
 pub(crate) struct State {
     pub scheduler: Scheduler,
     pub registry: Registry,
+    pub cache: PartitionCache,
     /// The task of each query and group that the scheduler knows.
     pub directives: HashMap<UnitId, mpsc::UnboundedSender<Directive>>,
     /// The latest plan of each of those queries that may share a pass.
@@ -46,23 +48,40 @@ pub(crate) struct State {
 impl State {
     /// Queues every effect. A channel that is closed belongs to a task that has already reported its end.
     fn apply_effects(&mut self, now: Duration) {
-        for effect in self.scheduler.take_effects(now) {
-            match effect {
-                Effect::Send(connections, message) => {
-                    let frame = encode_message(&message);
-                    for (sender, _) in connections.iter().filter_map(|id| self.connections.get(id)) {
-                        _ = sender.send(frame.clone());
-                    }
+        loop {
+            let mut effects = self.scheduler.take_effects(now);
+            effects.append(&mut self.cache.directory.effects);
+            if effects.is_empty() {
+                return;
+            }
+            effects.into_iter().for_each(|effect| self.apply_effect(effect, now));
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect, now: Duration) {
+        match effect {
+            Effect::Send(connections, message) => {
+                let frame = encode_message(&message);
+                for (sender, _) in connections.iter().filter_map(|id| self.connections.get(id)) {
+                    _ = sender.send(frame.clone());
                 }
-                Effect::Close(connection) => _ = self.connections.remove(&connection),
-                Effect::Record(query_id, event) => self.registry.record_event(query_id, event, now),
-                Effect::Direct(unit_id, directive) => {
-                    if let (UnitId::Query(query_id), Directive::End(_, statistics)) = (unit_id, &directive) {
-                        self.registry.set_statistics(query_id, statistics.clone());
-                    }
-                    if let Some(sender) = self.directives.get(&unit_id) {
-                        _ = sender.send(directive);
-                    }
+            }
+            Effect::Close(connection) => {
+                self.connections.remove(&connection);
+                self.cache.directory.remove_worker(connection);
+            }
+            Effect::DropSegments(ids) => self.cache.directory.drop_segments(|entry| {
+                entry.segment.as_ref().is_some_and(|segment| ids.contains(&segment.id))
+            }),
+            Effect::Record(query_id, event) => self.registry.record_event(query_id, event, now),
+            Effect::Direct(unit_id, directive) => {
+                if let (UnitId::Query(query_id), Directive::End(outcome, statistics)) = (unit_id, &directive)
+                {
+                    self.end_cache_user(query_id, outcome.as_ref().err(), statistics, now);
+                    self.registry.set_statistics(query_id, statistics.clone());
+                }
+                if let Some(sender) = self.directives.get(&unit_id) {
+                    _ = sender.send(directive);
                 }
             }
         }
@@ -101,6 +120,7 @@ impl Cluster {
         let state = State {
             scheduler: Scheduler::new(config.limits),
             registry: Registry::default(),
+            cache: PartitionCache::default(),
             directives: HashMap::new(),
             mergeable_plans: HashMap::new(),
             connections: HashMap::new(),
@@ -147,7 +167,7 @@ async fn serve_workers(cluster: Weak<Shared>, mut listener: Listener) {
     loop {
         tokio::select! {
             _ = ticks.tick() => match cluster.upgrade() {
-                Some(shared) => shared.update_state(|state, now| state.scheduler.handle_tick(now)),
+                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.cache.handle_tick(now); }),
                 None => return,
             },
             (connection, address) = listener.accept() => {
@@ -180,6 +200,7 @@ async fn serve_worker(
     cluster.upgrade()?.update_state(|state, now| {
         state.connections.insert(connection, (sender, closed.clone().drop_guard()));
         state.scheduler.add_worker(connection, registration, now);
+        state.cache.directory.add_worker(connection);
     });
     let exchange = channel.run(frames, |message| {
         // A long message from the worker delays its answers too.

@@ -3,11 +3,13 @@
 use std::any::Any;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::expr::Expr;
@@ -19,10 +21,11 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, SpanKind};
 use tokio::sync::mpsc;
 
-use crate::cluster::Shared;
+use crate::cache::{CacheablePlan, Requester, apply_cache};
+use crate::cluster::{Shared, State};
 use crate::scheduler::{
-    Completion, Directive, GroupId, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL,
-    Submission, UnitId,
+    CacheUsage, Completion, Directive, MergeChoice, MergeRequest, Plan, SPLIT_BATCH_LENGTH,
+    SPLIT_TIMER_INTERVAL, Submission, UnitId,
 };
 use crate::{Cluster, QueryHandle};
 
@@ -37,6 +40,19 @@ pub struct ExecutablePlan {
     pub list_splits: ListSplits,
     pub format_plan: FormatPlan,
     pub mergeable: Option<Arc<dyn MergeablePlan>>,
+    pub cacheable: Option<CacheablePlan>,
+    /// The coordinator sets it.
+    pub cache_usage: CacheUsage,
+}
+
+/// Answers [`Directive::Plan`].
+pub(crate) enum PlanningOutcome {
+    Plan(ExecutablePlan),
+    /// The arguments of [`crate::scheduler::Scheduler::await_fills`].
+    Wait {
+        fill_ids: Vec<QueryId>,
+        cpu_time: Duration,
+    },
 }
 
 /// Formats a plan for the member with the given index.
@@ -71,7 +87,7 @@ type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 
 /// The outcome of an operation that a directive started.
 enum Progress {
-    Planned(ClusterShape, Result<ExecutablePlan>),
+    Planned(ClusterShape, Result<PlanningOutcome>),
     Merged(MergeRequest, Result<MergedPlan>),
     Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
     SplitTimerExpired(ExecutionId, ScanId),
@@ -95,6 +111,14 @@ struct QueryTask<'a> {
 }
 
 impl Cluster {
+    /// Returns the plan that `plan` would become with what the partition cache holds now.
+    pub async fn apply_cached_rows(&self, plan: ExecutablePlan, shape: ClusterShape) -> ExecutablePlan {
+        match apply_cache(&self.shared, None, shape, plan).await {
+            PlanningOutcome::Plan(plan) => plan,
+            PlanningOutcome::Wait { .. } => unreachable!("only a requester waits"),
+        }
+    }
+
     /// Queues the query, runs it with retries, and publishes its result. Dropping the future cancels it.
     ///
     /// `replan` is called again if a plan no longer fits on the workers, and must then use the same files. Its second
@@ -127,6 +151,14 @@ impl Cluster {
             is_published: false,
             discardable_target: Some(submission.result.target),
         };
+        let (replan, is_first_plan) = (&replan, &AtomicBool::new(true));
+        let replan = |shape, snapshot_index| {
+            replan(shape, snapshot_index).and_then(move |plan| {
+                let requester =
+                    Requester { query_id, is_first_plan: is_first_plan.swap(false, Ordering::Relaxed) };
+                apply_cache(shared, Some(requester), shape, plan).map(Ok)
+            })
+        };
         let Completion { attempt_id, parts, plan, member_index, node_metrics } =
             task.unit.execute_directives(directives, replan).await?;
 
@@ -151,16 +183,19 @@ impl Cluster {
     }
 }
 
-fn spawn_group_task(
-    shared: Arc<Shared>,
-    group_id: GroupId,
+/// Spawns the task of a group or a fill.
+pub(crate) fn spawn_unit_task(
+    shared: &Arc<Shared>,
+    state: &mut State,
+    unit_id: UnitId,
     planned: Option<ExecutablePlan>,
-    directives: mpsc::UnboundedReceiver<Directive>,
+    replan: impl Fn(ClusterShape, u32) -> std::future::Ready<Result<PlanningOutcome>> + Send + 'static,
 ) {
+    let ((sender, directives), shared) = (mpsc::unbounded_channel(), shared.clone());
+    state.directives.insert(unit_id, sender);
     tokio::spawn(async move {
-        let mut task =
-            UnitTask { shared: &shared, unit_id: UnitId::Group(group_id), planned, listings: HashMap::new() };
-        let replan = |_, _| std::future::ready(Err(error!(Internal, "a group is never planned again")));
+        let mut task = UnitTask { shared: &shared, unit_id, planned, listings: HashMap::new() };
+
         _ = task.execute_directives(directives, replan).await;
         shared.update_state(|state, _| state.directives.remove(&task.unit_id));
     });
@@ -174,7 +209,7 @@ fn set_plan_text(shared: &Shared, query_id: QueryId, text: String) -> Arc<str> {
 
 impl UnitTask<'_> {
     /// Returns when the scheduler has ended the unit.
-    async fn execute_directives<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
+    async fn execute_directives<Planning: Future<Output = Result<PlanningOutcome>> + Send>(
         &mut self,
         mut directives: mpsc::UnboundedReceiver<Directive>,
         replan: impl Fn(ClusterShape, u32) -> Planning,
@@ -224,7 +259,16 @@ impl UnitTask<'_> {
             Some(leader) => leader.merge_units(plans, request.shape, request.options),
             None => std::future::pending().boxed(),
         };
-        merging.map(|merged| Progress::Merged(request, merged)).boxed()
+        let cluster = Cluster { shared: self.shared.clone() };
+        Box::pin(async move {
+            let mut merged = merging.await;
+            if let Ok(merged) = &mut merged
+                && let Some(plan) = merged.plan.take()
+            {
+                merged.plan = Some(cluster.apply_cached_rows(plan, request.shape).await);
+            }
+            Progress::Merged(request, merged)
+        })
     }
 
     fn list_splits(
@@ -244,10 +288,15 @@ impl UnitTask<'_> {
         })
     }
 
-    fn submit_plan(&mut self, shape: ClusterShape, planned: Result<ExecutablePlan>) {
+    fn submit_plan(&mut self, shape: ClusterShape, planned: Result<PlanningOutcome>) {
         let UnitId::Query(query_id) = self.unit_id else { unreachable!("a group is never planned again") };
         let planned = match planned {
-            Ok(planned) => planned,
+            Ok(PlanningOutcome::Plan(planned)) => planned,
+            Ok(PlanningOutcome::Wait { fill_ids, cpu_time }) => {
+                return self.shared.update_state(|state, now| {
+                    state.scheduler.await_fills(query_id, shape, fill_ids, cpu_time, now)
+                });
+            }
             Err(error) => {
                 return self
                     .shared
@@ -255,8 +304,10 @@ impl UnitTask<'_> {
             }
         };
         let keys = planned.mergeable.iter().flat_map(|plan| plan.get_sharing_keys()).collect();
+        let plan =
+            Plan { cache: planned.cache_usage.clone(), ..Plan::new(planned.plan.clone(), shape, keys) };
         let is_accepted = self.shared.update_state(|state, now| {
-            let is_accepted = state.scheduler.submit_plan(query_id, shape, planned.plan.clone(), keys, now);
+            let is_accepted = state.scheduler.submit_plan(query_id, plan, now);
             let mergeable = planned.mergeable.clone().filter(|_| is_accepted);
             state.mergeable_plans.extend(mergeable.map(|plan| (query_id, plan)));
             is_accepted
@@ -275,17 +326,19 @@ impl UnitTask<'_> {
                     tracing::warn!(unit_id = ?self.unit_id, %error, "cannot merge queries");
                     MergedPlan { unit_indexes: vec![0], plan: None }
                 });
-                let choice =
-                    MergeChoice { unit_indexes, plan: planned.as_ref().map(|planned| planned.plan.clone()) };
-                let (sender, directives) = mpsc::unbounded_channel();
-                let is_created = self.shared.update_state(|state, now| {
-                    let is_created = state.scheduler.submit_merge(&request, choice, now);
-                    state.directives.extend(is_created.then_some((UnitId::Group(request.group_id), sender)));
-                    is_created
+                let choice = MergeChoice {
+                    unit_indexes,
+                    plan: planned.as_ref().map(|planned| planned.plan.clone()),
+                    cache: planned.as_ref().map(|planned| planned.cache_usage.clone()).unwrap_or_default(),
+                };
+                self.shared.update_state(|state, now| {
+                    if state.scheduler.submit_merge(&request, choice, now) {
+                        let replan = |_, _| {
+                            std::future::ready(Err(error!(Internal, "a group is never planned again")))
+                        };
+                        spawn_unit_task(self.shared, state, UnitId::Group(request.group_id), planned, replan);
+                    }
                 });
-                if is_created {
-                    spawn_group_task(self.shared.clone(), request.group_id, planned, directives);
-                }
             }
             Progress::Listed(execution_id, scan, batch, batches) => {
                 self.listings.insert((execution_id, scan), batches);

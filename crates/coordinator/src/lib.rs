@@ -1,6 +1,7 @@
 //! Membership, admission, stage scheduling, retry and publication.
 
 mod bucket_sync;
+mod cache;
 mod cluster;
 mod essential_task;
 mod execution;
@@ -8,6 +9,7 @@ mod part_check;
 mod registry;
 pub mod scheduler;
 
+pub use cache::{CacheablePlan, FillPlanner, FillSpec, FillTotals, SegmentInfo};
 pub use cluster::{Cluster, ClusterConfig};
 pub use essential_task::spawn_essential_task;
 pub use execution::{ExecutablePlan, MergeablePlan, MergedPlan, QueryOutcome};

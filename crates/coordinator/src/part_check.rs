@@ -17,7 +17,10 @@ use crate::cluster::Shared;
 pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, message: WorkerMessage) {
     let deliver = move |shared: &Arc<Shared>, message| {
         spawn_collection_check(shared, &message);
-        shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
+        shared.update_state(|state, now| match message {
+            WorkerMessage::Cache(report) => state.cache.directory.handle_report(connection, report, now),
+            message => state.scheduler.handle_message(connection, message, now),
+        });
     };
     let Some((execution_id, stage, part)) = find_stored_part(&message) else {
         return deliver(&shared, message);

@@ -176,6 +176,8 @@ pub struct ExecutionMetrics {
     pub has_read_input: bool,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// From the partition cache.
+    pub cache_read_bytes: u64,
     /// What it holds now, out of [`FULL_SPILL_INDEX_SHARE`].
     pub spill_index_share: u32,
     /// What the execution has failed for lack of, although it may fit in the pool.

@@ -41,6 +41,10 @@ pub struct NodeMetrics {
     pub cache_hit_count: u64,
     /// The candidate row pairs that a join enumerated.
     pub pair_count: u64,
+    /// The rows of its own sections that a reader of the partition cache has passed, before any was excluded or pruned.
+    pub stored_row_count: u64,
+    /// The partitions in which that reader has reached the end of all its buckets.
+    pub exhausted_count: u64,
     /// The figures of the busiest partition, which only [`Self::merge`] sets.
     #[serde(skip)]
     pub max_output_row_count: u64,
@@ -75,6 +79,8 @@ impl NodeMetrics {
             role_reversal_count: self.role_reversal_count + other.role_reversal_count,
             cache_hit_count: self.cache_hit_count + other.cache_hit_count,
             pair_count: self.pair_count + other.pair_count,
+            stored_row_count: self.stored_row_count + other.stored_row_count,
+            exhausted_count: self.exhausted_count + other.exhausted_count,
             max_output_row_count: self.max_output_row_count.max(other.output_row_count),
             max_cpu_microseconds: self.max_cpu_microseconds.max(other.cpu_microseconds),
         };

@@ -204,7 +204,7 @@ impl Service {
                 self.cluster.cancel_query(query_id);
             }
         }
-        catalog.map(drop)
+        catalog.map(|catalog| self.uncache_dropped_tables(&catalog))
     }
 
     /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use plimsoll_planner::ParquetTable;
 use plimsoll_protocol::Result;
-use plimsoll_store::{Column, DataFile, DataFiles, RelationId};
+use plimsoll_store::{Catalog, Column, DataFile, DataFiles, RelationId};
 use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
 use crate::Service;
@@ -63,7 +63,7 @@ impl Service {
         };
         let table = ManagedTable {
             name: name.into(),
-            url: format!("{}#{:?}", self.store.get_url(), relation_id.unwrap_or_else(RelationId::generate)),
+            url: self.build_managed_url(relation_id.unwrap_or_else(RelationId::generate)),
             columns: columns.iter().map(convert_column).collect(),
             groups,
             has_removed_file: Arc::new(has_removed_file),
@@ -76,6 +76,23 @@ impl Service {
         let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
         Ok(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()))
+    }
+
+    fn build_managed_url(&self, relation_id: RelationId) -> String {
+        format!("{}#{relation_id:?}", self.store.get_url())
+    }
+
+    /// Deletes the cached rows of the managed tables that `catalog` lacks. One that is in use may be uncommitted.
+    pub(crate) fn uncache_dropped_tables(&self, catalog: &Catalog) {
+        let prefix = format!("{}#", self.store.get_url());
+        let mut urls = self.cluster.list_idle_cached_tables();
+        urls.retain(|url| url.starts_with(&prefix));
+        if !urls.is_empty() {
+            catalog
+                .list_relations()
+                .for_each(|(_, relation)| _ = urls.remove(&self.build_managed_url(relation.id)));
+            urls.iter().for_each(|url| self.cluster.drop_cached_table(url));
+        }
     }
 
     fn load_groups(&self, relation_id: RelationId, files: &DataFiles) -> Result<Vec<Arc<FileGroup>>> {

@@ -242,6 +242,7 @@ impl Execution<'_> {
                 (plan_query(state, plan.clone(), &planned_shape).await?, get_planning_budget(state));
             if planned_shape != shape {
                 limit_plan_width(&mut planned.plan, shape.worker_count);
+                planned.cacheable = None;
             }
             Ok(build_executable_plan(
                 planned,
@@ -271,7 +272,13 @@ impl Execution<'_> {
     async fn explain_query(&self, query: &Query, is_analyzed: bool) -> Result<String> {
         let (plan, cluster) = (self.plan_logically(query).await?, &self.session.service.cluster);
         if !is_analyzed {
-            let planned = plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await?;
+            let (state, shape) = (&self.resolver.state, cluster.get_shape().await?);
+            let planned = build_executable_plan(
+                plan_query(state, plan, &shape).await?,
+                &self.session.service.memory.statements,
+                Arc::unwrap_or_clone(get_planning_budget(state)),
+            );
+            let planned = cluster.apply_cached_rows(planned, shape).await;
             let format = move |_: &_, _: &_| Ok(format_plan(&planned.plan, 0, None));
             return run_planning_task(&self.resolver.state, format).await;
         }

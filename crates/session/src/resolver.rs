@@ -24,8 +24,8 @@ use plimsoll_pgformat::Zone;
 use plimsoll_planner::{
     FieldOrder, ListingObserver, LiteralSource, ParquetTable, RelationTargets, SessionTimes,
     compute_result_schema, convert_error, create_logical_plan, get_planning_budget, get_result_schema,
-    get_time_zone, observe_listing, resolve_calls, run_planning_task, set_forced_distribution,
-    set_forced_filters, set_forced_routing,
+    get_time_zone, observe_listing, resolve_calls, run_planning_task, set_cache_mode,
+    set_forced_distribution, set_forced_filters, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
@@ -73,6 +73,7 @@ impl<'a> Resolver<'a> {
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
         set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
+        set_cache_mode(&mut state, session.get_settings().get_cache_mode());
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
         let statement_start = match purpose {

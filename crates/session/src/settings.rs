@@ -8,6 +8,7 @@ use std::time::Duration;
 use plimsoll_coordinator::SharingMode;
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::FieldOrder;
+use plimsoll_protocol::cache::plan::CacheMode;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail, error};
 
@@ -23,6 +24,8 @@ enum Kind {
     Fixed(&'static [&'static str]),
     Choice(&'static [&'static str]),
     Boolean,
+    /// A Boolean, or `force`.
+    CacheMode,
     Count,
     Duration,
     DateStyle,
@@ -71,6 +74,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Kind::Duration, false),
     define("max_identifier_length", "63", Kind::ReadOnly, false),
     define("max_index_keys", "32", Kind::ReadOnly, false),
+    define("partition_cache", "off", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
@@ -180,6 +184,14 @@ impl Settings {
         }
     }
 
+    pub fn get_cache_mode(&self) -> CacheMode {
+        match self.get_entry("partition_cache") {
+            Ok((_, "on")) => CacheMode::On,
+            Ok((_, "force")) => CacheMode::Force,
+            _ => CacheMode::Off,
+        }
+    }
+
     /// Returns the fewest workers that a query is planned for, however many it then runs on.
     pub fn get_min_planned_worker_count(&self) -> u32 {
         self.values.get("force_planned_workers").and_then(|value| value.parse().ok()).unwrap_or(0)
@@ -229,7 +241,8 @@ impl Definition {
             Kind::Choice(choices) => {
                 Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))
             }
-            Kind::Boolean => Some(format_boolean(parse_boolean(name, value)?).into()),
+            Kind::CacheMode if letters == "force" => Some(letters),
+            Kind::Boolean | Kind::CacheMode => Some(format_boolean(parse_boolean(name, value)?).into()),
             Kind::Count => value.parse::<u8>().ok().map(|count| count.to_string()),
             Kind::Duration => parse_duration(value).map(format_duration),
             Kind::DateStyle => normalize_date_style(value, current_value)?,

@@ -9,7 +9,7 @@ use arrow::array::{
 use bytes::Bytes;
 use datafusion::catalog::TableProvider;
 use plimsoll_budget::PlanningBudget;
-use plimsoll_coordinator::{QueryInfo, WorkerInfo};
+use plimsoll_coordinator::{QueryInfo, SegmentInfo, WorkerInfo};
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Definition;
@@ -56,6 +56,8 @@ pub async fn build_table(
     let columns = match name {
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
         "queries" => list_query_columns(&list_queries(session, purpose, budget).await?)?,
+        "partition_cache" if purpose == Purpose::Describe => list_segment_columns(&[]),
+        "partition_cache" => list_segment_columns(&session.service.cluster.list_cached_segments()),
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
         "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),
@@ -162,6 +164,24 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
         ("query_cpu_ms", build_integers(workers, |worker| worker.cpu_times.query_ms)),
         ("network_cpu_ms", build_integers(workers, |worker| worker.cpu_times.network_ms)),
         ("io_cpu_ms", build_integers(workers, |worker| worker.cpu_times.get_io_ms())),
+        ("partition_cache_bytes", build_integers(workers, |worker| worker.partition_cache_bytes)),
+        (
+            "partition_cache_capacity_bytes",
+            build_integers(workers, |worker| worker.partition_cache_capacity_bytes),
+        ),
+    ]
+}
+
+fn list_segment_columns(segments: &[SegmentInfo]) -> Columns {
+    vec![
+        ("table_name", build_text(segments, |segment| segment.table_name.clone())),
+        ("key_names", build_text(segments, |segment| segment.key_names.join(", "))),
+        ("segment_id", build_text(segments, |segment| segment.segment_id.clone())),
+        ("file_count", build_integers(segments, |segment| segment.file_count)),
+        ("row_count", build_integers(segments, |segment| segment.row_count)),
+        ("hot_key_count", build_integers(segments, |segment| segment.hot_key_count)),
+        ("complete_column_count", build_integers(segments, |segment| segment.complete_column_count)),
+        ("disk_bytes", build_integers(segments, |segment| segment.disk_bytes)),
     ]
 }
 
@@ -196,6 +216,11 @@ fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
         ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
         ("timeline", build_text(queries, |query| serde_json::to_string(&query.timeline).ok())),
         ("shared_with_count", build_integers(queries, |query| query.statistics.shared_with_count.into())),
+        ("shuffled_bytes", build_integers(queries, |query| query.statistics.shuffled_bytes)),
+        (
+            "partition_cache_read_bytes",
+            build_integers(queries, |query| query.statistics.partition_cache_read_bytes),
+        ),
     ])
 }
 

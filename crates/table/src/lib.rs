@@ -10,6 +10,7 @@
 //!
 //! Only a source knows the kind of its table.
 
+mod cache_input;
 mod column;
 mod combination;
 mod deletion;
@@ -30,6 +31,7 @@ mod storage;
 mod table;
 mod weak_map;
 
+pub use cache_input::CacheInput;
 pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
 pub use combination::{CombinedScans, ScanFiles};
 pub use deletion::{Deletion, VECTOR_FRAME_BYTES};

@@ -111,6 +111,28 @@ pub async fn sample_column(
     concat(&Vec::from_iter(slices.iter().map(AsRef::as_ref))).ok()
 }
 
+/// Returns a sample of the first rows of `row_group`, whose first columns are `columns`, if it can be read in time.
+pub async fn sample_first_rows(
+    storage: &MetadataStorage,
+    columns: &[ScanColumn],
+    row_group: RowGroup,
+) -> Option<Batch> {
+    let rows = 0..row_group.rows.end.min(4 * MAX_KEPT_ROWS);
+    let loads = columns.iter().zip(&row_group.columns).map(|(column, source)| {
+        let chunk = RowGroup {
+            rows: rows.clone(),
+            columns: vec![source.clone()],
+            deleted_rows: None,
+            ..row_group.clone()
+        };
+        load_chunk_sample(storage.clone(), column.clone(), chunk)
+    });
+    let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
+    let columns =
+        samples.into_iter().map(|sample| Some(sample?.values.clone())).collect::<Option<Vec<_>>>()?;
+    Some(Batch { row_count: columns.first()?.len(), columns })
+}
+
 async fn load_chunk_sample(
     storage: MetadataStorage,
     column: ScanColumn,

@@ -60,6 +60,11 @@ impl Admission {
         Ok(self.get_wait(query))
     }
 
+    /// Fails if the queue would have no room for `query` after one query of each of `unqueued_user_names`.
+    pub fn check_limits(&self, query: &Query, unqueued_user_names: &[&str]) -> Result<()> {
+        self.queue.check_limits(&query.submission.user_name, unqueued_user_names)
+    }
+
     pub fn get_wait(&self, query: &Query) -> QueueWait {
         match self.queue.find_reached_limit(&query.submission.user_name) {
             Some(limit) => QueueWait::UserLimit(limit),
@@ -98,7 +103,7 @@ impl Admission {
     }
 
     pub fn remove_query(&mut self, query_id: QueryId, query: &Query) {
-        if query.priority_state.is_some() {
+        if query.client_ids.is_some() {
             self.queue.remove(&query.submission.user_name, query_id);
         }
     }

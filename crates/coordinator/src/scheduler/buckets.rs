@@ -4,8 +4,10 @@
 //! stays in it, and only the executions that start meanwhile give its buckets to others.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use plimsoll_protocol::bucket_map::{BucketMap, NodeClaim, NodeId, NodeWeights};
+use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT};
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, RoutingTable, Weight};
@@ -23,9 +25,44 @@ pub struct NodeProcess {
     pub weight: Weight,
 }
 
+/// The buckets of each of a set of workers, by the map's own weights. A plan that uses the partition cache keeps them
+/// from its planning to its end.
+pub struct Ownership {
+    pub owners: BTreeMap<ConnectionId, Owner>,
+    map: Arc<BucketMap>,
+}
+
+pub struct Owner {
+    node: (NodeId, Weight),
+    pub buckets: BucketSet,
+}
+
+impl Ownership {
+    /// The ids of `nodes` are distinct.
+    pub fn new(map: Arc<BucketMap>, mut nodes: Vec<(ConnectionId, (NodeId, Weight))>) -> Self {
+        nodes.sort_unstable_by_key(|(_, node)| *node);
+        let mut buckets = vec![Vec::new(); nodes.len()];
+        let ranks = map.list_owners(&nodes.iter().map(|(_, node)| *node).collect());
+        ranks.into_iter().zip(0..).for_each(|(rank, bucket)| buckets[usize::from(rank)].push(bucket));
+        let owners = nodes.into_iter().zip(buckets).map(|((connection, node), buckets)| {
+            (connection, Owner { node, buckets: BucketSet::from_iter(buckets) })
+        });
+        Self { owners: owners.collect(), map }
+    }
+
+    /// `connections` lists the owners by partition.
+    pub fn build_routing_table(&self, connections: &[ConnectionId]) -> RoutingTable {
+        RoutingTable::new(
+            &Vec::from_iter(connections.iter().map(|connection| self.owners[connection].node)),
+            Some(&self.map),
+        )
+    }
+}
+
 #[derive(Default)]
 pub struct BucketTracker {
-    pub map: BucketMap,
+    pub map: Arc<BucketMap>,
+    last_ownership: Option<Arc<Ownership>>,
     /// By registered node, for the previous period and the current one.
     max_weights: BTreeMap<NodeId, [Weight; 2]>,
     /// For how many ticks each of these workers has had the node id of an earlier one.
@@ -67,17 +104,23 @@ impl BucketTracker {
             .collect()
     }
 
+    /// Returns the same value as the last call, unless the nodes or the map have changed. `processes` is by connection.
+    pub fn get_ownership(&mut self, processes: &[NodeProcess]) -> Arc<Ownership> {
+        let weights = self.map.list_weights();
+        let nodes =
+            Vec::from_iter(processes.iter().zip(list_node_ids(processes)).map(|(process, node_id)| {
+                (process.connection, (node_id, weights.get(&node_id).copied().unwrap_or(FULL_WEIGHT)))
+            }));
+        self.last_ownership.take_if(|last| {
+            let last_nodes = last.owners.iter().map(|(connection, owner)| (*connection, owner.node));
+            last.map != self.map || !last_nodes.eq(nodes.iter().copied())
+        });
+        self.last_ownership.get_or_insert_with(|| Arc::new(Ownership::new(self.map.clone(), nodes))).clone()
+    }
+
     /// `processes` is by partition. Only an execution on most of the nodes follows the map.
     pub fn build_routing_table(&self, plan: &QueryPlan, processes: &[NodeProcess]) -> RoutingTable {
-        let mut holders = BTreeMap::new();
-        for process in processes {
-            let holder = holders.entry(process.claim.node_id).or_insert(process);
-            *holder = process.min(holder);
-        }
-        let nodes = processes.iter().map(|process| match holders[&process.claim.node_id] == process {
-            true => (process.claim.node_id, process.weight),
-            false => (NodeId(process.worker_id.0), process.weight),
-        });
+        let nodes = list_node_ids(processes).into_iter().zip(processes.iter().map(|process| process.weight));
         let has_wide_hash_exchange = plan.stages.iter().any(|stage| {
             matches!(
                 stage.output,
@@ -88,6 +131,20 @@ impl BucketTracker {
         let follows_map = has_wide_hash_exchange && processes.len() > (self.max_weights.len() / 2).max(1);
         RoutingTable::new(&Vec::from_iter(nodes), follows_map.then_some(&self.map))
     }
+}
+
+/// Of the `processes` that claim one node id, all but the first get an id of their own.
+fn list_node_ids(processes: &[NodeProcess]) -> Vec<NodeId> {
+    let mut holders = BTreeMap::new();
+    for process in processes {
+        let holder = holders.entry(process.claim.node_id).or_insert(process);
+        *holder = process.min(holder);
+    }
+    let get_id = |process: &NodeProcess| match holders[&process.claim.node_id] == process {
+        true => process.claim.node_id,
+        false => NodeId(process.worker_id.0),
+    };
+    processes.iter().map(get_id).collect()
 }
 
 #[cfg(test)]

@@ -119,15 +119,15 @@ impl Run {
 
     /// Adds to a member's `statistics` an equal share of this execution's.
     pub fn add_share(&self, statistics: &mut QueryStatistics) {
-        let member_count = u64::from(statistics.shared_with_count) + 1;
-        let spilled_bytes: u64 = self.metrics.iter().map(|metrics| metrics.spilled_bytes).sum();
-        statistics.cpu_ms += (self.cpu_time.as_millis() as u64).div_ceil(member_count);
-        statistics.spilled_bytes += spilled_bytes.div_ceil(member_count);
-        statistics.peak_memory_bytes = self
-            .metrics
-            .iter()
-            .map(|metrics| metrics.peak_memory_bytes)
-            .fold(statistics.peak_memory_bytes, u64::max);
+        let total = QueryStatistics {
+            cpu_ms: self.cpu_time.as_millis() as u64,
+            spilled_bytes: self.metrics.iter().map(|metrics| metrics.spilled_bytes).sum(),
+            shuffled_bytes: self.driver.recorder.stages.values().map(|stage| stage.sent_bytes).sum(),
+            partition_cache_read_bytes: self.metrics.iter().map(|metrics| metrics.cache_read_bytes).sum(),
+            peak_memory_bytes: self.metrics.iter().map(|metrics| metrics.peak_memory_bytes).fold(0, u64::max),
+            ..QueryStatistics::default()
+        };
+        statistics.add_share(&total, u64::from(statistics.shared_with_count) + 1);
     }
 
     /// Returns the started stages of a member, with times since the execution's start.

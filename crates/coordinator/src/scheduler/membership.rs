@@ -54,6 +54,8 @@ pub struct WorkerInfo {
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
     pub spill_bytes: u64,
+    pub partition_cache_bytes: u64,
+    pub partition_cache_capacity_bytes: u64,
     pub node_id: NodeId,
     /// Those of its node in the bucket map, or 0 if the worker is lost.
     pub bucket_count: u64,
@@ -134,6 +136,8 @@ impl Member {
             peak_rss_bytes: status.peak_rss_bytes,
             reserved_bytes: status.reserved_bytes,
             spill_bytes: status.spill_bytes,
+            partition_cache_bytes: status.cache.used_bytes,
+            partition_cache_capacity_bytes: status.cache.capacity_bytes,
             node_id: status.node.node_id,
             bucket_count: 0,
             cpu_times: status.cpu_times,
@@ -265,6 +269,7 @@ impl Membership {
                 rss_bytes: 0,
                 reserved_bytes: 0,
                 spill_bytes: 0,
+                partition_cache_bytes: 0,
                 ..member.build_info(false)
             },
             capacity: Some(member.get_capacity()),

@@ -15,7 +15,7 @@ use plimsoll_protocol::sharing::MergeOptions;
 
 use super::admission::Admission;
 use super::execution::{Execution, Unit, UnitId};
-use super::plan::Plan;
+use super::plan::{CacheUsage, Plan};
 use super::priority::PriorityState;
 use super::query::{Phase, Query, Submission};
 use super::workload::Workload;
@@ -55,6 +55,7 @@ pub struct MergeChoice {
     pub unit_indexes: Vec<usize>,
     /// Its members are the units' queries, in order. It is `None` for a single unit.
     pub plan: Option<Arc<QueryPlan>>,
+    pub cache: CacheUsage,
 }
 
 #[derive(Clone, Default)]
@@ -104,7 +105,7 @@ impl<'a> SharingProfile<'a> {
     }
 
     fn from_query(query: &'a Query) -> Option<Self> {
-        let class = query.priority_state.as_ref()?.class;
+        let class = query.priority_state.as_ref().filter(|_| !query.cache.is_plan_stale)?.class;
         Self::new(&query.submission, query.plan.as_ref()?, class, query.get_requirements().max_member_count)
     }
 
@@ -139,7 +140,7 @@ fn is_overdue(workload: &Workload, unit: &Unit) -> bool {
 }
 
 /// A restart saves one new member about a pass, and delays all others, and as many queries behind them.
-fn has_barely_started(workload: &Workload, execution: &Execution, now: Duration) -> bool {
+pub fn has_barely_started(workload: &Workload, execution: &Execution, now: Duration) -> bool {
     let (unit, lost_duration) = (&execution.unit, compute_lost_duration(execution, now));
     let duration = unit.priority_state.duration;
     execution.run.as_ref().is_some_and(|run| run.driver.is_reading())
@@ -261,7 +262,7 @@ impl Merger {
         }));
         let mut unit =
             match choice.plan {
-                Some(plan) => build_group(workload, clock, request, &chosen, plan, now)?,
+                Some(plan) => build_group(workload, clock, request, &chosen, plan, choice.cache, now)?,
                 None => chosen.into_iter().next()?.0.filter(|unit| {
                     workload.find_unit(unit.id).is_none_or(|execution| execution.run.is_none())
                 })?,
@@ -360,6 +361,7 @@ fn build_group(
     request: &MergeRequest,
     chosen: &[(Option<Unit>, &[QueryId])],
     plan: Arc<QueryPlan>,
+    cache: CacheUsage,
     now: Duration,
 ) -> Option<Unit> {
     let units = chosen.iter().filter_map(|(unit, _)| unit.as_ref());
@@ -381,7 +383,7 @@ fn build_group(
             thread_count,
             submission.user_priority,
         ),
-        plan: Arc::new(plan),
+        plan: Arc::new(Plan { cache, ..plan }),
         user_id: UserId::from_name(&submission.user_name),
         merging: MergeState::default(),
     };

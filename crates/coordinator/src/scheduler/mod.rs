@@ -20,6 +20,7 @@
 //! | [`Placer`] | The usable workers | Where an execution runs |
 //! | [`Admission`] | The fair queue | When a query asks for slots |
 //! | [`Merger`] | | Which queries run together |
+//! | [`fills`] | | When the partition cache is filled, and who waits for that |
 //! | [`retry`] | Each query's history | Whether, when and where it runs again |
 //! | [`Workload`] | Queries and executions | |
 //!
@@ -28,8 +29,10 @@
 mod admission;
 mod affinity;
 mod buckets;
+mod cache_reads;
 mod execution;
 mod faults;
+mod fills;
 mod health;
 mod heartbeat;
 mod membership;
@@ -52,28 +55,30 @@ mod straggler;
 mod timeline;
 mod workload;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
+pub use buckets::Ownership;
 pub use execution::UnitId;
+pub use fills::CacheAccess;
 use health::WorkerHealth;
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
 use merging::Merger;
 pub use merging::{GroupId, MergeChoice, MergeRequest, SharingMode};
 use placement::{Placer, Requirements};
-use plan::Plan;
-pub use plan::limit_plan_width;
+pub use plan::{CacheUsage, Plan, limit_plan_width};
+use plimsoll_protocol::cache::piece::SegmentId;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, WorkerMessage};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{QueryPlan, ScanId, StageId};
+use plimsoll_protocol::failure::{Cause, Resource};
+use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::scan::Split;
-use plimsoll_protocol::{Error, Result};
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
 pub use plimsoll_store::QueryStatistics;
 use plimsoll_store::StageSpan;
 pub use query::{Completion, Submission};
@@ -90,6 +95,8 @@ pub enum Effect {
     Close(ConnectionId),
     Direct(UnitId, Directive),
     Record(QueryId, TimelineEvent),
+    /// Deletes them from the partition cache.
+    DropSegments(Vec<SegmentId>),
 }
 
 /// Work that the scheduler needs done for one query or group.
@@ -220,6 +227,10 @@ impl Scheduler {
         self.workload.add_query(query_id, Query::new(submission, now));
     }
 
+    pub fn has_query(&self, query_id: QueryId) -> bool {
+        self.workload.queries.contains_key(&query_id)
+    }
+
     /// Ends a query with `error`, unless it has already ended.
     pub fn abort_query(&mut self, query_id: QueryId, error: Error, now: Duration) {
         self.end_query(query_id, Err(error), now);
@@ -232,20 +243,15 @@ impl Scheduler {
         }
     }
 
-    /// Answers [`Directive::Plan`] for `shape`. Queries are merged only if they have one of their `sharing_keys` in common.
+    /// Answers [`Directive::Plan`].
     ///
     /// Returns false if the plan is no longer awaited. The query then keeps its previous one.
-    pub fn submit_plan(
-        &mut self,
-        query_id: QueryId,
-        shape: ClusterShape,
-        plan: Arc<QueryPlan>,
-        sharing_keys: BTreeSet<u64>,
-        now: Duration,
-    ) -> bool {
+    pub fn submit_plan(&mut self, query_id: QueryId, plan: Plan, now: Duration) -> bool {
+        let shape = plan.shape;
         let query = self.workload.queries.get_mut(&query_id);
         let Some(query) = query.filter(|query| query.phase == Phase::Planning(shape)) else { return false };
-        let plan = query.plan.insert(Arc::new(Plan::new(plan, shape, sharing_keys))).clone();
+        let plan = query.plan.insert(Arc::new(plan)).clone();
+
         self.merger.record_arrival();
         let phase = match query.priority_state {
             Some(_) => Ok(Phase::Unplaced),
@@ -355,6 +361,7 @@ impl Scheduler {
             execution.detect_stragglers(&self.placer.get_usable().connections, &mut self.workload.effects);
         }
         self.advance_recoveries(now);
+        self.expire_fill_waits(now);
     }
 
     fn send_heartbeats(&mut self, now: Duration) {
@@ -442,8 +449,15 @@ impl Scheduler {
                 node_metrics: driver.list_node_metrics(),
             })
         }));
-        if completions.is_empty() {
-            execution.apply_stage_actions(&mut self.workload.effects);
+        let Some(Completion { plan, node_metrics, .. }) = completions.first() else {
+            return execution.apply_stage_actions(&mut self.workload.effects);
+        };
+        if let Some(input) = cache_reads::find_miscounted_input(plan, node_metrics) {
+            let segments = plan.cached_inputs[input].coverage.segments.iter();
+            self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
+            let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
+            let error = error.with_failure(Resource::Cache, Cause::Corrupted);
+            return self.handle_failure(execution_id, None, None, error, now);
         }
         for completion in completions {
             self.end_query(completion.attempt_id.query_id, Ok(completion), now);
@@ -462,6 +476,11 @@ impl Scheduler {
             self.is_placement_stale |= self.health.faults.resolve_reports(query_id, is_confirmed);
         }
         self.admission.remove_query(query_id, query);
-        self.workload.end_query(query_id, outcome, now);
+        let is_fill = query.cache.is_fill;
+        let has_failed = outcome.as_ref().is_err_and(|error| error.kind != ErrorKind::Cancelled);
+        let statistics = self.workload.end_query(query_id, outcome, now);
+        if is_fill {
+            self.release_waiters(query_id, &statistics, has_failed);
+        }
     }
 }

@@ -9,11 +9,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use plimsoll_protocol::cache::piece::Layout;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::Peer;
 use plimsoll_protocol::partition_map::RoutingTable;
 use plimsoll_protocol::plan::{Node, NodeKind, QueryPlan};
 use plimsoll_protocol::runtime_filter::FilterStep;
+
+use super::buckets::Ownership;
+use super::placement::Candidates;
+
+/// What a plan needs of the partition cache, and what it could use.
+#[derive(Clone, Default)]
+pub struct CacheUsage {
+    /// Where a plan that reads or fills the cache must run.
+    pub ownership: Option<Arc<Ownership>>,
+    /// The layouts whose rows the plan shuffles because the cache lacks some.
+    pub uncached_layouts: Vec<Layout>,
+}
 
 pub struct Plan {
     pub decoded: Arc<QueryPlan>,
@@ -24,25 +37,40 @@ pub struct Plan {
     pub shape: ClusterShape,
     /// Queries can share a pass only if they have one of these in common.
     pub sharing_keys: BTreeSet<u64>,
+    pub cache: CacheUsage,
 }
 
 impl Plan {
     pub fn new(plan: Arc<QueryPlan>, shape: ClusterShape, sharing_keys: BTreeSet<u64>) -> Self {
         let width = plan.stages.iter().map(|stage| stage.width as usize).max().unwrap_or(1);
-        Self { encoded: plimsoll_link::encode_message(&*plan), decoded: plan, width, shape, sharing_keys }
+        Self {
+            encoded: plimsoll_link::encode_message(&*plan),
+            decoded: plan,
+            width,
+            shape,
+            sharing_keys,
+            cache: CacheUsage::default(),
+        }
     }
 
     pub fn get_estimated_cpu_time(&self) -> Duration {
         Duration::from_millis(self.decoded.estimated_cpu_ms.min(u32::MAX.into()))
     }
 
-    /// Whether the plan fits on the workers of `shape`, and a new one would not use more of them.
-    pub fn suits_workers(&self, shape: Option<ClusterShape>) -> bool {
-        let Some(shape @ ClusterShape { worker_count, thread_count, .. }) = shape else { return false };
+    /// Whether the plan fits on `candidates`, and a new one would not use more of them.
+    pub fn suits_workers(&self, candidates: &Candidates) -> bool {
+        let Some(shape @ ClusterShape { worker_count, thread_count, .. }) = candidates.shape else {
+            return false;
+        };
         let width = self.width as u32;
         (width == worker_count || width < worker_count.min(self.shape.worker_count))
             && thread_count == self.shape.thread_count
             && self.fits_workers(shape)
+            && self
+                .cache
+                .ownership
+                .as_ref()
+                .is_none_or(|ownership| ownership.owners.keys().eq(&candidates.connections))
     }
 
     /// Whether the plan's bounds on memory hold for each worker of `shape`.
@@ -61,9 +89,9 @@ impl Plan {
         self.decoded.minimum_reservation_bytes + plan_bytes as u64
     }
 
-    /// Returns `None` unless the plan's bounds on memory hold for the workers of `shape`.
+    /// Returns `None` unless the plan's bounds on memory hold for the workers of `shape`, and it needs no cache.
     pub fn adapt_to_workers(&self, shape: ClusterShape) -> Option<Self> {
-        self.fits_workers(shape).then(|| {
+        (self.fits_workers(shape) && self.cache.ownership.is_none()).then(|| {
             let mut plan = QueryPlan::clone(&self.decoded);
             limit_plan_width(&mut plan, shape.worker_count);
             Self::new(Arc::new(plan), shape, self.sharing_keys.clone())

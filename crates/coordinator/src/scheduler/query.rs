@@ -12,6 +12,7 @@ use plimsoll_protocol::result::{ResultPart, ResultSpec};
 use plimsoll_store::QueryStatistics;
 
 use super::execution::{Unit, UnitId};
+use super::fills::CacheState;
 use super::merging::{MergeState, SharingMode};
 use super::placement::Requirements;
 use super::plan::Plan;
@@ -60,6 +61,9 @@ pub enum Obstacle {
     NoWorker,
     NoLargeWorker,
     StorageOutage,
+    CacheFill,
+    /// The query is a fill, and more urgent ones are active.
+    OtherFills,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +79,7 @@ pub struct Query {
     pub phase: Phase,
     /// The plan with which it runs alone.
     pub plan: Option<Arc<Plan>>,
-    /// Both are set when the query enters the queue.
+    /// Both are set when the query enters the queue. A fill has only the first.
     pub priority_state: Option<PriorityState>,
     pub client_ids: Option<[u64; 2]>,
     /// Those that were stopped for a merge count too, since each names its result parts by this number.
@@ -84,6 +88,7 @@ pub struct Query {
     pub restart: Option<Restart>,
     /// Those of the executions that it has left.
     pub statistics: QueryStatistics,
+    pub cache: CacheState,
     history: History,
     requirements: Requirements,
 }
@@ -100,6 +105,7 @@ impl Query {
             start_count: 0,
             restart: None,
             statistics: QueryStatistics::default(),
+            cache: CacheState::default(),
             history: History::default(),
             requirements: Requirements::default(),
         }

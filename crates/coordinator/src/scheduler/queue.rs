@@ -86,6 +86,23 @@ impl FairQueue {
         self.users.get(user_name).filter(|user| user.running.len() >= limit).map(|_| limit)
     }
 
+    /// Each of `unqueued_user_names` has a further query that counts as waiting.
+    pub fn check_limits(&self, user_name: &str, unqueued_user_names: &[&str]) -> Result<()> {
+        let limit = self.limits.max_queued_queries.get();
+        if self.get_length() + unqueued_user_names.len() >= limit {
+            bail!(InsufficientResources, "the admission queue is full (max-queued-queries = {limit})");
+        }
+        let limit = self.limits.max_queued_queries_per_user.get();
+        let unqueued_count = unqueued_user_names.iter().filter(|name| **name == user_name).count();
+        if self.users.get(user_name).map_or(0, User::count_waiting) + unqueued_count >= limit {
+            bail!(
+                InsufficientResources,
+                "the admission queue of user \"{user_name}\" is full (max-queued-queries-per-user = {limit})"
+            );
+        }
+        Ok(())
+    }
+
     pub fn push(
         &mut self,
         user_name: &str,
@@ -95,18 +112,8 @@ impl FairQueue {
         query_id: QueryId,
         fingerprint: u64,
     ) -> Result<()> {
-        let limit = self.limits.max_queued_queries.get();
-        if self.get_length() >= limit {
-            bail!(InsufficientResources, "the admission queue is full (max-queued-queries = {limit})");
-        }
-        let limit = self.limits.max_queued_queries_per_user.get();
+        self.check_limits(user_name, &[])?;
         let user = self.users.entry(user_name.to_owned()).or_default();
-        if user.count_waiting() >= limit {
-            bail!(
-                InsufficientResources,
-                "the admission queue of user \"{user_name}\" is full (max-queued-queries-per-user = {limit})"
-            );
-        }
         user.queues[class as usize].entries.insert(Entry {
             rank: submitted_at + delay,
             delay,

@@ -34,7 +34,9 @@ impl Scheduler {
             let mut query_ids = self.workload.find_queries(|query| query.phase == Phase::Unplaced);
             if query_ids.is_empty() {
                 self.start_ready_executions(now);
-                let Some(query_id) = self.admit_next(now) else { break };
+                let Some(query_id) = self.find_admissible_fill().or_else(|| self.admit_next(now)) else {
+                    break;
+                };
                 query_ids.push(query_id);
             } else {
                 self.merger.record_arrival();
@@ -63,7 +65,7 @@ impl Scheduler {
         let requirements = self.workload.get_requirements(&execution.unit);
         if execution.run.is_none() {
             let candidates = self.list_candidates(&requirements);
-            if !execution.unit.plan.suits_workers(candidates.shape)
+            if !execution.unit.plan.suits_workers(&candidates)
                 || !candidates.contains_all(&execution.connections)
                 || execution.precedence != self.workload.get_precedence(&execution.unit)
                 || execution.requirements.quarantine_cpu_time != requirements.quarantine_cpu_time
@@ -133,7 +135,9 @@ impl Scheduler {
         if let Some(obstacle) = self.find_obstacle(query, &candidates, now).filter(|_| first_shape.is_none())
         {
             self.workload.set_phase(query_id, Phase::Blocked(obstacle));
-        } else if query.plan.as_ref().is_some_and(|plan| plan.suits_workers(candidates.shape)) {
+        } else if !query.cache.is_plan_stale
+            && query.plan.as_ref().is_some_and(|plan| plan.suits_workers(&candidates))
+        {
             let mut unit = query.build_unit(query_id);
             unit.merging.is_excluded = candidates != *self.placer.get_usable();
             self.place_unit(unit, now);
@@ -141,6 +145,7 @@ impl Scheduler {
             let shape = candidates.shape.or(first_shape).expect("a lack of workers is an obstacle");
             let directive =
                 Directive::Plan { shape, snapshot_index: query.get_history().get_snapshot_index() };
+            self.workload.get_query_mut(query_id).cache.is_plan_stale = false;
             self.workload.set_phase(query_id, Phase::Planning(shape));
             self.workload.effects.push(Effect::Direct(UnitId::Query(query_id), directive));
         }
@@ -149,7 +154,7 @@ impl Scheduler {
     /// Asks for the unit's slots. If its plan does not suit the workers, its members are placed one by one instead.
     pub(super) fn place_unit(&mut self, unit: Unit, now: Duration) {
         let candidates = self.list_candidates(&self.workload.get_requirements(&unit));
-        if !unit.plan.suits_workers(candidates.shape) {
+        if !unit.plan.suits_workers(&candidates) {
             return unit
                 .iterate_members()
                 .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
@@ -183,9 +188,12 @@ impl Scheduler {
         let Execution { unit, connections, .. } = &self.workload.executions[&execution_id];
         let peers: Arc<[Peer]> =
             connections.iter().map(|connection| self.membership.get_peer(*connection).clone()).collect();
-        let routing = self
-            .buckets
-            .build_routing_table(&unit.plan.decoded, &self.membership.list_processes(connections));
+        let routing = match &unit.plan.cache.ownership {
+            Some(ownership) => ownership.build_routing_table(connections),
+            None => self
+                .buckets
+                .build_routing_table(&unit.plan.decoded, &self.membership.list_processes(connections)),
+        };
         let has_caches =
             connections.iter().all(|connection| self.membership[*connection].registration.has_input_cache);
         let caching_workers = Vec::from_iter(peers.iter().filter(|_| has_caches).map(|peer| peer.worker_id));

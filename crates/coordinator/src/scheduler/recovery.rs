@@ -224,7 +224,7 @@ impl Scheduler {
             for query_id in self.workload.find_queries(|query| {
                 !self.workload.is_running(query)
                     && query.submitted_at + MAX_DETECTION_DURATION <= now
-                    && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
+                    && query.plan.as_ref().map_or(query.cache.is_plan_stale, |plan| plan.width > 1)
             }) {
                 self.end_query(query_id, Err(error.clone()), now);
             }
@@ -342,6 +342,7 @@ impl Scheduler {
         let (execution, member) = (&self.workload.executions[&execution_id], &self.membership[reporter]);
         let Failure { resource, cause, .. } = failure;
         match (resource, cause) {
+            (Resource::Cache, _) => return Symptom::Cache(cause),
             (Resource::Memory, _) => {
                 let metrics = execution.run.iter().flat_map(|run| &run.metrics);
                 let scratch = metrics
@@ -387,7 +388,7 @@ impl Scheduler {
     }
 
     /// Applies the retry policy to each query.
-    fn interrupt_queries(&mut self, query_ids: Vec<QueryId>, mut interruption: Interruption) {
+    pub(super) fn interrupt_queries(&mut self, query_ids: Vec<QueryId>, mut interruption: Interruption) {
         // A refusal ends no attempt, so a restart keeps its deadline.
         let is_refusal = matches!(interruption.symptom, Symptom::Refusal(_));
         if interruption.separates_members() {
@@ -401,6 +402,16 @@ impl Scheduler {
         for query_id in query_ids {
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
+            query.cache.replan_count = 0;
+            query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_));
+            // A fill is retried only for what is no fault: its waiters decide about the rest.
+            if query.cache.is_fill && !matches!(symptom, Symptom::Preemption | Symptom::Shortage(_, None)) {
+                match symptom.causes_restart() && !symptom.is_file_error() {
+                    true => self.interrupt_fill(query_id, &interruption),
+                    false => self.end_query(query_id, Err(error.clone()), now),
+                }
+                continue;
+            }
             let (restart, is_demoted) = match query.get_history().decide_retry() {
                 Decision::Fail(error) => {
                     self.end_query(query_id, Err(error), now);

@@ -65,6 +65,8 @@ struct StageState {
     hot_hashes: BTreeSet<u64>,
     producers: Vec<StageId>,
     scans: Vec<ScanId>,
+    /// Those of `scans` that read the partition cache. They have no splits, but listing them can fail.
+    cached_scans: Vec<ScanId>,
     metrics: Vec<NodeMetrics>,
     parts: Vec<ResultPart>,
 }
@@ -73,6 +75,10 @@ impl StageState {
     fn add_node(&mut self, node: &Node) {
         match node.kind {
             NodeKind::Scan(scan) => self.scans.push(scan),
+            NodeKind::ReadCache(read) => {
+                self.scans.push(read.scan);
+                self.cached_scans.push(read.scan);
+            }
             NodeKind::Receive(producer) => self.producers.push(producer),
             _ => node.get_inputs().into_iter().for_each(|input| self.add_node(input)),
         }
@@ -172,7 +178,7 @@ impl StageDriver {
         std::mem::take(&mut self.actions)
     }
 
-    /// Whether some split is still unassigned.
+    /// Whether some split is still unassigned, or no partition has finished some stage that reads the partition cache.
     pub fn is_reading(&self) -> bool {
         self.is_reading
     }
@@ -192,7 +198,10 @@ impl StageDriver {
 
     /// Returns a member that has become complete, with its result's parts.
     pub fn take_complete_member(&mut self) -> Option<(usize, Vec<ResultPart>)> {
-        let running = self.stages.iter().filter(|stage| stage.is_started && stage.unfinished_count > 0);
+        let running = self.stages.iter().filter(|stage| {
+            let is_listing = stage.cached_scans.iter().any(|&scan| !self.scans[scan].is_exhausted());
+            stage.is_started && (stage.unfinished_count > 0 || is_listing)
+        });
         let is_complete = |&result: &StageId| {
             !self.is_dropped(result)
                 && running.clone().all(|stage| stage.members & self.get_members(result) == 0)
@@ -250,6 +259,7 @@ impl StageDriver {
                 self.progress.record_finish(stage, partition, &nodes);
                 self.stages[stage].parts.extend(parts);
                 self.finish_partition(stage, partition, &sent_row_counts, &nodes);
+                self.detect_end_of_reading();
             }
             StageEvent::Failed { .. } => unreachable!("the scheduler handles failures"),
         }
@@ -292,7 +302,12 @@ impl StageDriver {
 
     fn detect_end_of_reading(&mut self) {
         let mut scans = self.scans.iter().zip(&self.scan_stages);
-        if scans.all(|(queue, &stage)| queue.is_exhausted() || self.is_dropped(stage))
+        let has_read_cache = |stage: StageId| {
+            self.stages[stage].cached_scans.is_empty()
+                || self.stages[stage].unfinished_count < self.plan.stages[stage].width
+        };
+        if scans
+            .all(|(queue, &stage)| queue.is_exhausted() && has_read_cache(stage) || self.is_dropped(stage))
             && std::mem::take(&mut self.is_reading)
         {
             self.actions.push(StageAction::Send(0..self.weights.len() as u32, StageCommand::FinishReading));
@@ -408,7 +423,7 @@ impl StageDriver {
                 self.actions.push(StageAction::Send(destination..destination + 1, command));
             }
         }
-        if self.plan.stages[stage].output == Output::Result {
+        if matches!(self.plan.stages[stage].output, Output::Result | Output::Cache(_)) {
             self.finished_results.push(stage);
         }
         self.roots.remove_stage(stage);

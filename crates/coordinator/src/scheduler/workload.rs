@@ -11,7 +11,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Precedence};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, QueryId};
 use plimsoll_protocol::result::ResultSpec;
-use plimsoll_store::SpanKind;
+use plimsoll_store::{QueryStatistics, SpanKind};
 
 use super::execution::{Execution, Run, Unit, UnitId};
 use super::placement::Requirements;
@@ -110,6 +110,9 @@ impl Workload {
                 "waiting for a worker with enough memory and spill space".into()
             }
             Phase::Blocked(Obstacle::StorageOutage) => "waiting for its storage to answer a worker".into(),
+            Phase::Blocked(Obstacle::CacheFill | Obstacle::OtherFills) => {
+                "waiting for the partition cache to be filled".into()
+            }
             Phase::Queued(QueueWait::UserLimit(limit)) => {
                 format!("the user has reached max-running-queries-per-user = {limit}")
             }
@@ -144,13 +147,20 @@ impl Workload {
         self.effects.push(Effect::Record(query_id, TimelineEvent::SpanBegan { kind, reason }));
     }
 
-    pub fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
+    pub fn end_query(
+        &mut self,
+        query_id: QueryId,
+        outcome: Result<Completion>,
+        now: Duration,
+    ) -> QueryStatistics {
         self.leave_execution(query_id, false);
         let mut statistics = self.queries.remove(&query_id).expect("a query ends once").build_statistics(now);
         if outcome.is_ok() {
             statistics.progress = 1.0;
         }
-        self.effects.push(Effect::Direct(UnitId::Query(query_id), Directive::End(outcome, statistics)));
+        self.effects
+            .push(Effect::Direct(UnitId::Query(query_id), Directive::End(outcome, statistics.clone())));
+        statistics
     }
 
     fn leave_execution(&mut self, query_id: QueryId, is_placed_again: bool) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Scheduler, UnitId};
+use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId};
 use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
@@ -190,7 +190,7 @@ impl Coordinator {
                         Err(error) => self.respond(query_id, Err(error), records),
                     }
                 }
-                Effect::Direct(_, Directive::Dissolve) | Effect::Record(..) => {}
+                Effect::Direct(_, Directive::Dissolve) | Effect::Record(..) | Effect::DropSegments(_) => {}
                 Effect::Direct(unit_id, directive) => self.directives.push_back((unit_id, directive)),
             }
         }
@@ -209,13 +209,8 @@ impl Coordinator {
                 let UnitId::Query(query_id) = unit_id else { panic!("a group is planned again") };
                 let statement = records[&query_id].statement;
                 let plan = self.plan_statements(unit_id, &[statement], shape.worker_count);
-                self.scheduler.submit_plan(
-                    query_id,
-                    shape,
-                    plan,
-                    statement.table.map(u64::from).into_iter().collect(),
-                    now,
-                );
+                let sharing_keys = statement.table.map(u64::from).into_iter().collect();
+                self.scheduler.submit_plan(query_id, Plan::new(plan, shape, sharing_keys), now);
             }
             // The plan is still submitted, as it is if it crosses this directive.
             Directive::CancelPlanning => {}
@@ -236,7 +231,11 @@ impl Coordinator {
                         request.shape.worker_count,
                     )
                 });
-                self.scheduler.submit_merge(&request, MergeChoice { unit_indexes, plan }, now);
+                self.scheduler.submit_merge(
+                    &request,
+                    MergeChoice { unit_indexes, plan, cache: Default::default() },
+                    now,
+                );
             }
             Directive::ListSplits(execution_id, scan, _) => {
                 let splits = self

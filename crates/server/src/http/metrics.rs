@@ -19,7 +19,7 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Name, help text and value.
 type WorkerGauge = (&'static str, &'static str, fn(&WorkerInfo) -> u64);
-const WORKER_GAUGES: [WorkerGauge; 5] = [
+const WORKER_GAUGES: [WorkerGauge; 6] = [
     ("worker_memory_cap_bytes", "The worker's --memory-cap", |worker| worker.memory_cap_bytes),
     ("worker_rss_bytes", "Resident memory", |worker| worker.rss_bytes),
     ("worker_peak_rss_bytes", "Peak resident memory since the worker started", |worker| {
@@ -27,6 +27,7 @@ const WORKER_GAUGES: [WorkerGauge; 5] = [
     }),
     ("worker_reserved_bytes", "Memory held by queries", |worker| worker.reserved_bytes),
     ("worker_spill_bytes", "Spill files on disk", |worker| worker.spill_bytes),
+    ("worker_partition_cache_bytes", "Partition cache on disk", |worker| worker.partition_cache_bytes),
 ];
 
 /// Clones share their values.
@@ -35,6 +36,8 @@ pub struct QueryMetrics {
     ended: Family<[(&'static str, &'static str); 1], Counter>,
     retries: Counter,
     spilled_bytes: Counter,
+    shuffled_bytes: Counter,
+    cache_read_bytes: Counter,
     duration_seconds: Histogram,
     queued_seconds: Histogram,
 }
@@ -46,6 +49,8 @@ impl QueryMetrics {
             ended: Family::default(),
             retries: Counter::default(),
             spilled_bytes: Counter::default(),
+            shuffled_bytes: Counter::default(),
+            cache_read_bytes: Counter::default(),
             duration_seconds: create_histogram(),
             queued_seconds: create_histogram(),
         };
@@ -61,6 +66,8 @@ impl QueryMetrics {
         self.ended.get_or_create(&[("state", query.state.get_name())]).inc();
         self.retries.inc_by(query.record.statistics.attempt_count.saturating_sub(1).into());
         self.spilled_bytes.inc_by(query.record.statistics.spilled_bytes);
+        self.shuffled_bytes.inc_by(query.record.statistics.shuffled_bytes);
+        self.cache_read_bytes.inc_by(query.record.statistics.partition_cache_read_bytes);
         self.duration_seconds.observe(query.record.elapsed_ms as f64 / 1e3);
         self.queued_seconds.observe(query.record.statistics.queued_ms as f64 / 1e3);
     }
@@ -69,6 +76,16 @@ impl QueryMetrics {
         registry.register("queries_ended", "Statements that have ended", self.ended);
         registry.register("query_retries", "Attempts after a query's first", self.retries);
         registry.register("query_spilled_bytes", "Bytes spilled by ended queries", self.spilled_bytes);
+        registry.register(
+            "query_shuffled_bytes",
+            "Bytes that ended queries sent between workers",
+            self.shuffled_bytes,
+        );
+        registry.register(
+            "query_partition_cache_read_bytes",
+            "Bytes that ended queries read from the partition cache",
+            self.cache_read_bytes,
+        );
         registry.register("query_duration_seconds", "Time from submission to the end", self.duration_seconds);
         registry.register("query_queued_seconds", "Time from submission to admission", self.queued_seconds);
     }
@@ -99,6 +116,18 @@ pub async fn render_metrics(State(server): State<Arc<HttpServer>>) -> impl IntoR
         (state.get_name().into(), workers.iter().filter(|worker| worker.state == state).count() as u64)
     });
     registry.register("workers", "Known workers", build_gauges("state", worker_counts));
+    let (totals, fills, fill_bytes) =
+        (cluster.get_fill_totals(), Family::<_, Counter>::default(), Counter::<u64>::default());
+    for (state, count) in [("finished", totals.finished_count), ("failed", totals.failed_count)] {
+        fills.get_or_create(&[("state", state)]).inc_by(count);
+    }
+    fill_bytes.inc_by(totals.shuffled_bytes);
+    registry.register("partition_cache_fills", "Fills of one segment that have ended", fills);
+    registry.register(
+        "partition_cache_fill_shuffled_bytes",
+        "Bytes that those sent between workers",
+        fill_bytes,
+    );
     let connected = workers.iter().filter(|worker| worker.state != WorkerState::Lost);
     for (name, help, get_value) in WORKER_GAUGES {
         let values = connected.clone().map(|worker| (worker.address.to_string(), get_value(worker)));

@@ -29,6 +29,9 @@ pub struct QueryStatistics {
     pub peak_memory_bytes: u64,
     /// Summed over all workers.
     pub spilled_bytes: u64,
+    /// What workers sent to each other in finished stages.
+    pub shuffled_bytes: u64,
+    pub partition_cache_read_bytes: u64,
     /// The other queries in the latest attempt's execution. Each has an equal share of its CPU time and spilled bytes.
     pub shared_with_count: u32,
     /// The estimated fraction of the current attempt that is done.
@@ -37,6 +40,17 @@ pub struct QueryStatistics {
     pub wait_reason: Option<String>,
     /// The failure that caused the latest retry.
     pub retry_reason: Option<String>,
+}
+
+impl QueryStatistics {
+    /// Adds one of `share_count` equal shares of the resources that `total` has used.
+    pub fn add_share(&mut self, total: &Self, share_count: u64) {
+        self.cpu_ms += total.cpu_ms.div_ceil(share_count);
+        self.spilled_bytes += total.spilled_bytes.div_ceil(share_count);
+        self.shuffled_bytes += total.shuffled_bytes.div_ceil(share_count);
+        self.partition_cache_read_bytes += total.partition_cache_read_bytes.div_ceil(share_count);
+        self.peak_memory_bytes = self.peak_memory_bytes.max(total.peak_memory_bytes);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

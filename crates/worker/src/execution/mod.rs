@@ -216,6 +216,7 @@ impl Execution {
 
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
+            cache_read_bytes: 0,
             cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
             memory_bytes: self.state.memory.get_used_bytes() as u64,
             has_read_input: self.has_read_input.load(Relaxed),

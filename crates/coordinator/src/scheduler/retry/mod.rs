@@ -52,6 +52,8 @@ pub enum Symptom {
     Drain,
     Slowness,
     Preemption,
+    /// A worker could not read or write its partition cache.
+    Cache(Cause),
 }
 
 impl Symptom {
@@ -60,6 +62,7 @@ impl Symptom {
             Resource::Store | Resource::Location(_) => {
                 Self::Storage { resource, cause, reporter_id: None, is_avoidable: false }
             }
+            Resource::Cache => Self::Cache(cause),
             _ => Self::QueryError,
         }
     }
@@ -70,7 +73,7 @@ impl Symptom {
     }
 
     /// Whether the query's next attempt is a [`Restart`].
-    fn causes_restart(self) -> bool {
+    pub fn causes_restart(self) -> bool {
         self.is_fault() || matches!(self, Self::Drain | Self::Slowness)
     }
 
@@ -123,7 +126,8 @@ impl Interruption {
 
     /// Whether another member of the query's group may be the cause, so that the query must run alone to find out.
     pub fn separates_members(&self) -> bool {
-        let is_workers_fault = self.symptom.causes_restart() || self.symptom == Symptom::Preemption;
+        let is_workers_fault =
+            self.symptom.causes_restart() || matches!(self.symptom, Symptom::Preemption | Symptom::Cache(_));
         self.attempt.is_shared && (!is_workers_fault || self.symptom.is_file_error())
     }
 
@@ -239,7 +243,9 @@ impl History {
                     false => Decision::Requeue { is_demoted: true },
                 }
             }
-            Symptom::Refusal(Some(_)) | Symptom::Preemption => Decision::Requeue { is_demoted: false },
+            Symptom::Refusal(Some(_)) | Symptom::Preemption | Symptom::Cache(_) => {
+                Decision::Requeue { is_demoted: false }
+            }
             Symptom::QueryError | Symptom::Shortage(..) | Symptom::Refusal(None) => {
                 Decision::Fail(last.error.clone())
             }
@@ -321,6 +327,17 @@ impl History {
 
     pub fn may_leave_slow_worker(&self) -> bool {
         self.count_entries(|entry| entry.symptom == Symptom::Slowness) + 1 < MAX_FAILURE_COUNT
+    }
+
+    /// A query that has twice found the cache lacking, or once hanging, does without it.
+    pub fn may_read_cache(&self) -> bool {
+        self.count_entries(|entry| matches!(entry.symptom, Symptom::Cache(_))) < MAX_FAILURE_COUNT / 2
+            && self.count_entries(|entry| entry.symptom == Symptom::Cache(Cause::Unresponsive)) == 0
+    }
+
+    /// A fill uses every worker, and could meet the query's storage error again.
+    pub fn may_await_fill(&self) -> bool {
+        self.get_snapshot_entries().iter().all(|entry| entry.symptom.get_resource().is_none())
     }
 
     pub fn has_fault(&self) -> bool {

@@ -1,0 +1,162 @@
+//! The pending fills. Each has a task that plans it when its turn comes, for the pieces that are missing then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use plimsoll_protocol::cache::piece::{ColumnId, Digest};
+use plimsoll_protocol::cache::plan::{BucketAssignment, CacheFill, CacheKey};
+use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::failure::Cause;
+use plimsoll_protocol::plan::QueryPlan;
+use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use plimsoll_store::QueryStatistics;
+use plimsoll_table::CacheInput;
+
+use super::coverage::Segment;
+use super::scan::Scan;
+use crate::ExecutablePlan;
+use crate::cluster::{Shared, State};
+use crate::execution::{PlanningOutcome, spawn_unit_task};
+use crate::scheduler::{CacheUsage, UnitId};
+
+/// What the planner needs for the plan of a fill.
+pub struct FillSpec {
+    pub scan: ScanSpec,
+    pub assignment: BucketAssignment,
+    pub fill: CacheFill,
+    pub scanned_row_count: u64,
+    pub row_bytes: f64,
+}
+
+pub type FillPlanner = Arc<dyn Fn(FillSpec, &ClusterShape) -> Result<QueryPlan> + Send + Sync>;
+
+/// A segment, and a scan that has all its files.
+#[derive(Clone)]
+pub struct FillSource {
+    pub segment: Arc<Segment>,
+    pub scan: Arc<Scan>,
+    pub file_indexes: Arc<[usize]>,
+}
+
+#[derive(Clone)]
+pub struct PendingFill {
+    pub source: FillSource,
+    /// They include those of the keys.
+    pub columns: BTreeMap<ColumnId, ScanColumn>,
+    /// The estimated bytes of one decoded value, and of all pieces.
+    pub value_bytes: f64,
+    pub disk_bytes: u64,
+    /// The fill is cancelled when the last of these queries ends. A compaction has none.
+    pub requester_ids: BTreeSet<QueryId>,
+    /// Those of the scans that it serves.
+    pub backoff_ids: BTreeSet<Digest>,
+    pub planner: FillPlanner,
+}
+
+impl State {
+    /// Returns the id under which `fill` runs. That is an earlier fill of its segment, if one can still take its columns.
+    pub(super) fn submit_fill(
+        &mut self,
+        shared: &Arc<Shared>,
+        fill: PendingFill,
+        requester_id: QueryId,
+        cpu_time: Duration,
+        now: Duration,
+    ) -> QueryId {
+        for (&fill_id, other) in &mut self.cache.fills {
+            if other.source.segment.id == fill.source.segment.id
+                && fill
+                    .columns
+                    .iter()
+                    .all(|(id, column)| other.source.scan.input.compute_column_id(column) == *id)
+                && self.scheduler.replan_query(fill_id, now)
+            {
+                other.columns.extend(fill.columns);
+                other.disk_bytes = other.disk_bytes.max(fill.disk_bytes);
+                return fill_id;
+            }
+        }
+        let (fill_id, task_shared) = (QueryId(rand::random()), shared.clone());
+        self.cache.directory.add_segment(fill.source.segment.clone());
+        self.cache.fills.insert(fill_id, fill);
+        self.scheduler.submit_fill(fill_id, requester_id, cpu_time, now);
+        let replan = move |shape, _| {
+            std::future::ready(plan_fill(&task_shared, fill_id, shape).map(PlanningOutcome::Plan))
+        };
+        spawn_unit_task(shared, self, UnitId::Query(fill_id), None, replan);
+        fill_id
+    }
+
+    /// Records the end of a query or a fill.
+    pub fn end_cache_user(
+        &mut self,
+        query_id: QueryId,
+        error: Option<&Error>,
+        statistics: &QueryStatistics,
+        now: Duration,
+    ) {
+        let Some(fill) = self.cache.fills.remove(&query_id) else {
+            for (&fill_id, fill) in &mut self.cache.fills {
+                if fill.requester_ids.remove(&query_id) && fill.requester_ids.is_empty() {
+                    self.scheduler.cancel_fill(fill_id, now);
+                }
+            }
+            return;
+        };
+        let manifest = &fill.source.segment.manifest;
+        self.cache.totals.shuffled_bytes += statistics.shuffled_bytes;
+        self.cache.totals.finished_count += u64::from(error.is_none());
+        let Some(error) = error.filter(|error| error.kind != ErrorKind::Cancelled) else { return };
+        tracing::warn!(table_name = manifest.table_name, %error, "cannot fill the partition cache");
+        self.cache.totals.failed_count += 1;
+        // The next snapshot lacks a file that has changed, and can use the other fills.
+        if !error.has_cause(Cause::Changed) {
+            fill.backoff_ids.iter().for_each(|backoff_id| self.cache.policy.record_failure(*backoff_id, now));
+            let siblings =
+                self.cache.fills.iter().filter(|(_, other)| other.backoff_ids.is_subset(&fill.backoff_ids));
+            siblings.for_each(|(fill_id, _)| self.scheduler.cancel_fill(*fill_id, now));
+        }
+    }
+}
+
+/// An error of kind [`ErrorKind::Cancelled`] makes the waiters look at the cache again.
+fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<ExecutablePlan> {
+    let found = shared.update_state(|state, _| {
+        let ownership = state.scheduler.find_cache_access(Some(fill_id), shape)?.ownership;
+        let fill = state.cache.fills.get(&fill_id)?.clone();
+        let held = state.cache.directory.get_held_buckets(fill.source.segment.id, &ownership);
+        let buckets =
+            Some(held.find_missing_buckets(fill.columns.keys())).filter(|buckets| !buckets.is_empty())?;
+        Some((fill, held, buckets, ownership))
+    });
+    let (mut fill, held, buckets, ownership) =
+        found.ok_or_else(|| error!(Cancelled, "the fill is obsolete"))?;
+    let FillSource { segment, scan, file_indexes } = fill.source;
+    let key_ids = Vec::from_iter(scan.candidate.keys.iter().map(|key| scan.columns[key.column]));
+    fill.columns.retain(|id, _| key_ids.contains(id) || !held.is_column_complete(id));
+    let keys = scan.candidate.keys.iter().zip(&key_ids);
+    let keys =
+        keys.map(|(key, id)| CacheKey { column: fill.columns.range(..id).count(), ..key.clone() }).collect();
+    let (column_ids, columns): (Vec<_>, Vec<_>) = fill.columns.into_iter().unzip();
+    let hot_hashes = segment.manifest.hot_keys.iter().map(|key| key.hash).collect();
+    let spec = FillSpec {
+        scan: CacheInput::build_fill_scan(&scan.candidate.scan.table_name, &columns),
+        assignment: BucketAssignment { keys, hot_hashes, buckets: buckets.clone() },
+        fill: CacheFill { manifest: segment.manifest.encode_manifest(), columns: column_ids, buckets },
+        scanned_row_count: segment.row_count,
+        row_bytes: fill.value_bytes * columns.len() as f64,
+    };
+    Ok(ExecutablePlan {
+        plan: Arc::new((fill.planner)(spec, &shape)?),
+        schema: Arc::new(Schema::empty()),
+        list_splits: Box::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
+        format_plan: |_, _, _| String::new(),
+        mergeable: None,
+        cacheable: None,
+        cache_usage: CacheUsage { ownership: Some(ownership), uncached_layouts: Vec::new() },
+    })
+}

@@ -1,0 +1,182 @@
+//! A scan as the partition cache sees it: the identities of its files and columns, and the splits of its fills.
+
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::cache::piece::{ColumnId, Digest};
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn, ScanSpec, Split};
+
+use crate::file::load_footers;
+use crate::row_sample::sample_first_rows;
+use crate::selector::Selector;
+use crate::snapshot::{TableSnapshot, select_files};
+use crate::splits::group_into_splits;
+use crate::{File, ScanEstimate, Table, TableColumn, estimate};
+
+const SAMPLED_ROW_GROUP_COUNT: usize = 16;
+
+/// The files that one scan reads. A *file index* counts them in scan order, and lists of those ascend.
+#[derive(Clone)]
+pub struct CacheInput {
+    table: Arc<Table>,
+    snapshot: TableSnapshot,
+}
+
+/// Collects the bytes that [`Hash`] writes, which differ for unequal values.
+#[derive(Default)]
+struct HashedBytes(Vec<u8>);
+
+impl Hasher for HashedBytes {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        unreachable!("Hash::hash only writes")
+    }
+}
+
+impl Table {
+    /// Lists no split, for a scan that reads the cache instead. It has the errors that depend on the statement, and not
+    /// only on the files: those of a column that inference has missed, and of a filter on partitions that files contradict.
+    pub fn check_cached_scan(self: &Arc<Self>, spec: &ScanSpec) -> BoxStream<'static, Result<Split>> {
+        match self.get_definition().may_lack_columns || spec.filter.is_some() {
+            true => self.list_splits(spec).try_filter(|_| std::future::ready(false)).boxed(),
+            false => stream::empty().boxed(),
+        }
+    }
+}
+
+impl CacheInput {
+    pub async fn open_scan(table: Arc<Table>, spec: &ScanSpec) -> Result<Self> {
+        let (selector, snapshot) = table.prepare_scan(spec, None).await?;
+        Ok(Self { snapshot: selector.prune_files(&snapshot), table })
+    }
+
+    pub fn get_table_url(&self) -> &str {
+        &self.snapshot.definition.url
+    }
+
+    /// By file index.
+    pub fn compute_file_digests(&self) -> Vec<Digest> {
+        let mut bytes = HashedBytes::default();
+        let compute_digest = |file: File| {
+            bytes.0.clear();
+            (file.get_id(), file.bytes).hash(&mut bytes);
+            Digest::from_content(&bytes.0)
+        };
+        self.snapshot.iterate_files().map(compute_digest).collect()
+    }
+
+    pub fn compute_column_id(&self, column: &ScanColumn) -> ColumnId {
+        let definition = &self.snapshot.definition;
+        let declared = definition.columns.iter().find(|other| other.name == column.name);
+        // The debug format has every property of the column, also those that are added later.
+        let properties =
+            declared.map(|declared| TableColumn { other_names: BTreeSet::new(), ..declared.clone() });
+        let time_zone = column.data_type.is_temporal().then_some(&definition.time_zone);
+        ColumnId(Digest::from_value(&(column, format!("{properties:?}"), time_zone)))
+    }
+
+    /// Returns all columns of the table.
+    pub fn iterate_columns(&self) -> impl Iterator<Item = ScanColumn> {
+        let columns = self.snapshot.definition.columns.iter();
+        columns.map(|column| ScanColumn { name: column.name.clone(), data_type: column.data_type.clone() })
+    }
+
+    /// Estimates an unfiltered scan of `columns` in all files.
+    pub async fn estimate_columns(&self, columns: &[ScanColumn]) -> Result<ScanEstimate> {
+        let storage = self.table.source.get_storage();
+        estimate::estimate_scan(storage, &self.snapshot, &self.create_selector(columns)?, columns.len()).await
+    }
+
+    /// Returns the share of `file_indexes` in the bytes of all files.
+    pub fn compute_byte_fraction(&self, file_indexes: &[usize]) -> f64 {
+        let groups = self.snapshot.get_groups().iter();
+        let sizes = Vec::from_iter(groups.flat_map(|group| group.files.iter().map(|file| file.bytes)));
+        file_indexes.iter().map(|&index| sizes[index]).sum::<u64>() as f64
+            / sizes.iter().sum::<u64>().max(1) as f64
+    }
+
+    /// Returns the exact number of rows that an unfiltered scan of each file emits.
+    pub async fn count_rows(&self, file_indexes: &[usize]) -> Result<Vec<u64>> {
+        let footers = load_footers(self.table.source.get_storage(), self.iterate_files(file_indexes));
+        footers.map_ok(|(file, footer)| file.count_live_rows(&footer)).try_collect().await
+    }
+
+    /// Returns rows of `columns` from some evenly spaced row groups of the files, which have `row_counts`. Each batch has
+    /// the number of rows that it stands for. A row group that cannot be read in time has none.
+    pub async fn sample_rows(
+        &self,
+        file_indexes: &[usize],
+        row_counts: &[u64],
+        columns: &[ScanColumn],
+    ) -> Result<Vec<(Batch, u64)>> {
+        let stride = row_counts.iter().sum::<u64>().div_ceil(SAMPLED_ROW_GROUP_COUNT as u64).max(1);
+        let mut row_groups = self.list_row_groups(file_indexes, columns)?;
+        let (mut samples, mut position) = (Vec::new(), stride / 2);
+        while let Some(row_group) = row_groups.try_next().await? {
+            position += row_group.rows.end - row_group.rows.start;
+            if let weight @ 1.. = position - position % stride {
+                position -= weight;
+                let sampling = sample_first_rows(self.table.source.get_storage(), columns, row_group);
+                samples.push(async move { Some((sampling.await?, weight)) });
+            }
+        }
+        Ok(futures::future::join_all(samples).await.into_iter().flatten().collect())
+    }
+
+    /// Returns the scan of a fill: `columns`, and then each row's index in the fill's files and its position in that file.
+    pub fn build_fill_scan(table_name: &str, columns: &[ScanColumn]) -> ScanSpec {
+        let origin = [("file index", DataType::Int32), ("position", DataType::Int64)]
+            .map(|(name, data_type)| ScanColumn { name: name.into(), data_type });
+        ScanSpec { table_name: table_name.into(), ..ScanSpec::from_columns([columns, &origin].concat()) }
+    }
+
+    /// Lists the splits of [`Self::build_fill_scan`].
+    pub fn list_fill_splits(
+        &self,
+        file_indexes: &[usize],
+        columns: &[ScanColumn],
+    ) -> BoxStream<'static, Result<Split>> {
+        group_into_splits(stream::iter([self.list_row_groups(file_indexes, columns)]).try_flatten().boxed())
+    }
+
+    fn list_row_groups(
+        &self,
+        file_indexes: &[usize],
+        columns: &[ScanColumn],
+    ) -> Result<BoxStream<'static, Result<RowGroup>>> {
+        let selector = self.create_selector(columns)?;
+        let footers = load_footers(self.table.source.get_storage(), self.iterate_files(file_indexes));
+        let row_groups = footers.enumerate().map(move |(index, loaded)| {
+            let (file, footer) = loaded?;
+            let mut parts = Vec::new();
+            for row_group in selector.select_row_groups(&file, &footer)? {
+                let start = footer.row_groups[row_group.index].first_row_position as i64;
+                for mut part in selector.describe_row_group(&file, &row_group) {
+                    part.columns.push(ColumnSource::Constant(Scalar::Integer(index as i128)));
+                    part.columns.push(ColumnSource::Sequence { start, step: 1 });
+                    parts.push(Ok(part));
+                }
+            }
+            Result::<_>::Ok(stream::iter(parts))
+        });
+        Ok(row_groups.try_flatten().boxed())
+    }
+
+    fn iterate_files(&self, file_indexes: &[usize]) -> impl Iterator<Item = File> + Send + use<> {
+        select_files(self.snapshot.get_groups().into(), Vec::from(file_indexes).into_iter())
+    }
+
+    fn create_selector(&self, columns: &[ScanColumn]) -> Result<Selector> {
+        Selector::new(&ScanSpec::from_columns(columns.into()), None, self.snapshot.definition.clone())
+    }
+}
