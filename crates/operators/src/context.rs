@@ -27,6 +27,8 @@ pub struct Counters {
     pub role_reversal_count: AtomicU64,
     pub pair_count: AtomicU64,
     pub cache_hit_count: AtomicU64,
+    pub stored_row_count: AtomicU64,
+    pub exhausted_count: AtomicU64,
 }
 
 impl Counters {
@@ -53,6 +55,7 @@ pub struct Context {
     /// An empty reservation. The node's state is reserved through its siblings.
     pub reservation: Reservation,
     pub spill_space: SpillSpace,
+    /// The worker's thread count, or 1 if each lane has its own instance of the operator.
     pub lane_count: usize,
     /// The scratch in which one task may build a table. Tests lower it to reach recursion with small inputs.
     pub table_scratch_bytes: usize,
@@ -139,6 +142,8 @@ impl Context {
             role_reversal_count: counters.role_reversal_count.load(Relaxed),
             cache_hit_count: counters.cache_hit_count.load(Relaxed),
             pair_count: counters.pair_count.load(Relaxed),
+            stored_row_count: counters.stored_row_count.load(Relaxed),
+            exhausted_count: counters.exhausted_count.load(Relaxed),
             ..NodeMetrics::default()
         }
     }

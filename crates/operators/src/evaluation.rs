@@ -20,7 +20,8 @@ use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
 
 enum Expressions {
-    Predicate(CompiledExpr),
+    /// With the input columns to emit.
+    Predicate(CompiledExpr, Vec<usize>),
     Projection(Projection),
 }
 
@@ -63,8 +64,14 @@ pub struct Evaluation {
 }
 
 impl Evaluation {
-    pub fn create_filter(context: &Arc<Context>, predicate: &Expr, input_types: &[DataType]) -> Result<Self> {
-        let expressions = Expressions::Predicate(CompiledExpr::compile(predicate, input_types)?);
+    pub fn create_filter(
+        context: &Arc<Context>,
+        predicate: &Expr,
+        input_types: &[DataType],
+        output_columns: Vec<usize>,
+    ) -> Result<Self> {
+        let expressions =
+            Expressions::Predicate(CompiledExpr::compile(predicate, input_types)?, output_columns);
         Ok(Self::new(context, expressions, computes_strings(predicate), input_types))
     }
 
@@ -111,9 +118,9 @@ impl Evaluation {
         };
         let require_text = &mut |text_bytes| require(RowScratch { text_bytes, ..RowScratch::default() });
         let result = match &self.expressions {
-            Expressions::Predicate(predicate) => predicate
+            Expressions::Predicate(predicate, columns) => predicate
                 .evaluate_predicate_in_scratch(batch, require_text)
-                .and_then(|mask| output.emit(batch.filter_rows(&mask)?)),
+                .and_then(|mask| output.emit(batch.select_columns(columns).filter_rows(&mask)?)),
             Expressions::Projection(projection) => {
                 projection.evaluate_in_scratch(batch, require_text, &mut |rows| {
                     if rows.row_count == 1

@@ -127,6 +127,15 @@ pub(crate) fn select_hashes(hashes: &[u64], is_selected: impl Fn(u64) -> bool + 
     BooleanBuffer::new(words.into(), 0, hashes.len())
 }
 
+/// Returns which of `hashes` are in the ascending `list`.
+pub(crate) fn select_listed_hashes(hashes: &[u64], list: &[u64]) -> BooleanBuffer {
+    if list.len() > MAX_HOT_KEY_COUNT {
+        return BooleanBuffer::collect_bool(hashes.len(), |row| list.binary_search(&hashes[row]).is_ok());
+    }
+    let masks = list.iter().map(|&listed| select_hashes(hashes, move |hash| hash == listed));
+    masks.fold(BooleanBuffer::new_unset(hashes.len()), |all, mask| &all | &mask)
+}
+
 /// Keeps the rows whose `keys` have one of the sorted `hashes`.
 pub struct HashFilter {
     pub keys: Vec<usize>,
@@ -135,9 +144,7 @@ pub struct HashFilter {
 
 impl HashFilter {
     pub(crate) fn filter_rows(&self, batch: &Batch) -> Result<Batch> {
-        let hashes = hash_keys(batch, &self.keys);
-        let mask =
-            BooleanBuffer::collect_bool(hashes.len(), |row| self.hashes.binary_search(&hashes[row]).is_ok());
+        let mask = select_listed_hashes(&hash_keys(batch, &self.keys), &self.hashes);
         batch.filter_rows(&BooleanArray::new(mask, None))
     }
 }

@@ -1,6 +1,7 @@
 //! Spilling join, aggregation, sort and window operators. [`pipeline`] states the contract that they share.
 
 pub mod aggregate;
+pub mod buckets;
 mod context;
 pub mod evaluation;
 pub mod hot_keys;

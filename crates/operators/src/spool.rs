@@ -53,7 +53,9 @@ impl Operator for Spool {
 /// Each lane removes the rows that it has pushed, in order.
 impl Source for Spool {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let Some(chunk) = self.pages.pop_chunk(output.get_lane())? else { return Ok(Step::Finished) };
+        let Some(chunk) = self.pages.pop_chunk(output.get_lane() % self.lane_count)? else {
+            return Ok(Step::Finished);
+        };
         chunk.decode(&self.types, |batch| output.emit(batch)).map(|()| Step::Continue)
     }
 

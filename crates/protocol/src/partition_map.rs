@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_map::{BUCKET_COUNT, BucketMap, NodeId};
+use crate::cache::piece::BucketSet;
 use crate::plan::Distribution;
 use crate::routing::{Hop, Route};
 
@@ -112,6 +113,19 @@ impl RoutingTable {
         let partitions = Vec::from_iter(self.iterate_partitions(width));
         let routes = hop.list_routes(self.find_destination(sender, width), width).into_iter();
         routes.map(|route| Route { receiver: partitions[route.receiver], ..route }).collect()
+    }
+
+    /// Returns the buckets of `partition` in a stage of `width`, or `None` if such a stage does not follow the bucket map.
+    pub fn list_owned_buckets(&self, partition: usize, width: usize) -> Option<BucketSet> {
+        let BucketOwners(owners) = self.owners.as_ref().filter(|_| width == self.weights.len())?;
+        let destination = self.find_destination(partition, width) as u16;
+        Some(
+            (0..)
+                .zip(owners.iter())
+                .filter(|(_, owner)| **owner == destination)
+                .map(|(bucket, _)| bucket)
+                .collect(),
+        )
     }
 
     /// The result depends only on `width`, so two exchanges with equal consumer widths are co-partitioned.

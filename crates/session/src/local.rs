@@ -18,7 +18,7 @@ use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 use plimsoll_store::{Manifest, Store};
-use plimsoll_worker::execution::{Executor, ExecutorConfig};
+use plimsoll_worker::execution::{Executor, ExecutorConfig, PartitionCache};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::RowStream;
@@ -61,6 +61,7 @@ impl LocalExecutor {
             scratch_bytes: SCRATCH_BYTES,
             pool: pool.clone(),
             spill_directory,
+            partition_cache: PartitionCache::create_disabled(),
             transport: None,
             storage,
             store,

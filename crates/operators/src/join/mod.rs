@@ -36,7 +36,6 @@ mod table_builder;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::datatypes::DataType;
 pub use cache::CachingProbe;
 pub use hot_rows::HotBuildRows;
 use plimsoll_page::{Batch, Partitioning, ValueRange};
@@ -49,7 +48,8 @@ use self::cache::BuildSampler;
 use self::dictionary::DictionaryCollector;
 use self::divisors::DivisorCollector;
 use self::layout::{ColumnSummary, HashSplit, RowLayout};
-use self::plan::{BUILD, JoinPlan};
+use self::plan::BUILD;
+pub use self::plan::JoinPlan;
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Operator, Output};
@@ -57,7 +57,7 @@ use crate::pipeline::{Operator, Output};
 /// A join that is receiving its build input.
 pub struct HashJoin {
     context: Arc<Context>,
-    plan: JoinPlan,
+    plan: Arc<JoinPlan>,
     radix: Radix,
     /// The hash partitions, followed by one for the tracked rows whose NULL key matches nothing.
     build_pages: Arc<PartitionedPages>,
@@ -71,13 +71,11 @@ impl HashJoin {
     pub fn new(
         context: &Arc<Context>,
         spec: &JoinSpec,
-        probe_types: &[DataType],
-        build_types: &[DataType],
+        plan: Arc<JoinPlan>,
         estimated_build_row_count: u64,
-    ) -> Result<Arc<Self>> {
+    ) -> Arc<Self> {
         let radix = Radix::for_row_count(context, estimated_build_row_count);
-        let plan = JoinPlan::new(spec, probe_types, build_types)?;
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             context: context.clone(),
             dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
             divisors: DivisorCollector::new(&plan.sides[BUILD].types),
@@ -86,7 +84,7 @@ impl HashJoin {
             plan,
             radix,
             build_pages: PartitionedPages::new(context, radix.get_partition_count() + 1),
-        }))
+        })
     }
 
     /// Whether the build input alone shows that the join emits nothing, so that its probe input is not needed.

@@ -1,11 +1,14 @@
 //! Every join type against a reference that tests each pair of rows with equal keys.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
-use plimsoll_operators::join::{CachingProbe, HashJoin, HotBuildRows, TablePhase, list_final_sources};
+use plimsoll_operators::join::{
+    CachingProbe, HashJoin, HotBuildRows, JoinPlan, TablePhase, list_final_sources,
+};
 use plimsoll_page::{hash_rows, unmix};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
@@ -170,7 +173,7 @@ impl Case {
         let (spec, random) = (self.build_spec(join_type), &mut StdRng::seed_from_u64(seed));
         let (mut batches, mut source_row_counts) = (Vec::new(), Vec::new());
         {
-            let join = HashJoin::new(&harness.context, &spec, &self.types, &self.types, 0).unwrap();
+            let join = create_join(&harness, &spec, &self.types, &self.types);
             harness.push_batches(&*join, &build_batches(random, &self.types, &self.build)).unwrap();
             if !join.is_output_empty() {
                 let table_phase = TablePhase::new(join);
@@ -245,7 +248,7 @@ impl Case {
             [&row[..], &[Scalar::Integer(index / [150, 750][seed as usize / 2 % 2] - 3)]].concat()
         };
         let build: Vec<_> = self.build.iter().zip(0..).map(add_position).collect();
-        let join = HashJoin::new(&harness.context, &spec, &self.types, &build_types, 0).unwrap();
+        let join = create_join(&harness, &spec, &self.types, &build_types);
         harness.context.memory.set_random_refusals(1.0, seed);
         harness.push_batches(&*join, &build_batches(random, &build_types, &build)).unwrap();
         harness
@@ -287,6 +290,15 @@ fn for_each_join_type(base_seed: u64, check: impl Fn(&mut StdRng, JoinType, bool
             });
         }
     });
+}
+
+fn create_join(
+    harness: &Harness,
+    spec: &JoinSpec,
+    probe_types: &[DataType],
+    build_types: &[DataType],
+) -> Arc<HashJoin> {
+    HashJoin::new(&harness.context, spec, Arc::new(JoinPlan::new(spec, probe_types, build_types).unwrap()), 0)
 }
 
 #[test]
@@ -334,7 +346,7 @@ fn loads_the_cold_partition_of_a_hot_probe_key() {
         case.probe.shuffle(random);
         let (spec, harness) = (case.build_spec(join_type), Harness::new(Mode::LargePool, 0, seed));
         let (memory, types) = (&harness.context.memory, &case.types);
-        let join = HashJoin::new(&harness.context, &spec, types, types, 0).unwrap();
+        let join = create_join(&harness, &spec, types, types);
         memory.set_random_refusals(1.0, seed);
         harness.push_batches(&*join, &build_batches(random, types, &case.build)).unwrap();
         let table_phase = TablePhase::new(join);
@@ -399,8 +411,7 @@ fn copies_the_build_rows_of_hot_keys_from_tables_and_pages() {
         hashes.sort_unstable();
         hashes.dedup();
         let harness = Harness::new(mode, 512 << 10, seed);
-        let join = HashJoin::new(&harness.context, &case.build_spec(join_type), &case.types, &case.types, 0)
-            .unwrap();
+        let join = create_join(&harness, &case.build_spec(join_type), &case.types, &case.types);
         harness.push_batches(&*join, &batches).unwrap();
         let table_phase = TablePhase::new(join);
         harness.drain_source(&*table_phase).unwrap();

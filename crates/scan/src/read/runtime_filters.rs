@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{ColumnSource, RowGroup};
@@ -31,6 +32,26 @@ struct KeyFilter {
     skipped_count: AtomicUsize,
 }
 
+impl KeyFilter {
+    /// Returns which of `row_count` rows pass, or `None` for all.
+    fn test_rows(
+        &self,
+        row_count: usize,
+        read_keys: impl FnOnce() -> Result<Vec<ArrayRef>>,
+    ) -> Result<Option<BooleanBuffer>> {
+        if row_count == 0
+            || self.passed_percent.load(Relaxed) > MAX_USEFUL_PERCENT
+                && !self.skipped_count.fetch_add(1, Relaxed).is_multiple_of(RETEST_INTERVAL)
+        {
+            return Ok(None);
+        }
+        let passed = (self.test_keys)(&read_keys()?, row_count);
+        let passed_count = passed.as_ref().map_or(row_count, BooleanBuffer::count_set_bits);
+        self.passed_percent.store(100 * passed_count / (row_count + 1), Relaxed);
+        Ok(passed)
+    }
+}
+
 #[derive(Default)]
 pub struct RuntimeFilters {
     /// A predicate over the scan's columns, which is compared only with the statistics of pages.
@@ -54,6 +75,31 @@ impl RuntimeFilters {
         Self { bounds: self.bounds.clone(), key_filters: std::mem::take(&mut self.key_filters) }
     }
 
+    pub fn has_key_filters(&self) -> bool {
+        !self.key_filters.is_empty()
+    }
+
+    /// Applies the key filters to decoded rows. `scan_columns` has the scan's index of each column of `batch`.
+    pub fn filter_batch(&self, mut batch: Batch, scan_columns: &[usize]) -> Result<Batch> {
+        for filter in self.sort_key_filters() {
+            let get_column = |index| scan_columns.iter().position(|column| column == index);
+            let columns =
+                filter.columns.iter().map(|index| get_column(index).expect("the scan emits the keys"));
+            let read_keys = || Ok(columns.map(|column| batch.columns[column].clone()).collect());
+            if let Some(passed) = filter.test_rows(batch.row_count, read_keys)? {
+                batch = batch.filter_rows(&BooleanArray::new(passed, None))?;
+            }
+        }
+        Ok(batch)
+    }
+
+    /// The most selective filter comes first.
+    fn sort_key_filters(&self) -> Vec<&KeyFilter> {
+        let mut filters = Vec::from_iter(&self.key_filters);
+        filters.sort_by_cached_key(|filter| filter.passed_percent.load(Relaxed));
+        filters
+    }
+
     /// Filters see only approximations of the times that are not ordinary, and those would hash differently.
     pub(super) fn can_test_keys(&self, row_group: &RowGroup) -> bool {
         let is_exact = |&index: &usize| match &row_group.columns[index] {
@@ -66,27 +112,17 @@ impl RuntimeFilters {
             && self.key_filters.iter().flat_map(|filter| &filter.columns).all(is_exact)
     }
 
-    /// Returns the rows of `selection` that pass. The most selective filter runs first.
+    /// Returns the rows of `selection` that pass.
     pub(super) fn test_keys(
         &self,
         mut selection: Selection,
         mut read_column: impl FnMut(usize, &Selection) -> Result<ArrayRef>,
     ) -> Result<Selection> {
-        let mut filters = Vec::from_iter(&self.key_filters);
-        filters.sort_by_cached_key(|filter| filter.passed_percent.load(Relaxed));
-        for filter in filters {
-            let row_count = selection.get_count();
-            if row_count == 0
-                || filter.passed_percent.load(Relaxed) > MAX_USEFUL_PERCENT
-                    && !filter.skipped_count.fetch_add(1, Relaxed).is_multiple_of(RETEST_INTERVAL)
-            {
-                continue;
-            }
-            let keys = filter.columns.iter().map(|&index| read_column(index, &selection));
-            if let Some(passed) = (filter.test_keys)(&keys.collect::<Result<Vec<_>>>()?, row_count) {
+        for filter in self.sort_key_filters() {
+            let read_keys = || filter.columns.iter().map(|&index| read_column(index, &selection)).collect();
+            if let Some(passed) = filter.test_rows(selection.get_count(), read_keys)? {
                 selection = narrow_selection(selection, &Mask::from(&passed));
             }
-            filter.passed_percent.store(100 * selection.get_count() / (row_count + 1), Relaxed);
         }
         Ok(selection)
     }

@@ -129,6 +129,7 @@ impl Worker {
                 scratch_bytes: self.budget.scratch_bytes,
                 pool: self.pool.clone(),
                 spill_directory: self.spill_directory.clone(),
+                partition_cache: self.partition_cache.clone(),
                 transport: Some(self.transport.clone()),
                 store: store.clone(),
                 storage,

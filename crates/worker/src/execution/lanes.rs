@@ -3,7 +3,7 @@
 //! A task whose pipeline needs too much scratch runs only a prefix of it, into a spool. Its lane then runs the
 //! remainder on that spool before it returns to the source, so rows keep their order and a `LIMIT` still ends the scan.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -44,6 +44,7 @@ pub struct Lanes {
     stage: StageId,
     source_context: Arc<Context>,
     pipeline: Pipeline,
+    indexes: Range<usize>,
     stopped: CancellationToken,
     runtime: Handle,
 }
@@ -60,13 +61,32 @@ impl Lanes {
             stage,
             source_context: source_context.clone(),
             pipeline: pipeline.clone(),
+            indexes: 0..execution.config.thread_count,
             stopped: execution.get_stage(stage).closed.child_token(),
             runtime: Handle::current(),
         })
     }
 
+    /// Returns a run of another pipeline on only `lane` of this run, which stops when this run does.
+    pub fn create_nested_lane(
+        &self,
+        lane: usize,
+        source_context: &Arc<Context>,
+        pipeline: &Pipeline,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            source_context: source_context.clone(),
+            pipeline: pipeline.clone(),
+            indexes: lane..lane + 1,
+            stopped: self.stopped.child_token(),
+            execution: self.execution.clone(),
+            stage: self.stage,
+            runtime: self.runtime.clone(),
+        })
+    }
+
     pub async fn run_source(self: Arc<Self>, source: Arc<dyn Source>) -> Result<()> {
-        self.run_lanes(self.source_context.lane_count, |lane| self.run_source_lane(lane, &source)).await
+        self.run_lanes(|lane| self.run_source_lane(lane, &source)).await
     }
 
     fn run_source_lane<'a>(
@@ -99,7 +119,7 @@ impl Lanes {
     }
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
-        self.run_lanes(self.source_context.lane_count, |lane| self.run_inbox_lane(lane, &inbox, &types)).await
+        self.run_lanes(|lane| self.run_inbox_lane(lane, &inbox, &types)).await
     }
 
     async fn run_inbox_lane(
@@ -144,7 +164,7 @@ impl Lanes {
             }
         };
         tokio::select! {
-            result = self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner, &splits)) => result,
+            result = self.run_lanes(|lane| self.run_scan_lane(lane, scan, &scanner, &splits)) => result,
             () = queue_splits => unreachable!("the execution holds the sender"),
         }
     }
@@ -158,12 +178,7 @@ impl Lanes {
     ) -> Result<()> {
         let execution = &self.execution;
         loop {
-            let mut suspension = execution.is_suspended.subscribe();
-            while *suspension.borrow_and_update() {
-                self.wait_unless_stopped(WaitCause::Memory, suspension.changed())
-                    .await?
-                    .expect("the execution holds the sender");
-            }
+            self.wait_while_suspended().await?;
             self.wait_for_credit().await?;
             (execution.report)(StageEvent::SplitRequested {
                 scan,
@@ -197,14 +212,13 @@ impl Lanes {
     }
 
     /// Runs every lane to its end. If one finds the output closed, the others stop, and so does the result.
-    async fn run_lanes<F: Future<Output = Result<()>>>(
+    pub async fn run_lanes<F: Future<Output = Result<()>>>(
         &self,
-        lane_count: usize,
         run_lane: impl Fn(usize) -> F,
     ) -> Result<()> {
         let stop_if_closed =
             |result: Result<()>| ignore_closed_output(result.inspect_err(|_| self.stopped.cancel()));
-        let lanes: Vec<_> = (0..lane_count).map(|lane| run_lane(lane).map(stop_if_closed)).collect();
+        let lanes: Vec<_> = self.indexes.clone().map(|lane| run_lane(lane).map(stop_if_closed)).collect();
         try_join_all(lanes).await?;
         if self.stopped.is_cancelled() {
             return Err(build_closed_error());
@@ -253,7 +267,7 @@ impl Lanes {
 
     /// Returns the most scratch for the operators of one task.
     fn compute_scratch_limit(&self, source_bytes: usize, row_bytes: usize) -> usize {
-        let Context { memory, lane_count, .. } = &*self.source_context;
+        let (memory, lane_count) = (&self.source_context.memory, self.execution.config.thread_count);
         (memory.get_pool_capacity_bytes() / (PIPELINE_SCRATCH_DIVISOR * lane_count))
             .clamp(*PIPELINE_SCRATCH_BYTES.start(), *PIPELINE_SCRATCH_BYTES.end())
             .saturating_add(OVERSIZE_ROW_COPIES * row_bytes)
@@ -302,8 +316,9 @@ impl Lanes {
     /// Passes stored `rows` through `remainder`. They are already counted, and may have passed a LIMIT, so
     /// `self.stopped` must not stop them.
     async fn run_remainder(&self, lane: usize, rows: &Arc<dyn Source>, remainder: &Pipeline) -> Result<()> {
-        let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
-        let context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
+        let Context { memory, spill_space, .. } = &*self.source_context;
+        let context =
+            Context::new("ReadSpool", memory, Usage::State, spill_space, self.execution.config.thread_count);
         let result =
             Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await;
         self.source_context.counters.add_times(&context.counters);
@@ -322,6 +337,16 @@ impl Lanes {
 
     fn should_end_task(&self, lane: &Lane) -> bool {
         lane.task.get_held_time() >= TASK_DURATION || self.pipeline.is_congested()
+    }
+
+    pub async fn wait_while_suspended(&self) -> Result<()> {
+        let mut suspension = self.execution.is_suspended.subscribe();
+        while *suspension.borrow_and_update() {
+            self.wait_unless_stopped(WaitCause::Memory, suspension.changed())
+                .await?
+                .expect("the execution holds the sender");
+        }
+        Ok(())
     }
 
     async fn wait_for_credit(&self) -> Result<()> {

@@ -4,6 +4,7 @@
 //! after another. The runner and its [`lanes`] wait for input, splits and credit while holding no thread and
 //! no scratch. All computation happens in the tasks that they submit to the scheduler.
 
+mod cache_scan;
 mod coalescer;
 mod early_rows;
 mod fan_out;
@@ -17,16 +18,18 @@ mod stage;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+pub use plimsoll_cache::PartitionCache;
 use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
+use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::execution::{
     ExecutionMetrics, ExecutionSpec, ScratchDemand, StageCommand, StageEvent,
 };
@@ -34,7 +37,7 @@ use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
-use plimsoll_protocol::{Error, Result};
+use plimsoll_protocol::{Error, Result, error};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{DISK_OUTAGE_TIMEOUT, SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
@@ -55,6 +58,7 @@ pub struct ExecutorConfig {
     pub scratch_bytes: usize,
     pub pool: Arc<MemoryPool>,
     pub spill_directory: Arc<SpillDirectory>,
+    pub partition_cache: Arc<PartitionCache>,
     /// Without one, plans must have no exchanges.
     pub transport: Option<Arc<Transport>>,
     pub storage: TableStorage,
@@ -127,6 +131,7 @@ impl Executor {
             spill_space,
             member_resources,
             condition_scratch_bytes: 0.into(),
+            cache_read_bytes: 0.into(),
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
@@ -216,7 +221,7 @@ impl Execution {
 
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
-            cache_read_bytes: 0,
+            cache_read_bytes: self.state.cache_read_bytes.load(Relaxed),
             cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
             memory_bytes: self.state.memory.get_used_bytes() as u64,
             has_read_input: self.has_read_input.load(Relaxed),
@@ -275,6 +280,7 @@ struct ExecutionState {
     spill_space: SpillSpace,
     member_resources: BTreeMap<MemberSet, MemberResources>,
     condition_scratch_bytes: AtomicUsize,
+    cache_read_bytes: AtomicU64,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     stage_members: Vec<MemberSet>,
@@ -291,6 +297,12 @@ impl ExecutionState {
 
     fn get_resources(&self, stage: StageId) -> &MemberResources {
         &self.member_resources[&self.stage_members[stage]]
+    }
+
+    fn list_owned_buckets(&self, stage: StageId) -> Result<BucketSet> {
+        let (spec, width) = (&self.spec, self.spec.plan.stages[stage].width);
+        (spec.routing.list_owned_buckets(spec.partition as usize, width as usize))
+            .ok_or_else(|| error!(Internal, "stage {stage} of width {width} does not follow the bucket map"))
     }
 
     fn iterate_task_groups(&self) -> impl Iterator<Item = &Arc<TaskGroup>> {

@@ -54,6 +54,8 @@ pub struct PipelineNode {
     pub context: Arc<Context>,
     /// Smaller batches are combined before they reach the operator.
     pub batch_target: BatchTarget,
+    /// Whether its input counts as the producer's output. It does not if both are parts of one plan node.
+    pub is_input_counted: bool,
     /// The scratch that the heap's rounding adds to an output batch, and to the next operator's copy of it.
     rounding_bytes: usize,
 }
@@ -65,12 +67,13 @@ impl PipelineNode {
             consumer: Consumer::Operator(operator),
             context: context.clone(),
             batch_target: BatchTarget::DEFAULT,
+            is_input_counted: true,
             rounding_bytes: 0,
         }
     }
 
-    pub fn new_streaming(operator: impl Operator + 'static, context: &Arc<Context>) -> Self {
-        Self { batch_target: BatchTarget::NONE, ..Self::new(Arc::new(operator), context) }
+    pub fn new_streaming(operator: Arc<dyn Operator>, context: &Arc<Context>) -> Self {
+        Self { batch_target: BatchTarget::NONE, ..Self::new(operator, context) }
     }
 
     pub fn new_fan_out(branches: Vec<Branch>, context: &Arc<Context>) -> Self {
@@ -78,6 +81,7 @@ impl PipelineNode {
             consumer: Consumer::FanOut(branches.into()),
             context: context.clone(),
             batch_target: BatchTarget::DEFAULT,
+            is_input_counted: true,
             rounding_bytes: 0,
         }
     }
@@ -155,13 +159,14 @@ impl Pipeline {
             outbox: prefix.outbox.take(),
         };
         let spool = Spool::new(context, self.output_types[count - 1].to_vec());
-        prefix.nodes.push(PipelineNode::new(spool.clone(), context));
+        let is_input_counted = remainder.nodes[0].is_input_counted;
+        prefix.nodes.push(PipelineNode { is_input_counted, ..PipelineNode::new(spool.clone(), context) });
         Some((prefix, spool, remainder))
     }
 
     pub fn prepare_task(&self, lane: usize) {
         for node in &self.nodes {
-            node.get_operator().inspect(|operator| operator.prepare_task(lane));
+            node.get_operator().inspect(|operator| operator.prepare_task(lane % node.context.lane_count));
             node.iterate_open_branches().for_each(|(_, pipeline)| pipeline.prepare_task(lane));
         }
     }
@@ -177,7 +182,7 @@ impl Pipeline {
                     Some((rows, Self::new(PipelineNode::new_fan_out(vec![branch], &node.context), None)))
                 });
             };
-            let rows = operator.clone().take_deferred_rows(lane)?;
+            let rows = operator.clone().take_deferred_rows(lane % node.context.lane_count)?;
             Some((
                 rows,
                 Self {
@@ -366,7 +371,9 @@ fn push_batch(
 impl Output for ChainOutput<'_, '_> {
     fn emit(&mut self, batch: Batch) -> Result<()> {
         self.state.charge_cpu_time(self.producer);
-        self.producer.counters.output_row_count.fetch_add(batch.row_count as u64, Relaxed);
+        if self.nodes.first().is_none_or(|node| node.is_input_counted) {
+            self.producer.counters.output_row_count.fetch_add(batch.row_count as u64, Relaxed);
+        }
         self.yield_cpu()?;
         if batch.row_count == 0 {
             return Ok(());
@@ -393,7 +400,7 @@ impl Output for ChainOutput<'_, '_> {
     }
 
     fn get_lane(&self) -> usize {
-        self.state.lane.index
+        self.state.lane.index % self.producer.lane_count
     }
 
     fn get_condition_scratch_bytes(&self) -> usize {

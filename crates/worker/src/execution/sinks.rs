@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int32Type;
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::pipeline::{Operator, Output};
@@ -11,6 +13,7 @@ use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::{Batch, Partitioning, assign_partitions, encode_batch, encode_partitions, hash_rows};
 use plimsoll_protocol::Result;
+use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::routing::Route;
 use plimsoll_store::ResultWriter;
@@ -19,6 +22,8 @@ pub enum Routing {
     Hash(Vec<usize>, PartitionMap),
     /// Without a spool, the rows of hot keys are dropped.
     HashExceptHotKeys(Arc<HotKeyRouter>, Option<Arc<Spool>>),
+    /// By the section number in this column.
+    Bucket(usize, PartitionMap),
     Broadcast,
     Range(RangePartitioner),
     /// Batches go to the destinations in turn, starting with this one.
@@ -54,6 +59,13 @@ impl Operator for ExchangeSink {
                     spool.push(batch.take_rows(&hot_rows)?, output)?;
                 }
                 partitioning
+            }
+            Routing::Bucket(column, map) => {
+                let sections = batch.columns[*column].as_primitive::<Int32Type>().values();
+                let mut buckets =
+                    Vec::from_iter(sections.iter().map(|&section| section as u32 % BUCKET_COUNT as u32));
+                map.map_buckets(&mut buckets);
+                Partitioning::new(&buckets, destination_count)
             }
             Routing::Range(partitioner) => partitioner.partition(&batch)?,
         };

@@ -121,7 +121,7 @@ impl<'a> StageRunner<'a> {
         };
         let filter = HashFilter { keys: keys.clone(), hashes: hashes.to_vec() };
         let context = self.create_context("Filter", Usage::State);
-        let output = output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types);
+        let output = output.prepend(PipelineNode::new_streaming(Arc::new(filter), &context), &run.node.types);
         let result = self.create_lanes(&run.context, &output).run_source(rows.create_reader()).await;
         run.context.counters.add_times(&context.counters);
         result

@@ -1,6 +1,7 @@
 //! Runs this worker's partition of one stage: turns its node tree into pipelines, and runs them in turn.
 //! [`output`] sends the root node's rows to an exchange or to the store.
 
+mod bucket_loop;
 mod hot_keys;
 mod output;
 mod runtime_filters;
@@ -14,8 +15,9 @@ use futures::future::BoxFuture;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
+use plimsoll_operators::buckets::BucketAssigner;
 use plimsoll_operators::evaluation::{Evaluation, Expand};
-use plimsoll_operators::join::{CachingProbe, HashJoin, TablePhase, list_final_sources};
+use plimsoll_operators::join::{CachingProbe, HashJoin, JoinPlan, TablePhase, list_final_sources};
 use plimsoll_operators::pipeline::{Operator, Source};
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
@@ -26,6 +28,7 @@ use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
 
+use self::bucket_loop::Iteration;
 pub use self::runtime_filters::FilterRegistry;
 use super::ExecutionState;
 use super::lanes::Lanes;
@@ -40,6 +43,10 @@ struct NodeRun<'a> {
 }
 
 impl<'a> NodeRun<'a> {
+    fn get_id(&self) -> usize {
+        std::ptr::from_ref(self.node).addr()
+    }
+
     fn list_pre_order(&self) -> Vec<&NodeRun<'a>> {
         std::iter::once(self).chain(self.inputs.iter().flat_map(Self::list_pre_order)).collect()
     }
@@ -49,12 +56,19 @@ pub struct StageRunner<'a> {
     execution: &'a Arc<ExecutionState>,
     id: StageId,
     stage: &'a Stage,
+    /// `Some` within a [`bucket_loop`].
+    iteration: Option<&'a Iteration<'a>>,
 }
 
 impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
     pub async fn run_stage(execution: Arc<ExecutionState>, id: StageId) {
-        let runner = StageRunner { execution: &execution, id, stage: &execution.spec.plan.stages[id] };
+        let runner = StageRunner {
+            execution: &execution,
+            id,
+            stage: &execution.spec.plan.stages[id],
+            iteration: None,
+        };
         let run = execution.memory.get_owner().run_future(runner.run().boxed());
         let (run, state) = (std::panic::AssertUnwindSafe(run).catch_unwind(), execution.get_stage(id));
         let outcome = state.dropped.run_until_cancelled(run).await;
@@ -72,7 +86,7 @@ impl<'a> StageRunner<'a> {
 
     async fn run(&self) -> Result<StageEvent> {
         let (root, context) =
-            (self.create_node_run(&self.stage.root), self.create_context("Output", Usage::State));
+            (self.create_node_run(&self.stage.root, false), self.create_context("Output", Usage::State));
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         *self.execution.get_stage(self.id).progress.lock() = ProgressReporter::new(&contexts);
@@ -101,7 +115,7 @@ impl<'a> StageRunner<'a> {
                 }
                 self.close_inputs(&root);
             }
-            Output::Cache(_) => return Err(error!(Internal, "this worker has no partition cache")),
+            Output::Cache(fill) => self.fill_cache(&root, &context, fill).await?,
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
@@ -122,23 +136,31 @@ impl<'a> StageRunner<'a> {
         )
     }
 
-    fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {
-        let is_stream = matches!(&node.kind, NodeKind::Aggregate { spec, .. } if spec.is_partial);
+    fn create_node_run(&self, node: &'a Node, is_in_loop: bool) -> NodeRun<'a> {
+        use NodeKind::{Aggregate, ForEachBucket, Join, RankFilter, Window};
+
+        let is_stream = matches!(&node.kind, Aggregate { spec, .. } if spec.is_partial);
         let mut context = self
             .create_context(node.get_operator_name(), if is_stream { Usage::Stream } else { Usage::State });
-        if matches!(&node.kind, NodeKind::Join { spec, .. } if spec.residual.is_some()) {
-            Arc::get_mut(&mut context).expect("the context is new").condition_scratch_bytes =
-                self.execution.condition_scratch_bytes.load(Relaxed);
+        let settings = Arc::get_mut(&mut context).expect("the context is new");
+        if matches!(&node.kind, Join { spec, .. } if spec.residual.is_some()) {
+            settings.condition_scratch_bytes = self.execution.condition_scratch_bytes.load(Relaxed);
         }
-        NodeRun {
-            node,
-            context,
-            inputs: node.get_inputs().into_iter().map(|input| self.create_node_run(input)).collect(),
+        if is_in_loop
+            && matches!(node.kind, Join { .. } | Aggregate { .. } | Window { .. } | RankFilter { .. })
+        {
+            settings.lane_count = 1;
         }
+        let is_in_loop = is_in_loop || matches!(node.kind, ForEachBucket { .. });
+        let inputs = node.get_inputs().into_iter().map(|input| self.create_node_run(input, is_in_loop));
+        NodeRun { node, context, inputs: inputs.collect() }
     }
 
     fn create_lanes(&self, source_context: &Arc<Context>, pipeline: &Pipeline) -> Arc<Lanes> {
-        Lanes::new(self.execution, self.id, source_context, pipeline)
+        match self.iteration {
+            Some(Iteration { lanes, lane, .. }) => lanes.create_nested_lane(*lane, source_context, pipeline),
+            None => Lanes::new(self.execution, self.id, source_context, pipeline),
+        }
     }
 
     /// Waits for `future` while no lane runs. Returns `None` if the stage's output is closed first.
@@ -155,7 +177,8 @@ impl<'a> StageRunner<'a> {
     }
 
     fn estimate_partition_rows(&self, node: &Node) -> u64 {
-        node.estimated_row_count / u64::from(self.stage.width)
+        let range_count = self.iteration.map_or(1, Iteration::get_range_count);
+        node.estimated_row_count / u64::from(self.stage.width) / range_count
     }
 
     /// Gives up the exchanges below `run` that are still open, and the subscriptions that it has not reached.
@@ -188,11 +211,17 @@ impl<'a> StageRunner<'a> {
             let run_input = |operator| async move {
                 self.run_node(&run.inputs[0], &output.prepend(operator, types)).await
             };
+            let run_streaming =
+                |operator: Arc<dyn Operator>| run_input(PipelineNode::new_streaming(operator, context));
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
-                NodeKind::ReadCache(_) | NodeKind::ForEachBucket { .. } | NodeKind::AssignBuckets { .. } => {
-                    Err(error!(Internal, "this worker has no partition cache"))
+                NodeKind::ReadCache(_) => self.read_cache(run, output).await,
+                NodeKind::ForEachBucket { estimated_state_bytes, .. } => {
+                    self.run_bucket_loop(run, &run.inputs[0], *estimated_state_bytes, output).await
+                }
+                NodeKind::AssignBuckets { input, spec } => {
+                    run_streaming(Arc::new(BucketAssigner::new(spec, &input.types)?)).await
                 }
                 NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
@@ -205,8 +234,8 @@ impl<'a> StageRunner<'a> {
                 NodeKind::ReadHotBuildRows(_) => self.read_hot_build_rows(context, output).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
-                    let spool = self.execution.open_spool(*stage);
-                    match (spool, &self.execution.spec.plan.stages[*stage].output) {
+                    let spool = self.share_across_ranges(run, || Ok(self.execution.open_spool(*stage)))?;
+                    match (Arc::unwrap_or_clone(spool), &self.execution.spec.plan.stages[*stage].output) {
                         (Some(spool), _) => self.read_spool(run, *stage, spool, output).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
@@ -216,33 +245,22 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Subscribe(subscription) => {
                     self.execution.subscribe_pipeline(self.id, subscription, context, output).await
                 }
-                NodeKind::Filter { input, predicate } => {
-                    run_input(PipelineNode::new_streaming(
-                        Evaluation::create_filter(context, predicate, &input.types)?,
-                        context,
-                    ))
-                    .await
+                NodeKind::Filter { predicate, .. } => {
+                    let create =
+                        || Evaluation::create_filter(context, predicate, types, (0..types.len()).collect());
+                    run_streaming(self.share_across_ranges(run, create)?).await
                 }
                 NodeKind::Project { input, expressions } => {
-                    run_input(PipelineNode::new_streaming(
-                        Evaluation::create_projection(context, expressions, &input.types)?,
-                        context,
-                    ))
-                    .await
+                    let create = || Evaluation::create_projection(context, expressions, &input.types);
+                    run_streaming(self.share_across_ranges(run, create)?).await
                 }
                 NodeKind::Expand { input, expressions, projections } => {
-                    run_input(PipelineNode::new_streaming(
-                        Expand::new(expressions, projections, &input.types)?,
-                        context,
-                    ))
-                    .await
+                    let create = || Expand::new(expressions, projections, &input.types);
+                    run_streaming(self.share_across_ranges(run, create)?).await
                 }
                 NodeKind::Limit { offset, count, .. } => {
                     if *count != Some(0) {
-                        ignore_closed_output(
-                            run_input(PipelineNode::new_streaming(Limit::new(*offset, *count), context))
-                                .await,
-                        )?;
+                        ignore_closed_output(run_streaming(Arc::new(Limit::new(*offset, *count))).await)?;
                     }
                     self.close_inputs(run);
                     Ok(())
@@ -250,8 +268,11 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Union(_) => {
                     for input in &run.inputs {
                         let result = self.run_node(input, output).await;
-                        let row_count = input.context.counters.output_row_count.load(Relaxed);
-                        context.counters.output_row_count.fetch_add(row_count, Relaxed);
+                        let row_counts = run
+                            .inputs
+                            .iter()
+                            .map(|input| input.context.counters.output_row_count.load(Relaxed));
+                        context.counters.output_row_count.store(row_counts.sum(), Relaxed);
                         result?;
                     }
                     Ok(())
@@ -290,7 +311,8 @@ impl<'a> StageRunner<'a> {
                 }
             }
         };
-        let future = future.inspect(|_| run.context.counters.is_finished.store(true, Relaxed));
+        let future =
+            future.inspect(|_| run.context.counters.is_finished.store(self.iteration.is_none(), Relaxed));
         run.context.owner.run_future(future.boxed()).boxed()
     }
 
@@ -305,13 +327,9 @@ impl<'a> StageRunner<'a> {
 
     async fn run_join(&self, run: &NodeRun<'a>, spec: &JoinSpec, output: &Pipeline) -> Result<()> {
         let (context, build, probe) = (&run.context, &run.inputs[0], &run.inputs[1]);
-        let join = HashJoin::new(
-            context,
-            spec,
-            &probe.node.types,
-            &build.node.types,
-            self.estimate_partition_rows(build.node),
-        )?;
+        let plan =
+            self.share_across_ranges(run, || JoinPlan::new(spec, &probe.node.types, &build.node.types))?;
+        let join = HashJoin::new(context, spec, plan, self.estimate_partition_rows(build.node));
         let build_pipeline = Pipeline::new(PipelineNode::new(join.clone(), context), None);
         self.run_node(build, &build_pipeline).await?;
         if join.is_output_empty() {

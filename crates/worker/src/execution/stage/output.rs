@@ -1,15 +1,18 @@
-//! Sends a stage's rows to its exchange, after sampling them if it is a range exchange, or saves them as the result.
+//! Sends a stage's rows to its exchange, after sampling them if it is a range exchange, or saves them as the result
+//! or in the partition cache.
 
 use std::sync::Arc;
 
+use plimsoll_cache::{CacheWriter, FillSpec};
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::SOURCE_SCRATCH_BYTES;
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
+use plimsoll_protocol::cache::plan::CacheFill;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
-use plimsoll_protocol::plan::{Distribution, SortKey};
+use plimsoll_protocol::plan::{Distribution, NodeKind, SortKey, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::routing::Route;
 use plimsoll_protocol::{Result, error};
@@ -38,7 +41,8 @@ impl<'a> StageRunner<'a> {
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
         let create_pipeline = |routing, outbox: &Arc<Outbox>| {
-            let is_hashed = matches!(routing, Routing::Hash(..) | Routing::HashExceptHotKeys(..));
+            let is_hashed =
+                matches!(routing, Routing::Hash(..) | Routing::Bucket(..) | Routing::HashExceptHotKeys(..));
             let pool_bytes =
                 if is_hashed { context.memory.get_pool_capacity_bytes() / context.lane_count } else { 0 };
             let mut sink = PipelineNode::new(
@@ -61,7 +65,9 @@ impl<'a> StageRunner<'a> {
                 })
                 .await
             }
-            Distribution::Bucket(_) => Err(error!(Internal, "this worker has no partition cache")),
+            Distribution::Bucket(column) if destination_count > 1 => {
+                self.run_node(root, &create_pipeline(Routing::Bucket(*column, map), &outbox)).await
+            }
             Distribution::Broadcast => {
                 self.run_node(root, &create_pipeline(Routing::Broadcast, &outbox)).await
             }
@@ -74,7 +80,7 @@ impl<'a> StageRunner<'a> {
                 })
                 .await
             }
-            Distribution::Hash(_) | Distribution::Any => {
+            Distribution::Hash(_) | Distribution::Bucket(_) | Distribution::Any => {
                 let routing = Routing::RoundRobin((self.execution.spec.partition as usize).into());
                 self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
@@ -118,6 +124,36 @@ impl<'a> StageRunner<'a> {
         };
         let pipeline = create_pipeline(Routing::Range(RangePartitioner::new(keys, boundaries.clone())));
         self.create_lanes(context, &pipeline).run_source(spool.create_reader()).await
+    }
+
+    /// Publishes the rows only once every `Receive` below has ended, which it does when its row counts agree.
+    pub(super) async fn fill_cache(
+        &self,
+        root: &NodeRun<'a>,
+        context: &Arc<Context>,
+        fill: &CacheFill,
+    ) -> Result<()> {
+        let execution = self.execution;
+        let stages = StageId::iterate_ids().take(execution.stages.len());
+        let assignment =
+            stages.flat_map(|stage| execution.iterate_nodes(stage)).find_map(|node| match &node.kind {
+                NodeKind::AssignBuckets { spec, .. } => Some(spec),
+                _ => None,
+            });
+        let assignment =
+            assignment.ok_or_else(|| error!(Internal, "the plan of a fill assigns no buckets"))?;
+        let spec = FillSpec {
+            manifest: fill.manifest.clone(),
+            columns: fill.columns.clone(),
+            types: root.node.types[..fill.columns.len()].to_vec(),
+            keys: assignment.keys.iter().map(|key| key.column).collect(),
+            buckets: fill.buckets.compute_intersection(&execution.list_owned_buckets(self.id)?),
+        };
+        let writer = CacheWriter::new(&execution.config.partition_cache, context, spec)?;
+        self.run_into(root, writer.clone(), context).await?;
+        self.create_lanes(context, &Pipeline::new(PipelineNode::new(writer.clone(), context), None))
+            .run_source(writer)
+            .await
     }
 
     pub(super) async fn write_result(
