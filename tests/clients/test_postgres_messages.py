@@ -58,7 +58,7 @@ def test_data_for_a_refused_copy_is_ignored(cluster):
     )
     assert exchange_messages(cluster, STARTUP + copy + build_message(b"Q", b"SELECT 1\0")) == (
         "EZTDCZ",
-        ["0A000"],
+        ["42501"],
     )
 
 

@@ -234,7 +234,7 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
         ("DECLARE c CURSOR FOR SELECT 1; FETCH c; FETCH 0 c", "0A000"),
         ("SELECT $1", "42P02"),
-        ("COPY numbers FROM STDIN", "0A000"),
+        ("COPY numbers FROM STDIN", "42501"),
         ("COPY numbers TO PROGRAM 'true'", "42601"),
         ("SELECT '" + "x" * (1 << 20) + "'", "54000"),
     ],

@@ -1,8 +1,8 @@
 """Scripts that define and write relations give PostgreSQL's command tags, rows and SQLSTATEs."""
 
-import psycopg
 import pytest
 
+from harness.postgres import run_statement
 from harness.session import raises_sqlstate
 
 SCHEMAS = """
@@ -202,6 +202,139 @@ INSERT INTO widened VALUES (3.14159)
 SELECT * FROM widened ORDER BY 1
 """
 
+MIXED_PRECISIONS = "\n".join(
+    f"CREATE TABLE mixed AS {query}\nINSERT INTO mixed VALUES (3.14159)\n"
+    "SELECT * FROM mixed ORDER BY 1\nDROP TABLE mixed"
+    for query in [
+        "VALUES (11.5), (2.25)",
+        "VALUES (1::numeric(5,2)), (2::numeric(9,2))",
+        "VALUES (1::numeric(9,2)), (2::numeric(9,2))",
+        "VALUES (1::numeric(9,2)), (NULL)",
+        "SELECT 1::numeric(9,2) INTERSECT SELECT 1::numeric(5,2)",
+        "SELECT 1::numeric(9,2) INTERSECT ALL SELECT 1.00",
+        "SELECT 1::numeric(9,2) EXCEPT SELECT 2::numeric(5,2)",
+        "SELECT 1::numeric(9,2) EXCEPT SELECT 2::numeric(9,2)",
+    ]
+)
+CONSTRAINTS = """
+CREATE TABLE bad (a int NULL NOT NULL)
+CREATE TABLE bad (a int DEFAULT 'x')
+CREATE TABLE bad (a int DEFAULT true)
+CREATE TABLE bad (a int DEFAULT 1 DEFAULT 2)
+CREATE TABLE bad (a int, b int DEFAULT a)
+CREATE TABLE bad (a int DEFAULT (SELECT 1))
+CREATE TABLE bad (a varchar(0))
+CREATE TABLE claims (id int NOT NULL, code varchar(3) DEFAULT 'né' || 'w' NOT NULL,
+    amount numeric(5,2) DEFAULT -1.005, filed timestamptz DEFAULT '2026-01-01',
+    is_new boolean NOT NULL DEFAULT CASE WHEN now() IS NOT NULL THEN true END)
+SET TimeZone = 'Asia/Tokyo'
+INSERT INTO claims VALUES (1)
+INSERT INTO claims VALUES (2, 'äöü   ', DEFAULT), (3, DEFAULT, NULL)
+INSERT INTO claims VALUES (2 + 2, 'äöü' || ' ', DEFAULT)
+INSERT INTO claims (id, code) SELECT id + 10, id || '     ' FROM claims
+INSERT INTO claims DEFAULT VALUES
+INSERT INTO claims VALUES (5), (NULL)
+INSERT INTO claims VALUES (nullif(1, 1))
+INSERT INTO claims SELECT nullif(id, 3) FROM claims
+INSERT INTO claims VALUES (5, 'abc d')
+INSERT INTO claims VALUES (5, 1234)
+INSERT INTO claims VALUES (5, 'abcd'::varchar(3))
+INSERT INTO claims SELECT id, code || '!' FROM claims
+SELECT * FROM claims ORDER BY id
+RESET TimeZone
+SELECT column_name, is_nullable, data_type, character_maximum_length, column_default IS NULL
+    FROM information_schema.columns WHERE table_name = 'claims' ORDER BY ordinal_position
+SELECT attnotnull, atthasdef, format_type(atttypid, atttypmod) FROM pg_attribute
+    WHERE attrelid = 'claims'::regclass AND attnum > 0 ORDER BY attnum
+ALTER TABLE claims ADD required int NOT NULL
+ALTER TABLE claims ALTER amount SET NOT NULL
+ALTER TABLE claims ALTER missing SET DEFAULT 1
+ALTER TABLE claims ADD state text NOT NULL DEFAULT 'open', ALTER state SET DEFAULT 'late', DROP is_new
+ALTER TABLE claims ADD IF NOT EXISTS state text DEFAULT 'other'
+ALTER TABLE claims ALTER COLUMN filed SET NOT NULL, ALTER id DROP NOT NULL, ALTER amount DROP DEFAULT
+INSERT INTO claims DEFAULT VALUES
+INSERT INTO claims (filed) VALUES (NULL)
+SELECT * FROM claims ORDER BY id
+ALTER TABLE claims ADD sample float8 DEFAULT random()
+INSERT INTO claims VALUES (20), (21)
+INSERT INTO claims SELECT generate_series(22, 23)
+SELECT count(*), count(DISTINCT sample) FROM claims
+"""
+TEMPORARY_TABLES = """
+CREATE TABLE shadowed AS SELECT 'durable' AS kind
+CREATE TEMP TABLE public.misplaced (a int)
+CREATE TABLE misplaced (a int) ON COMMIT DROP
+CREATE TEMPORARY TABLE shadowed AS SELECT 'temporary' AS kind, 1.5 AS amount
+INSERT INTO shadowed SELECT kind || '!', 2.25 FROM public.shadowed
+SELECT * FROM shadowed, pg_temp.shadowed other ORDER BY 1, 3
+SELECT table_type FROM information_schema.tables WHERE table_name = 'shadowed' ORDER BY 1
+SELECT relpersistence, pg_table_is_visible(oid), relnamespace = pg_my_temp_schema() FROM pg_class
+    WHERE relname = 'shadowed' ORDER BY 1
+CREATE VIEW public.kinds AS SELECT kind FROM shadowed
+CREATE VIEW kinds AS SELECT kind FROM shadowed
+SELECT * FROM pg_temp.kinds ORDER BY 1
+DROP TABLE shadowed
+BEGIN
+TRUNCATE shadowed
+INSERT INTO shadowed VALUES ('rolled back')
+TABLE kinds
+ROLLBACK
+BEGIN
+CREATE TEMP TABLE staging (kind text) ON COMMIT DROP
+INSERT INTO staging VALUES ('staged')
+INSERT INTO public.shadowed TABLE staging
+ALTER TABLE shadowed RENAME TO unshadowed
+COMMIT
+TABLE staging
+SELECT * FROM shadowed, kinds ORDER BY 1, 2
+DISCARD ALL
+TABLE unshadowed
+"""
+COMMENTS = """
+CREATE TABLE documented (a int, b int)
+CREATE VIEW documented_view AS SELECT 1 AS a, 2 AS b
+COMMENT ON TABLE documented IS $text$It's a table$text$
+COMMENT ON COLUMN public.documented.b IS 'second'
+COMMENT ON COLUMN documented.a IS 'removed'
+COMMENT ON COLUMN documented.a IS NULL
+COMMENT ON COLUMN documented.c IS 'missing'
+COMMENT ON TABLE documented_view IS 'wrong kind'
+COMMENT ON VIEW documented_view IS 'a view'
+COMMENT ON COLUMN documented_view.b IS 'of a view'
+COMMENT ON TABLE missing IS ''
+ALTER TABLE documented RENAME b TO c
+SELECT relname, obj_description(oid, 'pg_class'), col_description(oid, 1), col_description(oid, 2)
+    FROM pg_class WHERE relname LIKE 'documented%' ORDER BY 1
+SELECT objsubid, description FROM pg_description
+    WHERE objoid = 'documented'::regclass AND classoid = 'pg_class'::regclass ORDER BY 1
+CREATE INDEX documented_index ON documented USING btree (a, c DESC)
+CREATE INDEX ON missing (a)
+DROP INDEX IF EXISTS documented_index
+ANALYZE documented (a)
+VACUUM ANALYZE documented
+ANALYZE missing
+SELECT set_config('application_name', 'local', true), set_config('jit', 'off', false) AS jit
+SELECT current_setting('application_name'), pg_catalog.set_config('application_name', 'session', false)
+SHOW application_name
+RESET ALL
+"""
+RETURNING = """
+CREATE TABLE transits (id int, duration interval DEFAULT '1 mon -2 days 00:00:00.000001', fee numeric(4,1))
+INSERT INTO transits VALUES (1, DEFAULT, 1.25), (2, '24 hours', NULL), (3, NULL, 3) RETURNING *
+INSERT INTO transits AS t SELECT 4, timestamp '2026-01-02' - timestamp '2026-01-01'
+    RETURNING t.id + 1, duration, (SELECT count(*) FROM transits)
+INSERT INTO transits SELECT * FROM transits WHERE false RETURNING id
+INSERT INTO transits VALUES (0) RETURNING 1 / id
+INSERT INTO transits VALUES (0) RETURNING missing
+WITH source AS (SELECT id + 10 FROM transits WHERE id = 1)
+    INSERT INTO transits (id) SELECT * FROM source RETURNING id
+WITH a AS (SELECT 20 AS id) INSERT INTO transits WITH b AS (SELECT id + 1 FROM a) TABLE b
+SELECT * FROM transits ORDER BY id
+SELECT a.id, b.id FROM transits a JOIN transits b USING (duration) WHERE a.duration = '1 day' ORDER BY 1, 2
+CREATE TABLE durations AS SELECT max(duration) AS longest, fee FROM transits GROUP BY fee
+INSERT INTO durations VALUES ('-1 year', 3.14159)
+SELECT * FROM durations ORDER BY 1, 2
+"""
 RELATION_LITERALS = """
 CREATE SCHEMA first
 CREATE TABLE first.described (a int)
@@ -218,22 +351,34 @@ DROP SCHEMA first CASCADE
 """
 
 
-def run_statement(connection, sql):
-    try:
-        cursor = connection.execute(sql)
-    except psycopg.Error as error:
-        return error.sqlstate
-    result = cursor.pgresult
-    rows = [
-        [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
-    ]
-    return cursor.statusmessage, rows
-
-
 @pytest.mark.parametrize(
     "script",
-    [SCHEMAS, RENAMES, INSERTS, COLUMNS, INFERRED_SCALES, RELATION_LITERALS],
-    ids=["schemas", "renames", "inserts", "columns", "inferred_scales", "relation_literals"],
+    [
+        SCHEMAS,
+        RENAMES,
+        INSERTS,
+        COLUMNS,
+        INFERRED_SCALES,
+        RELATION_LITERALS,
+        MIXED_PRECISIONS,
+        CONSTRAINTS,
+        TEMPORARY_TABLES,
+        COMMENTS,
+        RETURNING,
+    ],
+    ids=[
+        "schemas",
+        "renames",
+        "inserts",
+        "columns",
+        "inferred_scales",
+        "relation_literals",
+        "mixed_precisions",
+        "constraints",
+        "temporary_tables",
+        "comments",
+        "returning",
+    ],
 )
 def test_script_has_the_outcomes_of_postgres(empty_cluster, postgres, script):
     statements = script.strip().replace("\n    ", " ").splitlines()
@@ -275,14 +420,14 @@ def test_parameters_get_the_types_of_their_columns(connection, source):
 @pytest.mark.parametrize(
     ("sql", "name"),
     [
-        ("CREATE TABLE t (id int NOT NULL)", "NOT NULL"),
-        ("CREATE TABLE t (id int DEFAULT 1)", "DEFAULT"),
+        ("CREATE TABLE t (id int NOT NULL UNIQUE)", "UNIQUE"),
+        ("CREATE TABLE t (id int DEFAULT 1 CHECK (id > 0))", "CHECK"),
         ("CREATE TABLE t (id int, PRIMARY KEY (id))", "PRIMARY KEY"),
         ("CREATE TABLE t (id serial)", "serial"),
-        ("CREATE TABLE t (name varchar(3))", "VARCHAR"),
+        ("CREATE TABLE t (name char(3))", "CHAR"),
         ("CREATE TABLE t (at timestamp(0))", "TIMESTAMP"),
         ("CREATE SCHEMA s AUTHORIZATION ada", "AUTHORIZATION"),
-        ("INSERT INTO t VALUES (1) RETURNING id", "RETURNING"),
+        ("CREATE UNIQUE INDEX ON t (id)", "unique index"),
         ("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", "ON CONFLICT"),
         ("ALTER TABLE t ALTER COLUMN id TYPE text", "ALTER COLUMN"),
         ("ALTER TABLE t ADD UNIQUE (id)", "UNIQUE"),

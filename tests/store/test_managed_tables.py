@@ -43,6 +43,17 @@ def test_lost_checksums_fail_the_query(start_cluster, store):
             cluster.execute(QUERY_SQL)
 
 
+def test_lost_file_fails_a_repeated_count(start_cluster, store):
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute(TABLE_SQL)
+        assert cluster.fetch_value("SELECT count(*) FROM charges") == 100_000
+        store.filesystem.delete_file(
+            next(key for key in store.list_keys("tables") if key.endswith(".parquet"))
+        )
+        with raises_sqlstate("XX001", "charges"):
+            cluster.execute("SELECT count(*) FROM charges")
+
+
 def test_infinite_times_of_an_earlier_release_read_as_they_did(start_cluster, store):
     """7eb0671 wrote the fixture, from a file with the values -infinity, 2026-01-01 and infinity."""
     fixture = Path(__file__).parent / "infinite_times_store"

@@ -73,3 +73,26 @@ def fetch_text_or_sqlstate(
 if __name__ == "__main__":
     with run_postgres() as conninfo:
         sys.exit(subprocess.call(sys.argv[1:], env=os.environ | {"POSTGRES_URL": conninfo}))
+
+
+def run_statement(
+    connection: psycopg.Connection[Row], sql: str, copy_pieces: Sequence[bytes] | None = None
+) -> object:
+    """Return the SQLSTATE, or else the command tag and the rows as text. A COPY reads `copy_pieces`."""
+    cursor = connection.cursor()
+    try:
+        if copy_pieces is not None:
+            with cursor.copy(sql) as copy:
+                for piece in copy_pieces:
+                    copy.write(piece)
+            return f"COPY {cursor.rowcount}", []
+        result = cursor.execute(sql, prepare=False).pgresult
+    except psycopg.Error as error:
+        if error.sqlstate is None:
+            raise
+        return error.sqlstate
+    assert result is not None
+    rows = [
+        [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
+    ]
+    return cursor.statusmessage, rows

@@ -2,6 +2,7 @@
 
 mod cells;
 mod column;
+pub mod input;
 mod numeric;
 mod parameter;
 mod rows;
@@ -12,7 +13,7 @@ pub use parameter::Parameter;
 pub use plimsoll_expr::Zone;
 pub use postgres_types::Type;
 pub use rows::{DelimitedFormat, RowEncoder, RowFormat, ValueFormat};
-pub use types::{get_postgres_type, get_type_modifier, get_type_size};
+pub use types::{get_postgres_type, get_type_modifier, get_type_size, get_varchar_modifier};
 
 /// The days from the Unix epoch to PostgreSQL's, 2000-01-01.
 const POSTGRES_EPOCH_DAYS: i64 = 10_957;

@@ -8,7 +8,7 @@ use plimsoll_protocol::{Result, bail};
 use crate::column::{Column, quote_tail};
 
 /// The signature, flags and header extension length of `COPY (FORMAT binary)`.
-const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+pub(crate) const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 /// Sizes the output buffer, which grows if that is too little.
 const ESTIMATED_FIELD_BYTES: usize = 14;
 /// The rows whose numbers are formatted together, and stay in the cache until they are written.

@@ -57,6 +57,11 @@ pub fn get_type_modifier(data_type: &DataType) -> i32 {
     }
 }
 
+/// Returns the `atttypmod` of `varchar(max_length)`.
+pub fn get_varchar_modifier(max_length: u32) -> i32 {
+    max_length as i32 + MODIFIER_OFFSET
+}
+
 /// Returns `typlen`: the bytes of a fixed-size type, or -1.
 pub fn get_type_size(postgres_type: &Type) -> i16 {
     match *postgres_type {

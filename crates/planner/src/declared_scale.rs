@@ -1,9 +1,10 @@
 //! Tells a declared `numeric(p,s)` from a computed `numeric` whose static scale was inferred. Both can have one Arrow
 //! type, but only a column of the first kind rounds the values that are inserted into it.
 
+use datafusion::common::NullEquality;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan};
 
 use crate::ParquetTable;
 use crate::scalar::is_column_conversion;
@@ -24,7 +25,19 @@ pub fn has_declared_scale(plan: &LogicalPlan, mut index: usize) -> bool {
             keys.nth(index).is_some_and(|key| is_declared(key, &aggregate.input))
         }
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| has_declared_scale(input, index)),
-        LogicalPlan::Values(values) => values.values.iter().all(|row| is_declared(&row[index], plan)),
+        // An alias marks a list of mixed types.
+        LogicalPlan::Values(values) => values
+            .values
+            .iter()
+            .all(|row| !matches!(row[index], Expr::Alias(_)) && is_declared(&row[index], plan)),
+        // This is INTERSECT or EXCEPT.
+        LogicalPlan::Join(Join {
+            left,
+            right,
+            null_equality: NullEquality::NullEqualsNull,
+            join_type: JoinType::LeftSemi | JoinType::LeftAnti,
+            ..
+        }) => has_declared_scale(left, index) && has_declared_scale(right, index),
         LogicalPlan::TableScan(scan) => match scan.source.get_logical_plan() {
             Some(view) => has_declared_scale(&view, index),
             None => source_as_provider(&scan.source).is_ok_and(|provider| {

@@ -51,11 +51,13 @@ pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
     resolve_calls, type_null_columns,
 };
+pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
     RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
     derive_type_name, name_item, normalize_name, parse_sql,
 };
+pub use sql::{check_nesting, lower_inserted_value};
 pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};
 use tokio::runtime::Handle;
 

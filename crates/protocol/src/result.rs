@@ -11,6 +11,17 @@ pub struct ResultSpec {
     pub column_names: Vec<String>,
     /// The limit on the bytes of all parts together.
     pub quota_bytes: u64,
+    pub constraints: Vec<ColumnConstraint>,
+}
+
+/// What each value of one column of a table must satisfy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnConstraint {
+    pub column_index: usize,
+    pub column_name: String,
+    pub is_not_null: bool,
+    /// The `n` of `varchar(n)`.
+    pub max_length: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,12 +6,63 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey};
 
 use crate::Identity;
+use crate::binding::BindingMode;
 use crate::command::{AlterRelation, Alteration, ColumnChange, ColumnDeclaration};
 use crate::definition::{find_dependents, get_dependencies, get_owned_relation, is_view};
-use crate::managed_table::find_column_type;
+use crate::namespace::quote_name;
 use crate::parser::tokens::tokenize;
 use crate::query::Execution;
-use crate::table_writes::{find_column_index, get_writable_columns};
+use crate::table_writes::{WrittenFiles, find_column_index, get_writable_columns};
+
+struct ColumnAlteration {
+    key: RelationKey,
+    /// Each has the column that it adds, if any.
+    changes: Vec<(ColumnChange, Option<Column>)>,
+}
+
+impl ColumnAlteration {
+    fn list_new_columns(&self) -> impl Iterator<Item = &Column> {
+        self.changes.iter().flat_map(|(_, new_column)| new_column)
+    }
+
+    /// Returns whether existing rows need a value or a check.
+    fn affects_rows(&self) -> bool {
+        self.list_new_columns().any(|column| column.is_not_null || column.default_sql.is_some())
+            || self
+                .changes
+                .iter()
+                .any(|(change, _)| matches!(change, ColumnChange::SetNotNull { is_not_null: true, .. }))
+    }
+
+    /// Returns the table of `catalog` as the changes leave it.
+    fn apply_changes(&self, catalog: &Catalog, identity: &Identity) -> Result<Relation> {
+        let (key, original) = (&self.key, get_owned_relation(catalog, identity, &self.key)?);
+        let (previous_columns, mut relation) = (get_writable_columns(&key.name, original)?, original.clone());
+        if let Definition::Managed { columns, last_column_id, .. } = &mut relation.definition {
+            for (change, new_column) in &self.changes {
+                let new_column =
+                    new_column.clone().map(|column| Column { id: *last_column_id + 1, ..column });
+                apply_column_change(&key.name, columns, change, new_column)?;
+                *last_column_id = columns.last().map_or(0, |column| column.id).max(*last_column_id);
+            }
+            if columns.is_empty() {
+                bail!(Unsupported, "table \"{}\" must keep at least one column", key.name);
+            }
+            let is_kept = |(column, previous): (&Column, &Column)| {
+                (column.id, &column.name) == (previous.id, &previous.name)
+            };
+            match columns
+                .get(previous_columns.len()..)
+                .filter(|_| columns.iter().zip(previous_columns).all(is_kept))
+            {
+                Some([]) => {}
+                Some(added_columns) => check_no_captured_name(catalog, key, added_columns)?,
+                None => check_no_dependent_view(catalog, key)?,
+            }
+        }
+        Ok(relation)
+    }
+}
 
 impl Execution<'_> {
     pub async fn alter_relation(&self, command: &AlterRelation) -> Result<()> {
@@ -26,43 +77,85 @@ impl Execution<'_> {
     }
 
     async fn change_columns(&self, key: RelationKey, changes: &[ColumnChange]) -> Result<()> {
-        let mut typed_changes = Vec::new();
-        for change in changes {
+        let (catalog, identity) = (&self.resolver.get_namespace().await?.catalog, &self.session.identity);
+        let mut alteration = ColumnAlteration { key: key.clone(), changes: Vec::new() };
+        for mut change in changes.iter().cloned() {
             let mut new_column = None;
-            if let ColumnChange::Add { column, .. } = change {
-                let schema = self.describe_declarations(std::slice::from_ref(column)).await?;
-                // Files can still have a dropped or renamed column of this name.
-                let stored_name = format!("{}_{:016x}", column.name, rand::random::<u64>());
-                new_column = Some(Column {
-                    stored_name,
-                    ..Column::new(0, &column.name, find_column_type(schema.field(0).data_type())?)
-                });
+            match &mut change {
+                ColumnChange::Add { column, .. } => {
+                    // Files can still have a dropped or renamed column of this name.
+                    let stored_name = format!("{}_{:016x}", column.name, rand::random::<u64>());
+                    new_column = Some(Column { stored_name, ..self.define_column(column, 0).await? });
+                }
+                ColumnChange::SetDefault { name, default_sql } => {
+                    let relation = alteration.apply_changes(catalog, identity)?;
+                    let columns = get_writable_columns(&key.name, &relation)?;
+                    let column = &columns[find_column_index(&key.name, columns, name)?];
+                    *default_sql = self.resolver.prepare_default(column, default_sql.as_deref()).await?;
+                }
+                _ => {}
             }
-            typed_changes.push((change.clone(), new_column));
+            alteration.changes.push((change, new_column));
         }
+        let original = get_owned_relation(catalog, identity, &key)?.clone();
+        let (files, affects_rows) = (catalog.get_files(original.id), alteration.affects_rows());
+        let rewritten = match affects_rows && !files.is_empty() {
+            true => self.rewrite_rows(&alteration).await?,
+            false => None,
+        };
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
-            let original = get_owned_relation(catalog, identity, &key)?;
-            let (previous_columns, mut relation) =
-                (get_writable_columns(&key.name, original)?, original.clone());
-            if let Definition::Managed { columns, last_column_id, .. } = &mut relation.definition {
-                for (change, new_column) in &typed_changes {
-                    *last_column_id += u32::from(new_column.is_some());
-                    let new_column =
-                        new_column.clone().map(|column| Column { id: *last_column_id, ..column });
-                    apply_column_change(&key.name, columns, change, new_column)?;
-                }
-                if columns.is_empty() {
-                    bail!(Unsupported, "table \"{}\" must keep at least one column", key.name);
-                }
-                match columns.strip_prefix(previous_columns) {
-                    Some([]) => {}
-                    Some(added_columns) => check_no_captured_name(catalog, &key, added_columns)?,
-                    None => check_no_dependent_view(catalog, &key)?,
-                }
+            let (relation, relation_id) = (alteration.apply_changes(catalog, identity)?, original.id);
+            if affects_rows
+                && (*get_owned_relation(catalog, identity, &key)? != original
+                    || catalog.get_files(relation_id) != files)
+            {
+                bail!(
+                    SourceChanged,
+                    "another transaction has changed table \"{}\" during ALTER TABLE",
+                    key.name
+                );
             }
-            Ok(vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }])
+            let mut changes = vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }];
+            if let Some(written) = &rewritten {
+                changes.extend([
+                    Change::RemoveAllFiles { relation_id },
+                    Change::AddFiles { relation_id, files: written.files.clone() },
+                    Change::RemoveInferredScales { key: key.clone() },
+                    written.plan_end(catalog, true)?,
+                ]);
+            }
+            Ok(changes)
         })
         .await
+    }
+
+    /// Writes the table's rows with the defaults of its new columns, which also checks its constraints.
+    /// Returns `None` if `alteration` changes nothing.
+    async fn rewrite_rows(&self, alteration: &ColumnAlteration) -> Result<Option<WrittenFiles>> {
+        let (catalog, identity, key) =
+            (&self.resolver.get_namespace().await?.catalog, &self.session.identity, &alteration.key);
+        let (original, altered) =
+            (get_owned_relation(catalog, identity, key)?, alteration.apply_changes(catalog, identity)?);
+        if altered == *original {
+            return Ok(None);
+        }
+        let (original_columns, mut columns) =
+            (get_writable_columns(&key.name, original)?, get_writable_columns(&key.name, &altered)?.to_vec());
+        let mut kept_names = Vec::new();
+        for column in &mut columns {
+            let is_same = |other: &&Column| other.stored_name == column.stored_name;
+            kept_names.extend(original_columns.iter().find(is_same).map(|kept| quote_name(&kept.name)));
+            // A later `SET DEFAULT` does not apply to existing rows.
+            column.default_sql =
+                alteration.list_new_columns().find(is_same).and_then(|added| added.default_sql.clone());
+        }
+        let schema_name = quote_name(catalog.get_schema_name(key.schema_id).unwrap_or_default());
+        let sql = format!("SELECT {} FROM {schema_name}.{}", kept_names.join(", "), quote_name(&key.name));
+        let target = self.resolver.build_target(key.clone(), original.id, columns, Vec::new()).await?;
+        let plan = target
+            .plan_rows(&self.resolver, self.resolver.bind_sql(&sql, &[], BindingMode::Query).await?)
+            .await?;
+        self.write_files(&plan, &target.columns).await.map(Some)
     }
 
     async fn rename_relation(&self, key: RelationKey, new_name: &str, is_view_required: bool) -> Result<()> {
@@ -115,6 +208,9 @@ fn apply_column_change(
 ) -> Result<()> {
     let has_column = |name: &str| columns.iter().any(|column| column.name == name);
     match change {
+        ColumnChange::Rename { name, .. } if !has_column(name) => {
+            _ = find_column_index(table_name, columns, name)?
+        }
         ColumnChange::Add { column, if_not_exists: true } if has_column(&column.name) => {}
         ColumnChange::Drop { name, if_exists: true } if !has_column(name) => {}
         ColumnChange::Add { column: ColumnDeclaration { name, .. }, .. }
@@ -128,6 +224,14 @@ fn apply_column_change(
         ColumnChange::Rename { name, new_name } => {
             let index = find_column_index(table_name, columns, name)?;
             columns[index].name = new_name.clone();
+        }
+        ColumnChange::SetDefault { name, default_sql } => {
+            let index = find_column_index(table_name, columns, name)?;
+            columns[index].default_sql = default_sql.clone();
+        }
+        ColumnChange::SetNotNull { name, is_not_null } => {
+            let index = find_column_index(table_name, columns, name)?;
+            columns[index].is_not_null = *is_not_null;
         }
     }
     Ok(())

@@ -58,7 +58,7 @@ pub struct BoundQuery {
 impl Statement {
     /// Returns the highest `n` among the statement's `$n`.
     pub fn count_parameters(&self) -> usize {
-        self.command.get_query().map_or(0, |query| query.parameter_count)
+        self.command.count_parameters()
     }
 
     /// Such a parameter must get a type before it is bound. As a quoted literal, it could have another at each use.
@@ -135,13 +135,17 @@ impl Session {
         };
         let sql = sql.to_owned();
         let query = budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await?;
-        if !query.required_relations.is_empty() {
+        self.check_relations_exist(&query.required_relations).await.map(|()| query)
+    }
+
+    pub(crate) async fn check_relations_exist(&self, names: &[RelationName]) -> Result<()> {
+        if !names.is_empty() {
             let namespace = self.read_namespace().await?;
-            for name in &query.required_relations {
+            for name in names {
                 namespace.find_relation(name).await?.ok_or_else(|| name.build_missing_error())?;
             }
         }
-        Ok(query)
+        Ok(())
     }
 }
 
@@ -384,8 +388,7 @@ impl<'a> Binder<'a> {
 
     fn find_parameter(&self, expr: &Expr) -> Result<Option<&'a Parameter>> {
         let Some(number) = get_parameter_number(expr) else { return Ok(None) };
-        let parameter = number.checked_sub(1).and_then(|index| self.context.parameters.get(index));
-        parameter.map(Some).ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
+        get_parameter(&self.context.parameters, number).map(Some)
     }
 
     fn build_literal(&mut self, Parameter { value_type, text }: &Parameter) -> Result<Expr> {
@@ -417,6 +420,11 @@ impl<'a> Binder<'a> {
         };
         Ok(build_cast(Expr::value(value), data_type))
     }
+}
+
+pub fn get_parameter(parameters: &[Parameter], number: usize) -> Result<&Parameter> {
+    let parameter = number.checked_sub(1).and_then(|index| parameters.get(index));
+    parameter.ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
 }
 
 pub fn get_parameter_number(expr: &Expr) -> Option<usize> {

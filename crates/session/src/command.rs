@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use plimsoll_pgformat::RowFormat;
+use plimsoll_pgformat::input::InputFormat;
 use plimsoll_protocol::execution::{QueryId, UserPriority};
-use plimsoll_store::Role;
+use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
 use crate::ParameterizedColumns;
 use crate::namespace::RelationName;
+use crate::uploads::{BufferedTable, LiteralRows};
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -32,6 +34,10 @@ pub enum Command {
         location: String,
         format: Option<RowFormat>,
     },
+    CopyFromClient {
+        target: TargetName,
+        format: InputFormat,
+    },
     CreateTable {
         target: NewRelation,
         query: Query,
@@ -51,6 +57,15 @@ pub enum Command {
         columns: Vec<ColumnDeclaration>,
     },
     Insert(Insertion),
+    /// The session issues this itself, for the rows of a transaction's earlier `INSERT`s.
+    WriteBufferedRows(Arc<BufferedTable>),
+    Comment(Comment),
+    /// Only checks that `tables` exist, and sends `notice`.
+    Ignore {
+        tag: &'static str,
+        notice: Option<&'static str>,
+        tables: Vec<RelationName>,
+    },
     Truncate(Vec<RelationName>),
     Alter(AlterRelation),
     Drop(DropRelations),
@@ -73,6 +88,8 @@ pub enum Command {
     /// `None` stands for all settings, here and in `Show`.
     Reset(Option<String>),
     Show(Option<String>),
+    /// A `SELECT` of nothing but calls of `set_config` and `current_setting`.
+    CallSettings(Vec<SettingCall>),
     Transaction(TransactionCommand),
     /// Acts on state that belongs to the client protocol, which therefore executes it.
     Connection(ConnectionCommand),
@@ -98,6 +115,38 @@ pub struct NewRelation {
     pub column_names: Vec<String>,
     pub if_not_exists: bool,
     pub or_replace: bool,
+    pub is_dropped_on_commit: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Comment {
+    pub relation: RelationName,
+    pub subject: CommentSubject,
+    /// An empty one removes the comment.
+    pub text: String,
+}
+
+#[derive(Clone, Debug)]
+pub enum CommentSubject {
+    Table,
+    View,
+    Column(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct SettingCall {
+    pub column_name: String,
+    pub setting_name: Argument,
+    /// The value and `is_local` of `set_config`.
+    pub assignment: Option<(Argument, Argument)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Argument {
+    /// `None` is NULL.
+    Literal(Option<String>),
+    /// Holds the `n` of `$n`.
+    Parameter(u16),
 }
 
 #[derive(Clone, Debug)]
@@ -120,19 +169,35 @@ pub enum ColumnChange {
     Add { column: ColumnDeclaration, if_not_exists: bool },
     Drop { name: String, if_exists: bool },
     Rename { name: String, new_name: String },
+    SetDefault { name: String, default_sql: Option<String> },
+    SetNotNull { name: String, is_not_null: bool },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ColumnDeclaration {
     pub name: String,
     pub sql_type: String,
+    pub is_not_null: bool,
+    pub max_length: Option<u32>,
+    pub default_sql: Option<String>,
+}
+
+/// The table to which a statement adds rows, and the columns that it lists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TargetName {
+    pub table: RelationName,
+    pub column_names: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Insertion {
-    pub table: RelationName,
-    pub column_names: Vec<String>,
+    pub target: TargetName,
     pub query: Query,
+    pub is_values_list: bool,
+    /// The rows of `query`, if they need no planning.
+    pub literal_rows: Option<Arc<LiteralRows>>,
+    /// Selects the list of `RETURNING` from [`INSERTED_ROWS_NAME`](crate::uploads::INSERTED_ROWS_NAME).
+    pub returning: Option<Box<Query>>,
 }
 
 #[derive(Clone, Debug)]
@@ -179,6 +244,34 @@ pub enum ConnectionCommand {
 }
 
 impl Command {
+    /// Returns whether the statement is of use only to a client that keeps a connection and its session.
+    pub fn needs_connection(&self) -> bool {
+        match self {
+            Self::Set { .. }
+            | Self::CallSettings(_)
+            | Self::Transaction(_)
+            | Self::CopyToClient { .. }
+            | Self::CopyFromClient { .. } => true,
+            Self::Insert(insertion) => insertion.returning.is_some(),
+            Self::CreateTable { target, .. }
+            | Self::CreateEmptyTable { target, .. }
+            | Self::CreateExternalTable { target, .. }
+            | Self::CreateView { target, .. } => target.name.schema.as_deref() == Some(TEMPORARY_SCHEMA),
+            _ => false,
+        }
+    }
+
+    /// Returns the highest `n` among the statement's `$n`.
+    pub(crate) fn count_parameters(&self) -> usize {
+        match self {
+            Self::CallSettings(calls) => calls.iter().map(SettingCall::count_parameters).max().unwrap_or(0),
+            Self::Insert(Insertion { query, returning: Some(returning), .. }) => {
+                query.parameter_count.max(returning.parameter_count)
+            }
+            _ => self.get_query().map_or(0, |query| query.parameter_count),
+        }
+    }
+
     pub(crate) fn get_query(&self) -> Option<&Query> {
         match self {
             Self::Query(query)

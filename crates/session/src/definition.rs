@@ -3,23 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
 use parking_lot::Mutex;
 use plimsoll_planner::{has_declared_scale, run_planning_task};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Definition, Dependency, Relation, RelationId, RelationKey, Role, SpanKind,
+    Catalog, Change, Column, Definition, Dependency, Relation, RelationId, RelationKey, Role, SchemaId,
+    SpanKind,
 };
 
 use crate::binding::BindingMode;
 use crate::command::{ColumnDeclaration, Command, DropRelations, NewRelation, Query};
-use crate::export::check_parquet_types;
-use crate::managed_table::build_columns;
+use crate::managed_table::{build_columns, find_column_type};
 use crate::namespace::RelationName;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::table_writes::WrittenFiles;
-use crate::{Identity, pg_catalog};
+use crate::{Identity, Response, pg_catalog};
 
 pub fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })
@@ -68,7 +67,7 @@ pub fn get_owned_relation<'a>(
     identity.require_owner(catalog, &relation.owner, &key.name).map(|()| &**relation)
 }
 
-fn check_kind(name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
+pub fn check_kind(name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
     if is_view(&relation.definition) != is_view_expected {
         bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
     }
@@ -84,7 +83,7 @@ fn check_replacement(
     is_new_view: bool,
 ) -> Result<bool> {
     match catalog.get_relation(key) {
-        None if catalog.get_schema_name(key.schema_id).is_none() => {
+        None if key.schema_id != SchemaId::TEMPORARY && catalog.get_schema_name(key.schema_id).is_none() => {
             bail!(UndefinedSchema, "the schema of \"{}\" was dropped", key.name)
         }
         None => Ok(true),
@@ -118,10 +117,9 @@ pub fn plan_removals(
 }
 
 impl Execution<'_> {
-    /// Returns the command tag.
-    pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
+    pub async fn run_writing_command(&self, command: &Command) -> Result<Response> {
         self.session.identity.require_role(Role::Writer, "this statement")?;
-        match command {
+        let tag = match command {
             Command::CreateTable { target, query } => self.create_table(target, query).await,
             Command::CreateView { target, query } => self.create_view(target, query).await,
             Command::CreateExternalTable { target, location, columns, has_column_list } => {
@@ -145,9 +143,10 @@ impl Execution<'_> {
             Command::CreateEmptyTable { target, columns } => {
                 self.create_empty_table(target, columns).await.map(|()| "CREATE TABLE".into())
             }
-            Command::Insert(insertion) => {
-                self.insert_rows(insertion).await.map(|row_count| format!("INSERT 0 {row_count}"))
-            }
+            Command::Insert(insertion) => return self.insert_rows(insertion).await,
+            Command::WriteBufferedRows(table) => self.write_buffered_table(table).await,
+            Command::CopyFromClient { target, format } => self.copy_from_client(target, format).await,
+            Command::Comment(comment) => self.set_comment(comment).await.map(|()| "COMMENT".into()),
             Command::Truncate(names) => self.truncate_tables(names).await.map(|()| "TRUNCATE TABLE".into()),
             Command::Alter(command) => {
                 let tag = if command.is_view { "ALTER VIEW" } else { "ALTER TABLE" };
@@ -161,7 +160,8 @@ impl Execution<'_> {
             }
             Command::Drop(command) => self.drop_relations(command).await,
             _ => bail!(Internal, "the statement writes nothing"),
-        }
+        };
+        tag.map(Response::Done)
     }
 
     /// Like [`Session::change_catalog`](crate::Session::change_catalog), for a user who must be a writer.
@@ -198,6 +198,10 @@ impl Execution<'_> {
                     });
                 }
             }
+            let mut target = target.clone();
+            if dependencies.iter().any(|used| used.key.schema_id == SchemaId::TEMPORARY) {
+                target.name.make_temporary()?;
+            }
             let definition = Definition::View {
                 sql: query.sql.to_string(),
                 column_names: target.column_names.clone(),
@@ -205,7 +209,7 @@ impl Execution<'_> {
                 dependencies,
                 time_zone: Some(self.session.get_settings().get_time_zone_name().into()),
             };
-            self.add_relation(target, definition, None).await?;
+            self.add_relation(&target, definition, None).await?;
         }
         Ok("CREATE VIEW".into())
     }
@@ -216,7 +220,6 @@ impl Execution<'_> {
         }
         let plan = self.prepare_for_parquet(self.plan_logically(query).await?).await?;
         let schema = self.describe_plan(&plan).await?;
-        check_parquet_types(&schema)?;
         let (names, source) = (get_column_names(&schema, &target.column_names)?, plan.clone());
         let columns = run_planning_task(&self.resolver.state, move |_, _| {
             build_columns(&names, &schema, |index| has_declared_scale(&source, index))
@@ -241,21 +244,27 @@ impl Execution<'_> {
         declarations: &[ColumnDeclaration],
     ) -> Result<()> {
         if self.check_new_name(target, false).await? {
-            let schema = self.describe_declarations(declarations).await?;
-            let columns = build_columns(&get_column_names(&schema, &[])?, &schema, |_| true)?;
+            let mut columns = Vec::<Column>::new();
+            for (declaration, id) in declarations.iter().zip(1..) {
+                if columns.iter().any(|column| column.name == declaration.name) {
+                    bail!(DuplicateColumn, "column \"{}\" specified more than once", declaration.name);
+                }
+                columns.push(self.define_column(declaration, id).await?);
+            }
             self.add_relation(target, Definition::from_columns(columns, Default::default()), None).await?;
         }
         Ok(())
     }
 
-    /// Fails unless a table can store the declared types.
-    pub async fn describe_declarations(&self, declarations: &[ColumnDeclaration]) -> Result<Schema> {
-        let mut fields = Vec::new();
-        for ColumnDeclaration { name, sql_type } in declarations {
-            fields.push(self.resolver.build_field(name, sql_type).await?);
-        }
-        let schema = Schema::new(fields);
-        check_parquet_types(&schema).map(|()| schema)
+    pub async fn define_column(&self, declaration: &ColumnDeclaration, id: u32) -> Result<Column> {
+        let ColumnDeclaration { ref name, ref sql_type, is_not_null, max_length, ref default_sql } =
+            *declaration;
+        let sql_type = find_column_type(self.resolver.build_field(name, sql_type).await?.data_type())?;
+        let column = Column { is_not_null, max_length, ..Column::new(id, name, sql_type) };
+        Ok(Column {
+            default_sql: self.resolver.prepare_default(&column, default_sql.as_deref()).await?,
+            ..column
+        })
     }
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
@@ -279,6 +288,11 @@ impl Execution<'_> {
         let target = target.clone();
         let namespace = self.resolver.get_namespace().await?;
         let (key, id) = (namespace.locate_new_relation(&target.name)?, RelationId::generate());
+        self.session
+            .catalog_transaction
+            .lock()
+            .transient_ids
+            .extend(target.is_dropped_on_commit.then_some(id));
         // It is `None` for a table of `--data`.
         let used_relations = Vec::from_iter(
             get_dependencies(&definition).map(|used| namespace.catalog.get_relation(used).cloned()),
@@ -317,6 +331,7 @@ impl Execution<'_> {
                     id,
                     owner: catalog.find_owner(&identity.user_name),
                     definition: definition.clone(),
+                    comments: Default::default(),
                 };
                 changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
                 changes.extend(catalog.get_relation(&key).and_then(|replaced| build_file_removal(replaced)));

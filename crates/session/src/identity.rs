@@ -168,11 +168,12 @@ impl Service {
         let salted_password = gen_salted_password(password, &user.salt, SCRAM_ITERATION_COUNT);
         match constant_time::verify_slices_are_equal(&salted_password, &user.salted_password) {
             Ok(()) => Ok(Identity::new(user_name, &user)),
-            Err(_) => Err(Self::build_login_error(user_name)),
+            Err(_) => Err(Self::report_failed_login(user_name)),
         }
     }
 
-    pub fn build_login_error(user_name: &str) -> Error {
+    pub fn report_failed_login(user_name: &str) -> Error {
+        tracing::info!(?user_name, "a login has failed");
         error!(InvalidPassword, "password authentication failed for user \"{user_name}\"")
     }
 
@@ -258,11 +259,15 @@ impl Session {
             Ok(changes)
         };
         self.identity = self.change_catalog(plan_changes).await?;
-        Ok(match command {
+        let tag = match command {
             UserCommand::Set { is_new: true, .. } => "CREATE ROLE",
             UserCommand::Set { .. } => "ALTER ROLE",
             UserCommand::Drop { .. } => "DROP ROLE",
-        })
+        };
+        let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;
+        let role = if let UserCommand::Set { role, .. } = command { role.map(Role::get_name) } else { None };
+        tracing::info!(user_name = ?self.identity.user_name, changed_user = ?name, role, "ran {tag}");
+        Ok(tag)
     }
 }
 

@@ -5,6 +5,7 @@
 mod alteration;
 mod binding;
 mod command;
+mod comments;
 mod definition;
 mod delivery;
 mod delivery_status;
@@ -32,6 +33,7 @@ mod saved_result;
 mod schemas;
 mod search_path;
 mod service;
+mod setting_calls;
 mod settings;
 mod startup;
 mod system_tables;
@@ -39,6 +41,7 @@ mod table_writes;
 mod timeline;
 mod tokens;
 mod transaction;
+mod uploads;
 mod view_columns;
 
 use std::sync::Arc;
@@ -53,6 +56,7 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::CatalogTransaction;
 use tokio::sync::mpsc;
 
+use self::command::TransactionCommand;
 pub use self::command::{Command, ConnectionCommand, Statement};
 pub use self::delivery::Delivery;
 pub use self::delivery_status::SendingGuard;
@@ -68,20 +72,24 @@ pub use self::settings::{SERVER_VERSION, Settings};
 pub use self::startup::wait_for_storage;
 use self::transaction::{ScopedSettings, Transaction};
 pub use self::transaction::{TransactionScope, TransactionStatus};
+use self::uploads::InsertBuffer;
+pub use self::uploads::{CopyInput, CopyRequest};
 
 /// What a session tells its client while a statement runs.
-#[derive(Clone, Copy, Debug)]
 pub enum Notice {
     /// Comes before the query is planned.
     QueryStarted(QueryId),
+    Information(&'static str),
     Warning(&'static str),
+    /// Asks for the data of `COPY FROM STDIN`.
+    CopyStarted(CopyRequest),
 }
 
 pub enum Response {
     /// `tag` is the command tag, or `None` for `SELECT` and the row count.
     Rows {
         rows: RowStream,
-        tag: Option<&'static str>,
+        tag: Option<String>,
     },
     Copy {
         rows: RowStream,
@@ -106,6 +114,7 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// The uncommitted changes of `transaction`, or without one, of the running statement.
     catalog_transaction: Arc<Mutex<CatalogTransaction>>,
+    insert_buffer: InsertBuffer,
     /// That of the running statement.
     interrupt: Interrupt,
     /// When the latest statement began to execute.
@@ -134,6 +143,7 @@ impl Session {
             settings: ScopedSettings::default(),
             transaction: None,
             catalog_transaction: Arc::default(),
+            insert_buffer: InsertBuffer::default(),
             interrupt: Interrupt::default(),
             statement_start: SystemTime::now(),
             export_count: 0,
@@ -164,6 +174,8 @@ impl Session {
             Command::Query(query) => Some(self.describe_query(query, parameters).await?),
             Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
             Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
+            Command::CallSettings(calls) => Some(setting_calls::build_setting_row(calls, &[])?.schema),
+            Command::Insert(insertion) => self.describe_returning(insertion, parameters).await?,
             _ => None,
         })
     }
@@ -182,20 +194,40 @@ impl Session {
         }
         self.refresh_identity()?;
         self.count_statement(&statement.command);
+        match &statement.command {
+            Command::Insert(insertion)
+                if let Some(tag) = self.buffer_insertion(statement, insertion, parameters).await? =>
+            {
+                return Ok(Response::Done(tag));
+            }
+            Command::Transaction(command) if !matches!(command, TransactionCommand::Savepoint(_)) => {}
+            _ => self.write_buffered_rows().await?,
+        }
         let tag = match &statement.command {
             Command::Transaction(command) => self.control_transaction(command).await?,
             Command::Set { assignments, is_local } => {
-                self.assign_settings(assignments, *is_local).map(|()| "SET")?
+                self.assign_settings(assignments, *is_local).map(|_| "SET")?
             }
             Command::Reset(Some(name)) => {
-                self.assign_settings(&[(name.clone(), None)], false).map(|()| "RESET")?
+                self.assign_settings(&[(name.clone(), None)], false).map(|_| "RESET")?
             }
             Command::Reset(None) => {
                 self.reset_settings();
                 "RESET"
             }
             Command::Show(name) => {
-                return Ok(Response::Rows { rows: self.show_settings(name.as_deref())?, tag: Some("SHOW") });
+                return Ok(Response::Rows {
+                    rows: self.show_settings(name.as_deref())?,
+                    tag: Some("SHOW".into()),
+                });
+            }
+            Command::CallSettings(calls) => {
+                return Ok(Response::Rows { rows: self.call_settings(calls, parameters)?, tag: None });
+            }
+            Command::Ignore { tag, notice, tables } => {
+                interrupt.run(self.check_relations_exist(tables)).await?;
+                notice.iter().for_each(|message| self.send_notice(Notice::Information(message)));
+                tag
             }
             Command::CancelQuery(query_id) => interrupt
                 .run(self.service.cancel_query_anywhere(&self.identity, *query_id))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_memory::MemoryPool;
+use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_planner::PlannedQuery;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{
@@ -74,6 +74,11 @@ impl LocalExecutor {
         })
     }
 
+    /// Returns the memory for a table writer's row groups. It is revoked when a query waits for it.
+    pub fn create_writer_memory(&self) -> QueryMemory {
+        self.pool.create_account(Priority { class: QueryClass::Long, deadline: 0 })
+    }
+
     /// Returns `None` if the query needs the cluster.
     pub async fn run_query(
         &self,
@@ -118,6 +123,7 @@ impl LocalExecutor {
             target: ResultTarget::Memory,
             column_names: Vec::new(),
             quota_bytes: MAX_RESULT_BYTES,
+            constraints: Vec::new(),
         };
         let stage_count = plan.stages.len() as u32;
         let spec = ExecutionSpec {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use datafusion::catalog::TableProvider;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use plimsoll_planner::ParquetTable;
+use plimsoll_planner::{ParquetTable, build_casting_view};
 use plimsoll_protocol::Result;
-use plimsoll_store::{Catalog, Column, DataFile, DataFiles, RelationId};
+use plimsoll_store::{Catalog, Column, ColumnType, DataFile, DataFiles, RelationId};
 use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
 use crate::Service;
@@ -38,7 +39,7 @@ impl Service {
         columns: &[Column],
         variable_scales: &BTreeMap<String, String>,
         files: DataFiles,
-    ) -> Result<ParquetTable> {
+    ) -> Result<Arc<dyn TableProvider>> {
         let groups = match relation_id {
             Some(relation_id) => self.load_groups(relation_id, &files)?,
             None => self.build_groups(&files, &GroupedFiles::default())?,
@@ -54,11 +55,12 @@ impl Service {
             };
             search.boxed()
         };
+        let is_interval = |column: &Column| column.sql_type == ColumnType::Interval;
         let convert_column = |column: &Column| {
             TableColumn::new(
                 FieldId::ExactName(column.stored_name.clone()),
                 &column.name,
-                get_data_type(column.sql_type),
+                get_data_type(if is_interval(column) { ColumnType::Text } else { column.sql_type }),
             )
         };
         let table = ManagedTable {
@@ -75,7 +77,16 @@ impl Service {
         };
         let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
-        Ok(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()))
+        let table =
+            Arc::new(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()));
+        if !columns.iter().any(is_interval) {
+            return Ok(table);
+        }
+        build_casting_view(
+            name,
+            table,
+            &Vec::from_iter(columns.iter().map(|column| get_data_type(column.sql_type))),
+        )
     }
 
     fn build_managed_url(&self, relation_id: RelationId) -> String {

@@ -1,6 +1,6 @@
 //! A managed table's entry in the catalog, to and from what the planner reads.
 
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, Schema, TimeUnit};
 use plimsoll_protocol::expr::{
     build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
 };
@@ -22,6 +22,7 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
         DataType::Time64(_) => ColumnType::Time,
         DataType::Timestamp(_, None) => ColumnType::Timestamp,
         DataType::Timestamp(_, Some(_)) => ColumnType::Timestamptz,
+        DataType::Interval(_) => ColumnType::Interval,
         _ if is_numeric_type(data_type) => ColumnType::Numeric { scale: get_static_scale(data_type) },
         _ => bail!(Unsupported, "a table cannot store values of type {data_type}"),
     })
@@ -39,6 +40,7 @@ pub fn get_data_type(column_type: ColumnType) -> DataType {
         ColumnType::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
         ColumnType::Text => DataType::Utf8View,
         ColumnType::Bytea => DataType::BinaryView,
+        ColumnType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
         ColumnType::Date => DataType::Date32,
         ColumnType::Time => DataType::Time64(TimeUnit::Microsecond),
         ColumnType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
@@ -52,6 +54,9 @@ pub fn build_columns(
     schema: &Schema,
     has_declared_scale: impl Fn(usize) -> bool,
 ) -> Result<Vec<Column>> {
+    if names.is_empty() {
+        bail!(Unsupported, "a table cannot store rows that have no columns");
+    }
     let columns = names.iter().zip(schema.fields()).enumerate().map(|(index, (name, field))| {
         let sql_type = find_column_type(field.data_type())?;
         let has_scale =

@@ -7,7 +7,8 @@ use datafusion::common::TableReference;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{
-    Catalog, CatalogTransaction, Dependency, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId, TableClaim,
+    Catalog, CatalogTransaction, Dependency, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId,
+    TEMPORARY_SCHEMA, TableClaim,
 };
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
@@ -23,7 +24,7 @@ pub const SYSTEM_SCHEMA: &str = "system";
 pub const BUILTIN_SCHEMAS: [&str; 4] = ["pg_catalog", INFORMATION_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA];
 
 /// A relation's name as a statement has it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RelationName {
     pub schema: Option<String>,
     pub name: String,
@@ -53,6 +54,18 @@ impl RelationName {
         dependencies.iter().find(is_named).map(|used| used.key.clone())
     }
 
+    pub fn make_temporary(&mut self) -> Result<()> {
+        let schema = self.schema.get_or_insert(TEMPORARY_SCHEMA.into());
+        if schema != TEMPORARY_SCHEMA {
+            bail!(
+                InvalidTableDefinition,
+                "cannot create the temporary relation \"{}\" in schema \"{schema}\"",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
     pub fn has_builtin_schema(&self) -> bool {
         self.schema.as_deref().is_some_and(|schema| BUILTIN_SCHEMAS.contains(&schema))
     }
@@ -72,8 +85,10 @@ pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
-    /// The schemas of `search_path` that exist.
+    /// The schemas of `search_path` that exist. Unless it names the temporary one, that is first.
     pub search_path: Vec<String>,
+    /// Where a new relation goes by default.
+    current_schema: Option<String>,
     service: Arc<Service>,
     /// It is read only for a name that is not in the catalog, since its mount may hang.
     data_directory: OnceCell<DataDirectory>,
@@ -125,7 +140,7 @@ impl Namespace {
 
     /// Returns where a new relation with `name` goes.
     pub fn locate_new_relation(&self, name: &RelationName) -> Result<RelationKey> {
-        let Some(schema_name) = name.schema.as_ref().or(self.search_path.first()) else {
+        let Some(schema_name) = name.schema.as_ref().or(self.current_schema.as_ref()) else {
             bail!(UndefinedSchema, "cannot create \"{}\", because no schema of search_path exists", name.name)
         };
         Ok(RelationKey { schema_id: self.get_changeable_schema(schema_name)?, name: name.name.clone() })
@@ -134,6 +149,7 @@ impl Namespace {
     fn get_changeable_schema(&self, name: &str) -> Result<SchemaId> {
         match self.catalog.schemas.get(name) {
             Some(schema) => Ok(schema.id),
+            None if name == TEMPORARY_SCHEMA => Ok(SchemaId::TEMPORARY),
             None if BUILTIN_SCHEMAS.contains(&name) => {
                 bail!(UndefinedSchema, "cannot change the built-in schema \"{name}\"")
             }
@@ -179,8 +195,14 @@ impl Session {
         let committed = store.read_catalog().await?;
         let table_claim = store.claim_tables(committed.clone());
         let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
+        let mut search_path = self.list_visible_schemas(&catalog).search_path;
+        let current_schema = search_path.first().cloned();
+        if !search_path.contains(&TEMPORARY_SCHEMA.into()) {
+            search_path.insert(0, TEMPORARY_SCHEMA.into());
+        }
         Ok(Namespace {
-            search_path: self.list_visible_schemas(&catalog).search_path,
+            search_path,
+            current_schema,
             catalog,
             committed,
             service: self.service.clone(),

@@ -11,6 +11,7 @@ use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
 
 use crate::binding::{BindingMode, count_parameters};
+use crate::command::Insertion;
 use crate::resolver::{Purpose, Resolver};
 use crate::{Command, Session, Statement};
 
@@ -90,13 +91,19 @@ impl Session {
             return Ok(());
         };
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
+        if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
+            return rows
+                .infer_parameter_types(&resolver, &self.resolve_target(&resolver, target).await?, types)
+                .await;
+        }
         let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
         let array_numbers: HashSet<_> =
             query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
         let planning = async {
             let mut query = query?;
             if let Command::Insert(insertion) = &statement.command {
-                query.insertion_target = Some(resolver.resolve_insertion(&self.identity, insertion).await?.2);
+                query.insertion_target =
+                    Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
             }
             resolver.plan_query(query).await
         };

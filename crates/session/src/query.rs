@@ -40,7 +40,7 @@ pub struct Execution<'a> {
     pub session: &'a Session,
     pub handle: &'a QueryHandle,
     pub resolver: Resolver<'a>,
-    parameters: &'a [Parameter],
+    pub parameters: &'a [Parameter],
 }
 
 enum Route {
@@ -87,7 +87,9 @@ impl Session {
                 // An attempt on the coordinator holds memory, and system tables that may be too large for a worker's plan.
                 resolver = Resolver::new(self, Purpose::Run(None))?;
             }
-            self.send_notice(Notice::QueryStarted(handle.get_id()));
+            if !matches!(statement.command, Command::WriteBufferedRows(_)) {
+                self.send_notice(Notice::QueryStarted(handle.get_id()));
+            }
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
             // The scheduler must get the reason before `run_command` is dropped, so this is polled first.
@@ -200,11 +202,14 @@ impl Execution<'_> {
             }
             Command::Explain { query, is_analyzed } => {
                 let rows = build_plan_rows(&self.explain_query(query, *is_analyzed).await?)?;
-                Ok(Response::Rows { rows: rows.charge_account(&self.session.account)?, tag: Some("EXPLAIN") })
+                Ok(Response::Rows {
+                    rows: rows.charge_account(&self.session.account)?,
+                    tag: Some("EXPLAIN".into()),
+                })
             }
             _ => {
                 self.session.service.register_writing_query(self.handle.get_id());
-                self.run_writing_command(command).await.map(Response::Done)
+                Box::pin(self.run_writing_command(command)).await
             }
         }
     }
@@ -266,7 +271,12 @@ impl Execution<'_> {
 
     fn build_client_spec(&self) -> ResultSpec {
         let quota_bytes = self.session.service.config.result_quota.as_u64();
-        ResultSpec { target: ResultTarget::Client, column_names: Vec::new(), quota_bytes }
+        ResultSpec {
+            target: ResultTarget::Client,
+            column_names: Vec::new(),
+            quota_bytes,
+            constraints: Vec::new(),
+        }
     }
 
     async fn explain_query(&self, query: &Query, is_analyzed: bool) -> Result<String> {

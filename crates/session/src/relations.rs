@@ -15,6 +15,7 @@ use plimsoll_store::{Definition, RelationKey, SYSTEM_OWNER};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::comments::list_comments;
 use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
 use crate::resolver::{Purpose, Resolver};
 use crate::{Notice, Session, pg_catalog};
@@ -41,6 +42,8 @@ pub struct RelationInfo {
     pub is_visible: bool,
     pub owner: String,
     pub definition: Definition,
+    /// Each has the position of its column, or 0.
+    pub comments: Vec<(i32, String)>,
     /// `None` if it was not asked for, or if the relation is invalid or its files are denied.
     pub schema: Option<SchemaRef>,
 }
@@ -134,18 +137,22 @@ impl Session {
                 columns: Vec::new(),
                 has_column_list: Some(false),
             };
-            ((name, USER_SCHEMA), (SYSTEM_OWNER, definition))
+            ((name, USER_SCHEMA), (SYSTEM_OWNER, definition, Vec::new()))
         });
         let catalog = &namespace.catalog;
         let defined = catalog.list_relations().map(|(key, relation)| {
             (
                 (key.name, catalog.get_schema_name(key.schema_id).unwrap_or_default()),
-                (catalog.get_owner_name(&relation.owner), relation.definition.clone()),
+                (
+                    catalog.get_owner_name(&relation.owner),
+                    relation.definition.clone(),
+                    list_comments(relation),
+                ),
             )
         });
         let relations: BTreeMap<_, _> = data_tables.chain(defined).collect();
         let mut used_ids = BTreeSet::new();
-        let infos = relations.iter().map(|((name, schema_name), (owner, definition))| {
+        let infos = relations.iter().map(|((name, schema_name), (owner, definition, comments))| {
             let prefix = if *schema_name == USER_SCHEMA { String::new() } else { format!("{schema_name}.") };
             let mut search_path = namespace.search_path.iter().map(String::as_str);
             RelationInfo {
@@ -158,6 +165,7 @@ impl Session {
                     == Some(schema_name),
                 owner: owner.to_string(),
                 definition: definition.clone(),
+                comments: comments.clone(),
                 schema: None,
             }
         });
@@ -237,6 +245,7 @@ impl Session {
                     is_visible: false,
                     owner: SYSTEM_OWNER.into(),
                     definition,
+                    comments: Vec::new(),
                     schema,
                 });
             }

@@ -121,6 +121,12 @@ impl<'a> Resolver<'a> {
         self.namespace.get_or_try_init(read_namespace).await
     }
 
+    /// Makes `provider` the relation `name` of the schema `system`, for this statement.
+    pub fn register_system_table(&self, name: &str, provider: Arc<dyn TableProvider>) -> Result<()> {
+        let schema = self.schemas.schema(SYSTEM_SCHEMA).expect("the built-in schemas are registered");
+        schema.register_table(name.into(), provider).map(drop).map_err(convert_error)
+    }
+
     pub async fn bind_sql(
         &self,
         sql: &str,
@@ -239,11 +245,7 @@ impl<'a> Resolver<'a> {
         match &relation.definition {
             Definition::Managed { columns, variable_scales, .. } => {
                 let files = self.get_namespace().await?.catalog.get_files(relation.id);
-                Ok(Arc::new(
-                    service
-                        .open_managed_files(Some(relation.id), name, columns, variable_scales, files)
-                        .await?,
-                ))
+                service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
             }
             Definition::External { location, columns, has_column_list } => {
                 self.open_external_table(location, columns, *has_column_list).await

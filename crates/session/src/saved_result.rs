@@ -13,7 +13,7 @@ use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Ident, SetExpr, TableAlias, TableFactor};
 use futures::TryStreamExt;
-use plimsoll_planner::{ParquetTable, convert_error};
+use plimsoll_planner::convert_error;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, Outcome};
@@ -137,7 +137,7 @@ impl Session {
         if is_small {
             return build_memory_table(schema, rows.into_batches().try_collect().await?);
         }
-        Ok(Arc::new(self.write_temporary_table(rows, reader).await?))
+        self.write_temporary_table(rows, reader).await
     }
 
     /// Returns `rows` as a table that the workers can scan for as long as the query `reader` runs.
@@ -145,7 +145,7 @@ impl Session {
         &self,
         rows: RowStream,
         reader: QueryId,
-    ) -> Result<ParquetTable> {
+    ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.service;
         check_parquet_types(&rows.schema)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;

@@ -35,6 +35,7 @@ impl Session {
     /// If so, unqualified names can be resolved without the catalog.
     pub(crate) fn has_default_search_path(&self) -> bool {
         self.get_settings().get_search_path() == USER_SCHEMA
+            && !self.catalog_transaction.lock().may_have_temporary_relations()
     }
 }
 

@@ -69,6 +69,8 @@ const DEFINITIONS: &[Definition] = &[
     define("in_hot_standby", "off", Kind::ReadOnly, true),
     define("integer_datetimes", "on", Kind::ReadOnly, true),
     define("IntervalStyle", "postgres", Kind::Fixed(&["postgres"]), true),
+    // Drivers turn it off around their queries of the catalog.
+    define("jit", "off", Kind::Boolean, false),
     define("lc_collate", "C", Kind::ReadOnly, false),
     // No statement takes a lock, so none can wait for one.
     define("lock_timeout", "0", Kind::Duration, false),
@@ -267,8 +269,8 @@ fn format_boolean(value: bool) -> &'static str {
 
 pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {
     match value.to_lowercase().as_str() {
-        "on" | "true" | "yes" | "1" => Ok(true),
-        "off" | "false" | "no" | "0" => Ok(false),
+        "on" | "true" | "t" | "yes" | "1" => Ok(true),
+        "off" | "false" | "f" | "no" | "0" => Ok(false),
         _ => bail!(InvalidArgument, "\"{name}\" requires a Boolean value, not \"{value}\""),
     }
 }

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use datafusion::catalog::TableProvider;
 use plimsoll_budget::PlanningBudget;
 use plimsoll_coordinator::{QueryInfo, SegmentInfo, WorkerInfo};
-use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
+use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_modifier};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::Definition;
+use plimsoll_store::{Column, Definition};
 
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
@@ -42,7 +42,7 @@ pub async fn build_table(
     described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let (relations, _permit) = match (purpose, name) {
-        (Purpose::Run(_), "relations") => session.describe_relations(&[]).await?,
+        (Purpose::Run(_), "relations" | "comments" | "defaults") => session.describe_relations(&[]).await?,
         (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
         _ => Default::default(),
     };
@@ -64,6 +64,8 @@ pub async fn build_table(
         "schemas" => list_schema_columns(&session.list_schemas().await?),
         "relations" => list_relation_columns(&relations),
         "columns" => list_field_columns(&relations),
+        "comments" => list_text_columns(&relations, "comment", |info| info.comments.clone()),
+        "defaults" => list_text_columns(&relations, "expression", list_defaults),
         "builtin_relations" => list_relation_columns(&list_builtin_relations().await?),
         "builtin_columns" => list_field_columns(&list_builtin_relations().await?),
         _ => return Ok(None),
@@ -76,7 +78,7 @@ pub async fn build_table(
                 |offset| batch.slice(offset, WRITTEN_BATCH_LENGTH.min(batch.num_rows() - offset));
             let slices = (0..batch.num_rows()).step_by(WRITTEN_BATCH_LENGTH).map(build_slice);
             let rows = RowStream::from_batches(batch.schema(), slices.collect());
-            Ok(Arc::new(session.write_temporary_table(rows, reader).await?) as _)
+            session.write_temporary_table(rows, reader).await
         }
         _ => build_memory_table(batch.schema(), vec![batch]),
     }
@@ -275,23 +277,57 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
     ]
 }
 
+/// Only a managed table has any.
+fn get_declared_columns(info: &RelationInfo) -> &[Column] {
+    if let Definition::Managed { columns, .. } = &info.definition { columns } else { &[] }
+}
+
+fn list_defaults(info: &RelationInfo) -> Vec<(i32, String)> {
+    let columns = get_declared_columns(info).iter().zip(1..);
+    columns.filter_map(|(column, position)| Some((position, column.default_sql.clone()?))).collect()
+}
+
+/// `list_texts` returns texts with the positions of the columns to which they belong.
+fn list_text_columns(
+    relations: &[RelationInfo],
+    name: &'static str,
+    list_texts: fn(&RelationInfo) -> Vec<(i32, String)>,
+) -> Columns {
+    let rows = relations
+        .iter()
+        .flat_map(|info| list_texts(info).into_iter().map(|(position, text)| (info.id, position, text)));
+    let rows: Vec<_> = rows.collect();
+    vec![
+        ("relation_id", build_small_integers(&rows, |(id, ..)| *id)),
+        ("ordinal_position", build_small_integers(&rows, |(_, position, _)| *position)),
+        (name, build_text(&rows, |(.., text)| text.clone())),
+    ]
+}
+
 fn list_field_columns(relations: &[RelationInfo]) -> Columns {
     let fields = relations.iter().flat_map(|info| {
-        info.schema
-            .iter()
-            .flat_map(|schema| schema.fields())
-            .zip(1..)
-            .map(|(field, position)| (info.id, position, field))
+        let fields = info.schema.iter().flat_map(|schema| schema.fields()).enumerate();
+        fields.map(|(index, field)| (info.id, index as i32 + 1, field, get_declared_columns(info).get(index)))
     });
     let fields: Vec<_> = fields.collect();
+    let types = Vec::from_iter(fields.iter().map(|(.., field, column)| {
+        match column.and_then(|column| column.max_length) {
+            Some(max_length) => (Type::VARCHAR, get_varchar_modifier(max_length)),
+            None => (get_postgres_type(field.data_type()), get_type_modifier(field.data_type())),
+        }
+    }));
+    let not_null_flags =
+        fields.iter().map(|(.., column)| Some(column.is_some_and(|column| column.is_not_null)));
     vec![
         ("relation_id", build_small_integers(&fields, |(id, ..)| *id)),
-        ("ordinal_position", build_small_integers(&fields, |(_, position, _)| *position)),
-        ("name", build_text(&fields, |(.., field)| field.name().clone())),
+        ("ordinal_position", build_small_integers(&fields, |(_, position, ..)| *position)),
+        ("name", build_text(&fields, |(.., field, _)| field.name().clone())),
+        ("type_id", build_small_integers(&types, |(value_type, _)| value_type.oid() as i32)),
+        ("type_modifier", build_small_integers(&types, |(_, modifier)| *modifier)),
+        ("is_not_null", Arc::new(BooleanArray::from_iter(not_null_flags))),
         (
-            "type_id",
-            build_small_integers(&fields, |(.., field)| get_postgres_type(field.data_type()).oid() as i32),
+            "default_expression",
+            build_text(&fields, |(.., column)| column.and_then(|column| column.default_sql.clone())),
         ),
-        ("type_modifier", build_small_integers(&fields, |(.., field)| get_type_modifier(field.data_type()))),
     ]
 }

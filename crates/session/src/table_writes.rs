@@ -3,20 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
 use datafusion::logical_expr::LogicalPlan;
-use plimsoll_planner::InsertionTarget;
-use plimsoll_protocol::result::{ResultSpec, ResultTarget};
+use plimsoll_protocol::result::{ColumnConstraint, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::{Catalog, Change, Column, DataFiles, Definition, Relation, RelationKey, SpanKind};
+use plimsoll_store::{
+    Catalog, Change, Column, DataFiles, Definition, Manifest, Relation, RelationKey, SpanKind,
+};
 
 use crate::Identity;
-use crate::command::Insertion;
 use crate::definition::get_owned_relation;
-use crate::managed_table::get_data_type;
 use crate::namespace::RelationName;
 use crate::query::Execution;
-use crate::resolver::Resolver;
+use crate::uploads::WriteTarget;
 
 /// The files that one statement has written, and that no commit has added yet.
 pub struct WrittenFiles {
@@ -62,80 +60,72 @@ pub fn find_column_index(table_name: &str, columns: &[Column], name: &str) -> Re
     index.ok_or_else(|| error!(UndefinedColumn, "table \"{table_name}\" has no column \"{name}\""))
 }
 
-impl Resolver<'_> {
-    pub async fn resolve_insertion(
-        &self,
-        identity: &Identity,
-        insertion: &Insertion,
-    ) -> Result<(RelationKey, &Relation, InsertionTarget)> {
-        let namespace = self.get_namespace().await?;
-        let key = namespace.find_changeable_relation(&insertion.table, true).await?;
-        let key = key.ok_or_else(|| insertion.table.build_missing_error())?;
-        let relation = get_owned_relation(&namespace.catalog, identity, &key)?;
-        let (columns, mut listed_indexes) = (get_writable_columns(&key.name, relation)?, Vec::new());
-        for name in &insertion.column_names {
-            let index = find_column_index(&key.name, columns, name)?;
-            if listed_indexes.contains(&index) {
-                bail!(DuplicateColumn, "column \"{name}\" specified more than once");
-            }
-            listed_indexes.push(index);
-        }
-        let fields = columns
-            .iter()
-            .map(|column| Field::new(&column.name, get_data_type(column.get_declared_type()), true));
-        Ok((
-            key,
-            relation,
-            InsertionTarget { schema: Schema::new(Vec::from_iter(fields)).into(), listed_indexes },
-        ))
+pub fn list_constraints(columns: &[Column]) -> Vec<ColumnConstraint> {
+    let constraints = columns.iter().enumerate().map(|(column_index, column)| ColumnConstraint {
+        column_index,
+        column_name: column.name.clone(),
+        is_not_null: column.is_not_null,
+        max_length: column.max_length,
+    });
+    constraints.filter(|constraint| constraint.is_not_null || constraint.max_length.is_some()).collect()
+}
+
+/// Returns whether files that were written for `written_columns` are valid in a table that has `column`.
+fn is_column_satisfied(column: &Column, written_columns: &[Column]) -> bool {
+    match written_columns.iter().find(|written| written.id == column.id) {
+        Some(written) => written.is_not_null || !column.is_not_null,
+        None => !column.is_not_null && column.default_sql.is_none(),
     }
 }
 
 impl Execution<'_> {
-    /// Has the workers write the rows of `plan`, which has the types of `columns`.
-    pub async fn write_files(&self, plan: &Arc<LogicalPlan>, columns: &[Column]) -> Result<WrittenFiles> {
+    /// Records the statement as pending. Returns how its files, which have `columns`, are to be written.
+    pub async fn begin_write(&self, columns: &[Column]) -> Result<ResultSpec> {
         let (service, query_id) = (&self.session.service, self.handle.get_id().to_string());
-        let spec = ResultSpec {
+        service.store.update_catalog(|_| Ok(vec![Change::BeginWrite { query_id: query_id.clone() }])).await?;
+        Ok(ResultSpec {
             target: ResultTarget::Table,
             column_names: columns.iter().map(|column| column.stored_name.clone()).collect(),
             quota_bytes: service.config.table_quota.as_u64(),
-        };
-        service.store.update_catalog(|_| Ok(vec![Change::BeginWrite { query_id: query_id.clone() }])).await?;
-        let manifest = self.run_plan(plan, spec).await?.manifest;
+            constraints: list_constraints(columns),
+        })
+    }
+
+    pub async fn verify_files(&self, manifest: &Manifest) -> Result<WrittenFiles> {
         self.handle.begin_span(SpanKind::Verification);
         Ok(WrittenFiles {
-            query_id,
-            files: service.store.verify_table(&manifest).await?,
+            query_id: self.handle.get_id().to_string(),
+            files: self.session.service.store.verify_table(manifest).await?,
             row_count: manifest.get_row_count(),
         })
     }
 
-    /// Returns the row count.
-    pub async fn insert_rows(&self, insertion: &Insertion) -> Result<u64> {
-        let (key, relation, target) =
-            self.resolver.resolve_insertion(&self.session.identity, insertion).await?;
-        let mut query = self.bind_query(&insertion.query).await?;
-        let table_schema = query.insertion_target.insert(target).schema.clone();
-        let plan = self.resolver.plan_query(query).await?;
-        // A file with another type would make the whole table unreadable.
-        let plan_schema = self.describe_plan(&plan).await?;
-        if plan_schema != table_schema {
-            bail!(Internal, "the plan of an INSERT has the columns {plan_schema}, instead of {table_schema}");
-        }
-        let columns = get_writable_columns(&key.name, relation)?;
-        let has_inferred_scale = columns.iter().any(|column| column.has_inferred_scale);
-        let written = self.write_files(&plan, columns).await?;
-        let (relation_id, row_count) = (relation.id, written.row_count);
+    /// Has the workers write the rows of `plan`, which has the types of `columns`.
+    pub async fn write_files(&self, plan: &Arc<LogicalPlan>, columns: &[Column]) -> Result<WrittenFiles> {
+        let spec = self.begin_write(columns).await?;
+        self.verify_files(&self.run_plan(plan, spec).await?.manifest).await
+    }
+
+    /// Adds `written` to the table, and returns its row count.
+    pub async fn append_files(&self, target: &WriteTarget, written: WrittenFiles) -> Result<u64> {
+        let (key, relation_id, columns) = (target.key.clone(), target.relation_id, target.columns.clone());
+        let (has_inferred_scale, row_count) = (target.has_inferred_scale(), written.row_count);
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
-            // Stored names never change, so the files fit the table after any change of its columns.
+            let name = &key.name;
             if catalog.get_relation(&key).is_none_or(|relation| relation.id != relation_id) {
                 bail!(
                     SourceChanged,
-                    "table \"{}\" was dropped, replaced or renamed during the INSERT",
-                    key.name
+                    "table \"{name}\" was dropped, replaced or renamed while rows were added to it"
                 );
             }
-            get_owned_relation(catalog, identity, &key)?;
+            // Stored names never change, so the files fit the table after any other change of its columns.
+            let current_columns = get_writable_columns(name, get_owned_relation(catalog, identity, &key)?)?;
+            if !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
+                bail!(
+                    SourceChanged,
+                    "table \"{name}\" got a constraint or a column with a default while rows were added to it"
+                );
+            }
             let mut changes = vec![written.plan_end(catalog, true)?];
             if row_count > 0 {
                 changes.extend(has_inferred_scale.then(|| Change::RemoveInferredScales { key: key.clone() }));

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
@@ -108,7 +109,7 @@ impl Session {
     }
 
     /// Call it if a `Sync` follows `statement`. A pipeline's only `CREATE TABLE AS` then commits before its
-    /// command tag, whose row count depends on the commit.
+    /// command tag, whose row count depends on the commit. Its only `INSERT` is not buffered.
     pub async fn prepare_last_statement(
         &mut self,
         statement: &Statement,
@@ -117,7 +118,7 @@ impl Session {
         match (&self.transaction, &statement.command) {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
-                Command::CreateTable { .. },
+                Command::CreateTable { .. } | Command::Insert(_),
             ) => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
@@ -162,31 +163,38 @@ impl Session {
 
     /// Returns the session's identity after the changes, so that it outlives a change of its own password.
     async fn commit_changes(&self) -> Result<Identity> {
-        let changes = std::mem::take(&mut *self.catalog_transaction.lock());
+        let changes = self.catalog_transaction.lock().take_changes();
         if changes.get_step_count() == 0 {
             return Ok(self.identity.clone());
         }
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
+        let temporary_relations = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.
         let plan_commit = |catalog: &Catalog| {
             self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
-            changes.plan_commit(catalog, is_single_statement)
+            let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
+            *temporary_relations.lock() = relations;
+            Ok(durable_changes)
         };
         let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
+        self.catalog_transaction
+            .lock()
+            .set_temporary_relations(&self.service.store, temporary_relations.into_inner());
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
         Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))
     }
 
     fn discard_changes(&self) {
-        std::mem::take(&mut *self.catalog_transaction.lock());
+        self.catalog_transaction.lock().take_changes();
     }
 
     /// If the commit fails, the transaction is rolled back.
     async fn commit_transaction(&mut self) -> Result<()> {
+        self.write_buffered_rows().await.inspect_err(|_| self.abort_transaction())?;
         self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
         self.settings.current = self.settings.committed.clone();
         self.transaction = None;
@@ -217,6 +225,7 @@ impl Session {
             Some(_) => bail!(ActiveTransaction, "DISCARD ALL cannot run inside a transaction block"),
         };
         self.transaction = None;
+        std::mem::take(&mut *self.catalog_transaction.lock());
         self.reset_settings();
         if is_pipeline {
             self.begin_transaction(TransactionScope::Pipeline);
@@ -233,11 +242,12 @@ impl Session {
         }
     }
 
+    /// Returns the settings for the rest of the statement.
     pub(crate) fn assign_settings(
         &mut self,
         assignments: &[(String, Option<String>)],
         is_local: bool,
-    ) -> Result<()> {
+    ) -> Result<Settings> {
         let mut settings = self.settings.clone();
         for (name, value) in assignments {
             match value {
@@ -248,6 +258,7 @@ impl Session {
                 settings.committed.copy_value(name, &settings.current)?;
             }
         }
+        let assigned = settings.current.clone();
         if let Some(transaction) = &self.transaction {
             let is_read_only = settings.current.is_read_only();
             let is_mode_final = transaction.has_queried || transaction.savepoints.len() > 1;
@@ -262,7 +273,7 @@ impl Session {
             settings.current = settings.committed.clone();
         }
         self.settings = settings;
-        Ok(())
+        Ok(assigned)
     }
 
     /// Returns the command tag.
@@ -289,7 +300,7 @@ impl Session {
                 let start_time = self.get_transaction_start().or(Some(self.statement_start));
                 self.begin_transaction(TransactionScope::Explicit);
                 self.transaction.iter_mut().for_each(|transaction| transaction.start_time = start_time);
-                self.assign_settings(assignments, true).map(|()| *tag)
+                self.assign_settings(assignments, true).map(|_| *tag)
             }
             Savepoint(name) => {
                 let savepoint = self.build_savepoint(name);
@@ -337,6 +348,8 @@ impl Session {
 
     fn restore_savepoint(&mut self, savepoint: &Savepoint) {
         self.settings = savepoint.settings.clone();
+        // Its rows are from after the last savepoint.
+        self.insert_buffer = Default::default();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
         if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));

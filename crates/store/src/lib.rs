@@ -13,7 +13,7 @@ mod results;
 
 pub use catalog::entries::{
     Column, ColumnType, DataFile, Definition, Dependency, Owner, PUBLIC_SCHEMA, Relation, RelationId,
-    RelationKey, Role, RoleId, Schema, SchemaId, User,
+    RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
 };
 pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;
@@ -29,6 +29,7 @@ pub use objects::Store;
 pub use objects::boundary::{Boundary, Overlap};
 pub use objects::commit::commit_content;
 pub use objects::layout::EXPORT_PREFIX;
+pub use results::constraints::enforce_constraints;
 pub use results::manifest::{Manifest, Outcome};
 pub use results::parquet_encoder::ParquetEncoder;
 pub use results::reader::{LoadedPart, ResultReader, decode_inline_result};

@@ -99,7 +99,12 @@ impl Coordinator {
 
     pub fn submit_query(&mut self, query_id: QueryId, user_name: &str, now: Duration) {
         self.live.insert(query_id);
-        let result = ResultSpec { target: ResultTarget::Client, column_names: Vec::new(), quota_bytes: 0 };
+        let result = ResultSpec {
+            target: ResultTarget::Client,
+            column_names: Vec::new(),
+            quota_bytes: 0,
+            constraints: Vec::new(),
+        };
         // Each user has one session, and the name says what priority an administrator has set.
         let session_id = user_name.bytes().fold(0, |id, byte| id << 8 | u64::from(byte));
         let user_priority = if user_name == "high" { UserPriority::High } else { UserPriority::Normal };

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::DFSchema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::catalog::TableProvider;
+use datafusion::common::{DFSchema, TableReference};
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::{Result, bail};
 
@@ -12,7 +14,8 @@ use super::common_type::convert_columns;
 use super::operators::build_cast;
 use crate::convert_error;
 
-fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
+/// Fails unless a value of `data_type` can be stored in `field` without an explicit cast.
+pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
     use SqlType::*;
     let is_number = |sql_type: &SqlType| {
         matches!(sql_type, Smallint | Integer | Bigint | Decimal { .. } | Numeric { .. } | Real | Double)
@@ -54,4 +57,16 @@ pub fn assign_columns(plan: Arc<LogicalPlan>, fields: &[&Field]) -> Result<Arc<L
         .try_for_each(|(index, field)| check_assignment(plan.schema().field(index).data_type(), field))?;
     convert_columns(plan, &Vec::from_iter(fields.iter().map(|field| field.data_type().clone())))
         .map_err(convert_error)
+}
+
+/// Returns a view of `table` whose columns have `types`.
+pub fn build_casting_view(
+    name: &str,
+    table: Arc<dyn TableProvider>,
+    types: &[DataType],
+) -> Result<Arc<dyn TableProvider>> {
+    let scan = LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(table), None)
+        .and_then(LogicalPlanBuilder::build);
+    let plan = scan.and_then(|scan| convert_columns(scan.into(), types)).map_err(convert_error)?;
+    Ok(Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None)))
 }

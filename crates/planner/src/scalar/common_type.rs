@@ -8,7 +8,7 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
 use plimsoll_expr::{Binder, IdType, SqlType, get_engine_type};
-use plimsoll_protocol::expr::Expr as EngineExpr;
+use plimsoll_protocol::expr::{Expr as EngineExpr, get_static_scale};
 
 use super::lower::convert_argument;
 use super::operators::build_cast;
@@ -156,7 +156,13 @@ fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<DataType> {
 pub fn build_values(mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
     let mut fields = Vec::new();
     for index in 0..rows.first().map_or(0, Vec::len) {
+        let get_type = |row: &Vec<Expr>| row[index].get_type(&DFSchema::empty()).ok();
+        let has_mixed_types = rows.windows(2).any(|pair| get_type(&pair[0]) != get_type(&pair[1]));
         let data_type = unify_exprs(rows.iter_mut().map(|row| &mut row[index]).collect(), "VALUES")?;
+        if has_mixed_types && !data_type.is_integer() && get_static_scale(&data_type).is_some() {
+            // Otherwise the added casts would pass for a declaration of the scale.
+            rows[0][index] = std::mem::take(&mut rows[0][index]).alias("common type");
+        }
         fields.push(Field::new(format!("column{}", index + 1), data_type, true));
     }
     Ok(LogicalPlan::Values(Values { schema: Arc::new(Schema::new(fields).try_into()?), values: rows }))

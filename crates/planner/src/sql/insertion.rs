@@ -1,17 +1,20 @@
 //! Plans the rows of an INSERT, with PostgreSQL's assignment casts.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, SchemaRef};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::common::DFSchema;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::{Result, bail};
 
 use super::query::{NamedPlan, Planner};
+use crate::analyze::analyze_plan;
 use crate::convert_error;
 use crate::projection::build_projection;
-use crate::scalar::{assign_columns, assign_value};
+use crate::scalar::{assign_columns, assign_value, lower_expr};
 
 /// The table that an INSERT writes.
 #[derive(Clone)]
@@ -19,11 +22,13 @@ pub struct InsertionTarget {
     pub schema: SchemaRef,
     /// The columns that the statement lists. If it is empty, the values go to the first columns.
     pub listed_indexes: Vec<usize>,
+    /// By column name.
+    pub defaults: HashMap<String, ast::Expr>,
 }
 
 impl InsertionTarget {
     /// Returns the column of each of the `value_count` values of a row.
-    fn list_indexes(&self, value_count: usize) -> Result<Vec<usize>> {
+    pub fn list_indexes(&self, value_count: usize) -> Result<Vec<usize>> {
         let indexes = match self.listed_indexes.is_empty() {
             true => Vec::from_iter(0..value_count.min(self.schema.fields().len())),
             false => self.listed_indexes.clone(),
@@ -34,25 +39,50 @@ impl InsertionTarget {
         Ok(indexes)
     }
 
-    pub(super) fn list_fields(&self, value_count: usize) -> Result<Vec<&Field>> {
+    pub fn list_fields(&self, value_count: usize) -> Result<Vec<&Field>> {
         Ok(self.list_indexes(value_count)?.into_iter().map(|index| self.schema.field(index)).collect())
+    }
+
+    fn get_default(&self, field: &Field) -> ast::Expr {
+        plimsoll_budget::check_budget();
+        self.defaults.get(field.name()).cloned().unwrap_or(ast::Expr::value(ast::Value::Null))
+    }
+
+    fn replace_default_keywords(&self, row: &mut [ast::Expr]) -> Result<()> {
+        for (field, entry) in self.list_fields(row.len())?.into_iter().zip(row) {
+            if matches!(entry, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
+            {
+                *entry = self.get_default(field);
+            }
+        }
+        Ok(())
     }
 }
 
 impl Planner<'_> {
     /// Returns a plan with all columns of `target`.
-    pub fn plan_insertion(&mut self, query: ast::Query, target: InsertionTarget) -> Result<NamedPlan> {
+    pub fn plan_insertion(&mut self, mut query: ast::Query, target: InsertionTarget) -> Result<NamedPlan> {
         let has_clauses = query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some();
-        if matches!(*query.body, ast::SetExpr::Values(_)) && !has_clauses {
+        if let ast::SetExpr::Values(values) = &mut *query.body
+            && !has_clauses
+        {
+            for row in &mut values.rows {
+                target.replace_default_keywords(&mut row.content)?;
+            }
             self.values_target = Some(target.clone());
         }
         let NamedPlan { plan, names, .. } = self.plan_query(query)?;
         let plan = assign_columns(Arc::new(plan), &target.list_fields(names.len())?)?;
         let fields = target.schema.fields();
-        let mut values = fields.iter().map(|field| build_default(field)).collect::<Result<Vec<_>>>()?;
-        for (index, column) in target.list_indexes(names.len())?.into_iter().zip(plan.schema().columns()) {
-            values[index] = Expr::Column(column);
-        }
+        let mut listed_columns: HashMap<_, _> =
+            target.list_indexes(names.len())?.into_iter().zip(plan.schema().columns()).collect();
+        self.levels.push(Default::default());
+        let values = fields.iter().enumerate().map(|(index, field)| match listed_columns.remove(&index) {
+            Some(column) => Ok(Expr::Column(column)),
+            None => self.plan_inserted_value(target.get_default(field), field),
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        self.levels.pop();
         let outputs =
             values.into_iter().enumerate().map(|(index, value)| value.alias(format!("inserted {index}")));
         let plan = build_projection(outputs.collect(), plan).map_err(convert_error)?;
@@ -61,17 +91,21 @@ impl Planner<'_> {
 
     /// Plans one entry of the VALUES of an INSERT. Unlike in other lists, the entries of a column need no common type.
     pub fn plan_inserted_value(&mut self, entry: ast::Expr, field: &Field) -> Result<Expr> {
-        match entry {
-            ast::Expr::Identifier(name)
-                if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default") =>
-            {
-                build_default(field)
-            }
-            _ => assign_value(self.plan_clause("VALUES", entry, &[])?, field),
-        }
+        assign_value(self.plan_clause("VALUES", entry, &[])?, field)
     }
 }
 
-fn build_default(field: &Field) -> Result<Expr> {
-    assign_value(lit(ScalarValue::Null), field)
+/// Returns the expression of `plan`, which inserts a VALUES list of one entry. Call it in a planning task.
+pub fn lower_inserted_value(
+    state: &SessionState,
+    plan: &LogicalPlan,
+) -> Result<plimsoll_protocol::expr::Expr> {
+    let mut operator = &analyze_plan(state, plan.clone())?;
+    while let [input] = operator.inputs()[..] {
+        operator = input;
+    }
+    match operator {
+        LogicalPlan::Values(list) => lower_expr(&list.values[0][0], &DFSchema::empty()),
+        _ => bail!(Unsupported, "the expression must not read a relation"),
+    }
 }

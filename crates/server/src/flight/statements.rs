@@ -11,7 +11,7 @@ use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::{
-    Command, Interrupt, Notice, Response, RowStream, Service, Session, Statement, run_with_observer,
+    Interrupt, Notice, Response, RowStream, Service, Session, Statement, run_with_observer,
 };
 use prost::Message;
 use tokio_util::sync::CancellationToken;
@@ -62,11 +62,11 @@ impl Handle {
         let (statements, _) = interrupt.run(session.parse_statements(&self.sql)).await?;
         let statements = <[_; 1]>::try_from(statements);
         let [statement] = statements.map_err(|_| error!(Syntax, "Flight SQL takes exactly one statement"))?;
-        if matches!(
-            statement.command,
-            Command::Set { .. } | Command::Transaction(_) | Command::CopyToClient { .. }
-        ) {
-            bail!(Unsupported, "SET, transactions and COPY TO STDOUT need the PostgreSQL protocol");
+        if statement.command.needs_connection() {
+            bail!(
+                Unsupported,
+                "SET, transactions, temporary tables, RETURNING, COPY FROM STDIN and COPY TO STDOUT need the PostgreSQL protocol"
+            );
         }
         Ok(statement)
     }

@@ -17,6 +17,7 @@ use plimsoll_session::{
 };
 use tokio::sync::mpsc;
 
+use super::copy_input::forward_copy_input;
 use super::delivery::Description;
 use super::extended::PreparedStatement;
 use super::portals::{Portal, PortalState};
@@ -135,8 +136,8 @@ impl Connection {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => self.send_ready().await?,
                 _ if self.phase == Phase::Failed => {}
-                // A client may send its data before it learns that `COPY FROM STDIN` was refused.
-                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
+                // A client may end its data before it learns that `COPY FROM STDIN` has failed.
+                Request::CopyDone(_) | Request::CopyFail(_) => {}
                 Request::Flush(_) => self.writer.flush().await?,
                 Request::Query(_) => {
                     self.handle_request(request).await?;
@@ -223,25 +224,30 @@ impl Connection {
         }
         let are_notices_enabled = session.get_settings().are_notices_enabled();
         let queue_notice = |writer: &mut Writer, notice| match notice {
-            Notice::QueryStarted(_) if !are_notices_enabled => Ok(()),
+            Notice::QueryStarted(_) | Notice::Information(_) if !are_notices_enabled => Ok(()),
+            // Its statement has already failed.
+            Notice::CopyStarted(_) => Ok(()),
+            Notice::Information(message) => writer.queue_notice("NOTICE", "00000", message),
             Notice::QueryStarted(query_id) => {
                 writer.queue_notice("NOTICE", "00000", &format!("query id: {query_id}"))
             }
             Notice::Warning(message) => writer.queue_notice("WARNING", "01000", message),
         };
-        let forward_notices = async {
-            while let Some(notice) = notices.recv().await {
-                queue_notice(writer, notice)?;
-                writer.flush().await?;
-            }
-            Result::<()>::Ok(())
-        };
         let observe_client = async {
-            tokio::select! {
-                _ = forward_notices => {}
-                () = reader.wait_for_disconnection() => {}
+            loop {
+                let notice = tokio::select! {
+                    Some(notice) = notices.recv() => notice,
+                    () = reader.wait_for_disconnection() => break,
+                };
+                if let Notice::CopyStarted(request) = &notice {
+                    if let Err(error) = forward_copy_input(reader, writer, request).await {
+                        return interrupt.trigger(error);
+                    }
+                } else if queue_notice(writer, notice).is_err() || writer.flush().await.is_err() {
+                    break;
+                }
             }
-            interrupt.trigger(error!(Cancelled, "canceling statement because the client disconnected"));
+            interrupt.trigger(build_disconnection_error());
         };
         let response =
             run_with_observer(session.execute(statement, parameters, interrupt), observe_client).await;

@@ -4,6 +4,7 @@
 //! socket while a statement runs, limits message sizes, and writes rows that were encoded in bulk.
 
 mod connection;
+mod copy_input;
 mod delivery;
 mod described_columns;
 mod extended;

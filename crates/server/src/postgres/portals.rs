@@ -39,7 +39,7 @@ pub(super) enum PortalState {
     },
     Open {
         rows: RowStream,
-        tag: Option<&'static str>,
+        tag: Option<String>,
     },
 }
 
@@ -180,7 +180,7 @@ impl Connection {
         &mut self,
         name: &str,
         row_limit: Option<u64>,
-        description: Description,
+        mut description: Description,
     ) -> Result<()> {
         let (mut portal, interrupt) = (self.take_portal(name)?, self.interrupt.clone());
         let response = match portal.state {
@@ -218,6 +218,14 @@ impl Connection {
                     self.close_expired_portals().await;
                     response
                 }
+                Command::CopyFromClient { .. } => {
+                    self.queue_description(
+                        std::mem::replace(&mut description, Description::Omitted),
+                        None,
+                        &[],
+                    )?;
+                    self.run_statement(&statement, &[], &interrupt).await?
+                }
                 _ => self.run_statement(&statement, &parameters, &interrupt).await?,
             },
         };
@@ -244,7 +252,8 @@ impl Connection {
             self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await
         };
         let row_count = guard.finish(sending.await).await?;
-        self.portals.insert(name.into(), Portal { state: PortalState::Open { rows, tag }, ..portal });
+        self.portals
+            .insert(name.into(), Portal { state: PortalState::Open { rows, tag: tag.clone() }, ..portal });
         match tag {
             _ if Some(row_count) == row_limit => self.writer.queue_message(PortalSuspended::new()),
             Some(tag) => self.queue_tag(tag),

@@ -130,7 +130,7 @@ impl Handshake<'_> {
 
     async fn authenticate(&mut self, user_name: &str, certificate: Option<&Certificate>) -> Result<Identity> {
         let convert_error = |source| match source {
-            PgWireError::InvalidPassword(_) => Service::build_login_error(user_name),
+            PgWireError::InvalidPassword(_) => Service::report_failed_login(user_name),
             other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
         };
         let user = self.server.service.get_login_entry(user_name).await;

@@ -3,7 +3,7 @@
 use std::os::fd::RawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
 use pgwire::error::ErrorInfo;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -20,6 +20,8 @@ const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.
 const MAX_STARTUP_MESSAGE_BYTES: usize = 10_000;
 const READ_BYTES: usize = 8 << 10;
+const COPY_READ_BYTES: usize = 64 << 10;
+const HEADER_BYTES: usize = 5;
 const WRITE_BYTES: usize = 16 << 10;
 
 /// `descriptor` is that of `socket`.
@@ -39,6 +41,7 @@ pub fn split_socket(
         context,
         limit_bytes: MAX_STARTUP_MESSAGE_BYTES,
         skipped_bytes: 0,
+        is_awaiting_copy: false,
         message_charge: account.create_charge(),
         pipeline_charge: account.create_charge(),
         is_disconnected: false,
@@ -57,8 +60,11 @@ pub struct Reader {
     buffer: BytesMut,
     context: DecodeContext,
     limit_bytes: usize,
-    /// What remains to be discarded of a refused message.
+    /// What remains to be discarded of a refused message, or to be read of a `CopyData`.
     skipped_bytes: usize,
+    /// Whether the client has been asked for the data of a `COPY`, and has sent nothing but `Sync` and `Flush` since.
+    /// Those are ignored, also if the statement fails before they are read.
+    pub is_awaiting_copy: bool,
     /// For the message that is arriving or being handled.
     message_charge: Charge,
     /// For later messages, which arrived while a statement ran.
@@ -85,6 +91,10 @@ impl Reader {
             let skipped_bytes = self.skipped_bytes.min(self.buffer.len());
             self.buffer.advance(skipped_bytes);
             self.skipped_bytes -= skipped_bytes;
+            // A client sends data until it learns that its `COPY` has failed.
+            if self.take_copy_header(self.is_awaiting_copy) {
+                continue;
+            }
             if let Some(frame_bytes) = self.parse_frame_size()? {
                 break frame_bytes;
             }
@@ -104,6 +114,39 @@ impl Reader {
             self.shrink_buffer();
         }
         Ok(Ok(message))
+    }
+
+    /// Returns the next bytes of `CopyData` messages, which may have any size, or `None` if another message is next. Cancel-safe.
+    pub async fn read_copy_data(&mut self) -> Result<Option<Bytes>> {
+        let mut data = BytesMut::new();
+        loop {
+            let byte_count = self.skipped_bytes.min(self.buffer.len());
+            data.extend_from_slice(&self.buffer[..byte_count]);
+            self.buffer.advance(byte_count);
+            self.skipped_bytes -= byte_count;
+            if self.take_copy_header(true) {
+                continue;
+            }
+            if !data.is_empty() || self.buffer.len() >= HEADER_BYTES {
+                return Ok((!data.is_empty()).then(|| data.freeze()));
+            }
+            self.buffer.reserve(COPY_READ_BYTES);
+            self.fill_buffer().await?;
+            data.reserve(self.buffer.len());
+        }
+    }
+
+    /// Consumes the header of a `CopyData` if one is next, or with `ignores_sync` a `Sync` or a `Flush`.
+    fn take_copy_header(&mut self, ignores_sync: bool) -> bool {
+        let Some(&[tag, length @ ..]) = self.buffer.first_chunk::<HEADER_BYTES>() else { return false };
+        let is_sync = matches!(tag, b'S' | b'H');
+        self.is_awaiting_copy &= is_sync;
+        let body_bytes =
+            u32::from_be_bytes(length).checked_sub(4).filter(|_| tag == b'd' || is_sync && ignores_sync);
+        let Some(body_bytes) = body_bytes else { return false };
+        self.skipped_bytes = body_bytes as usize;
+        self.buffer.advance(HEADER_BYTES);
+        true
     }
 
     fn shrink_buffer(&mut self) {

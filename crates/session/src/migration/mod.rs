@@ -4,7 +4,6 @@ mod output_names;
 
 use std::time::Duration;
 
-use datafusion::catalog::TableProvider;
 use plimsoll_budget::PlanningBudget;
 use plimsoll_protocol::Result;
 use plimsoll_store::{Column, DataFiles, OutputNaming, RelationConverter, Store};

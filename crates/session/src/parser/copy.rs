@@ -1,35 +1,42 @@
-//! `COPY ... TO` and its options.
+//! `COPY` and its options.
 
 use std::collections::HashMap;
 
-use datafusion::sql::sqlparser::tokenizer::Token;
+use plimsoll_pgformat::input::{DelimitedInput, InputFormat, TextEncoding};
 use plimsoll_pgformat::{DelimitedFormat, RowFormat};
 use plimsoll_protocol::{Result, bail};
 
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
-use crate::command::Command;
+use crate::command::{Command, TargetName};
 use crate::export_name::ExportName;
-use crate::namespace::quote_name;
+use crate::namespace::{RelationName, quote_name};
 use crate::settings::parse_boolean;
 
 type Options = HashMap<String, String>;
+/// The options whose values are names of columns.
+type ColumnOptions = HashMap<&'static str, Vec<String>>;
 
 pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
     let sql = if tokens.take_words("(") {
-        let sql = tokens.take_until(&[Token::RParen]);
+        let sql = tokens.take_until(&[")"]);
         tokens.expect_words(")").map(|()| sql.to_owned())?
     } else {
-        let table = quote_names(tokens.parse_qualified_name()?, ".");
-        let columns = quote_names(tokens.parse_list(Tokens::parse_identifier)?, ", ");
+        let (parts, column_names) =
+            (tokens.parse_qualified_name()?, tokens.parse_list(Tokens::parse_identifier)?);
+        if tokens.take_words("from") {
+            let target = TargetName { table: RelationName::from_parts(parts)?, column_names };
+            return Ok(Command::CopyFromClient { target, format: parse_input_format(tokens)? });
+        }
+        let (table, columns) = (quote_names(parts, "."), quote_names(column_names, ", "));
         format!("SELECT {} FROM {table}", if columns.is_empty() { "*" } else { &columns })
     };
-    if tokens.starts_with("from") {
-        bail!(Unsupported, "COPY FROM is not supported; use CREATE EXTERNAL TABLE");
-    }
     tokens.expect_words("to")?;
     let location = (!tokens.take_words("stdout")).then(|| tokens.parse_string()).transpose()?;
-    let format = build_format(parse_options(tokens)?, location.as_deref())?;
+    let format = match parse_options(tokens)? {
+        (options, column_options) if column_options.is_empty() => build_format(options, location.as_deref())?,
+        _ => bail!(Unsupported, "COPY TO does not support the FORCE options"),
+    };
     let query = parse_query(&sql)?;
     match (location, format) {
         (Some(location), format) => Ok(Command::CopyToFile { query, location, format }),
@@ -43,10 +50,26 @@ fn quote_names(names: Vec<String>, separator: &str) -> String {
 }
 
 /// Accepts the list in parentheses, and the older syntax of bare keywords.
-fn parse_options(tokens: &mut Tokens) -> Result<Options> {
+fn parse_options(tokens: &mut Tokens) -> Result<(Options, ColumnOptions)> {
     tokens.take_words("with");
-    let mut options = tokens.parse_list(Tokens::parse_option)?;
+    let (mut options, mut column_options) = (Vec::new(), ColumnOptions::new());
+    if tokens.take_words("(") {
+        loop {
+            if !parse_column_option(tokens, &mut column_options)? {
+                options.push(tokens.parse_option()?);
+            }
+            if !tokens.take_words(",") {
+                break tokens.expect_words(")")?;
+            }
+        }
+    }
     while !tokens.is_at_end() {
+        if tokens.starts_with("where") {
+            bail!(Unsupported, "COPY with WHERE is not supported");
+        }
+        if parse_column_option(tokens, &mut column_options)? {
+            continue;
+        }
         tokens.take_words("stored as");
         let name = tokens.parse_identifier()?;
         tokens.take_words("as");
@@ -60,7 +83,56 @@ fn parse_options(tokens: &mut Tokens) -> Result<Options> {
     for (name, value) in options {
         check_not_repeated(&name, distinct_options.insert(name.clone(), value))?;
     }
-    Ok(distinct_options)
+    Ok((distinct_options, column_options))
+}
+
+/// Returns whether such an option was next.
+fn parse_column_option(tokens: &mut Tokens, options: &mut ColumnOptions) -> Result<bool> {
+    for name in ["force_null", "force_not_null", "force_quote"] {
+        if let Some(spelling) = tokens.take_any(&[name, &name.replace('_', " ")]) {
+            let column_names = match spelling == name {
+                _ if name == "force_quote" => bail!(Unsupported, "COPY option \"{name}\" is not supported"),
+                true if tokens.starts_with("(") => tokens.parse_list(Tokens::parse_identifier)?,
+                true => return Err(tokens.build_error("a list of columns")),
+                false => tokens.parse_separated(",", Tokens::parse_identifier)?,
+            };
+            return check_not_repeated(name, options.insert(name, column_names)).map(|()| true);
+        }
+    }
+    Ok(false)
+}
+
+fn parse_input_format(tokens: &mut Tokens) -> Result<InputFormat> {
+    if !tokens.take_words("stdin") {
+        bail!(
+            Unsupported,
+            "COPY FROM reads only STDIN; use psql's \\copy, or CREATE EXTERNAL TABLE for Parquet"
+        );
+    }
+    let (mut options, mut column_options) = parse_options(tokens)?;
+    // Committed rows are visible to all transactions anyway.
+    options.remove("freeze");
+    let encoding = options
+        .remove("encoding")
+        .map(|name| TextEncoding::parse_name(&name))
+        .transpose()?
+        .unwrap_or_default();
+    let header = options.get_mut("header").filter(|value| value.eq_ignore_ascii_case("match"));
+    let is_header_matched = header.map(|value| *value = "true".into()).is_some();
+    match build_format(options, None)? {
+        None => bail!(Unsupported, "COPY FROM STDIN does not support Parquet; use CREATE EXTERNAL TABLE"),
+        Some(RowFormat::Delimited(format)) if format.quoting.is_some() || column_options.is_empty() => {
+            Ok(InputFormat::Delimited(DelimitedInput {
+                format,
+                encoding,
+                is_header_matched,
+                force_null_names: column_options.remove("force_null").unwrap_or_default(),
+                force_not_null_names: column_options.remove("force_not_null").unwrap_or_default(),
+            }))
+        }
+        _ if column_options.is_empty() => Ok(InputFormat::Binary),
+        _ => bail!(Unsupported, "FORCE_NULL and FORCE_NOT_NULL need the format csv"),
+    }
 }
 
 /// Returns `None` for Parquet.

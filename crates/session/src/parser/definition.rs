@@ -2,7 +2,7 @@
 
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::Role;
+use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
 use super::tables::{parse_alteration, parse_column_declaration};
 use super::tokens::Tokens;
@@ -82,15 +82,44 @@ fn parse_create_schema(tokens: &mut Tokens) -> Result<Command> {
 
 fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
     let or_replace = tokens.take_words("or replace");
+    let is_temporary = tokens
+        .take_any(&[
+            "temp",
+            "temporary",
+            "local temp",
+            "local temporary",
+            "global temp",
+            "global temporary",
+            "unlogged",
+        ])
+        .is_some_and(|words| words != "unlogged");
     let Some(kind) = tokens.take_any(&["table", "view", "external table"]) else { return Ok(None) };
     let if_not_exists = tokens.take_words("if not exists");
     let name = tokens.parse_relation_name()?;
-    let mut target = NewRelation { name, column_names: Vec::new(), if_not_exists, or_replace };
+    let mut target = NewRelation {
+        name,
+        column_names: Vec::new(),
+        if_not_exists,
+        or_replace,
+        is_dropped_on_commit: false,
+    };
+    if is_temporary {
+        target.name.make_temporary()?;
+    }
     if kind == "external table" {
         return parse_external_table(tokens, target).map(Some);
     }
     if kind == "table" {
         let columns = tokens.parse_list(parse_column_declaration)?;
+        if tokens.take_words("on commit") {
+            let action = tokens
+                .take_any(&["drop", "preserve rows"])
+                .ok_or_else(|| refuse_clause(tokens, "on commit"))?;
+            if target.name.schema.as_deref() != Some(TEMPORARY_SCHEMA) {
+                bail!(InvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
+            }
+            target.is_dropped_on_commit = action == "drop";
+        }
         if columns.iter().any(|column| !column.sql_type.is_empty()) {
             return Ok(Some(Command::CreateEmptyTable { target, columns }));
         }

@@ -3,6 +3,8 @@
 mod control;
 mod copy;
 mod definition;
+pub mod insertion;
+mod setting_calls;
 pub mod spelling;
 mod tables;
 pub mod tokens;
@@ -43,10 +45,15 @@ impl Session {
             ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
         if error.kind == ErrorKind::Syntax && !words.any(is_user_keyword) {
-            let Identity { user_name, created_at, .. } = &self.identity;
-            let handle = self.service.cluster.register_query(user_name, *created_at, sql);
-            self.service.record_query(handle.finish(Err(error)));
+            self.record_failure(sql, error);
         }
+    }
+
+    /// Lists a statement that has failed before it had a query id.
+    pub(crate) fn record_failure(&self, sql: &str, error: &Error) {
+        let Identity { user_name, created_at, .. } = &self.identity;
+        let handle = self.service.cluster.register_query(user_name, *created_at, sql);
+        self.service.record_query(handle.finish(Err(error)));
     }
 }
 
@@ -94,7 +101,13 @@ fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result
 }
 
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
-    for parse in [control::parse_command, definition::parse_command, tables::parse_command] {
+    for parse in [
+        control::parse_command,
+        definition::parse_command,
+        tables::parse_command,
+        insertion::parse_command,
+        setting_calls::parse_command,
+    ] {
         if let Some(command) = parse(tokens)? {
             return Ok(command);
         }

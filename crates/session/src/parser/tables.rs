@@ -1,98 +1,191 @@
 //! Column definitions, and the statements that change a table.
 
+use datafusion::sql::sqlparser::ast::CharacterLength::IntegerLength;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_protocol::{Result, bail, error};
 
+use super::check_not_repeated;
 use super::definition::{parse_cascade, parse_table_name, refuse_clause};
-use super::parse_query;
 use super::tokens::Tokens;
-use crate::command::{Alteration, ColumnChange, ColumnDeclaration, Command, Insertion};
+use crate::command::{Alteration, ColumnChange, ColumnDeclaration, Command, Comment, CommentSubject};
+use crate::namespace::RelationName;
 
 const TABLE_CONSTRAINTS: [&str; 6] = ["constraint", "primary key", "unique", "check", "foreign key", "like"];
 
+/// The words that end a column's type.
+const COLUMN_CLAUSES: [&str; 12] = [
+    ",",
+    ")",
+    "not null",
+    "null",
+    "default",
+    "constraint",
+    "primary key",
+    "unique",
+    "check",
+    "references",
+    "collate",
+    "generated",
+];
+const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
+const INDEX_NOTICE: &str = "tables have no indexes, so this statement does nothing";
+
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
-    Ok(match tokens.take_any(&["insert into", "truncate table", "truncate"]) {
-        Some("insert into") => Some(Command::Insert(parse_insertion(tokens)?)),
-        Some(_) => {
+    let verbs = [
+        "truncate",
+        "comment on",
+        "create unique index",
+        "create index",
+        "drop index",
+        "analyze",
+        "analyse",
+        "vacuum",
+        "unlisten",
+    ];
+    let Some(verb) = tokens.take_any(&verbs) else { return Ok(None) };
+    Ok(Some(match verb {
+        "truncate" => {
+            tokens.take_words("table");
             let names = tokens.parse_separated(",", parse_table_name)?;
             // There are no sequences or foreign keys for these to act on.
             tokens.take_any(&["restart identity", "continue identity"]);
             parse_cascade(tokens);
-            Some(Command::Truncate(names))
+            Command::Truncate(names)
         }
-        None => None,
+        "comment on" => Command::Comment(parse_comment(tokens)?),
+        "create unique index" => {
+            bail!(Unsupported, "a unique index is not supported, since it would not be enforced")
+        }
+        "create index" => {
+            tokens.take_until(&["on"]);
+            let table = tokens.expect_words("on").and_then(|()| parse_table_name(tokens))?;
+            tokens.take_until(&["("]);
+            tokens.expect_words("(")?;
+            tokens.take_rest();
+            Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables: vec![table] }
+        }
+        "drop index" => {
+            tokens.take_words("concurrently");
+            tokens.take_words("if exists");
+            tokens.parse_separated(",", Tokens::parse_relation_name)?;
+            parse_cascade(tokens);
+            Command::Ignore { tag: "DROP INDEX", notice: Some(INDEX_NOTICE), tables: Vec::new() }
+        }
+        "unlisten" => {
+            if !tokens.take_words("*") {
+                tokens.parse_identifier()?;
+            }
+            Command::Ignore { tag: "UNLISTEN", notice: None, tables: Vec::new() }
+        }
+        "vacuum" => parse_maintenance(tokens, "VACUUM")?,
+        _ => parse_maintenance(tokens, "ANALYZE")?,
+    }))
+}
+
+fn parse_maintenance(tokens: &mut Tokens, tag: &'static str) -> Result<Command> {
+    tokens.parse_list(Tokens::parse_option)?;
+    while tokens.take_any(&["full", "freeze", "verbose", "analyze", "analyse"]).is_some() {}
+    let parse_table = |tokens: &mut Tokens| {
+        let name = tokens.parse_relation_name()?;
+        tokens.parse_list(Tokens::parse_identifier).map(|_| name)
+    };
+    let tables = if tokens.is_at_end() { Vec::new() } else { tokens.parse_separated(",", parse_table)? };
+    Ok(Command::Ignore {
+        tag,
+        notice: Some("files have their own statistics and no dead rows, so this statement does nothing"),
+        tables,
     })
 }
 
-fn parse_insertion(tokens: &mut Tokens) -> Result<Insertion> {
-    let table = tokens.parse_relation_name()?;
-    if tokens.take_words("as") {
-        tokens.parse_identifier()?;
-    }
-    let is_query_next =
-        ["( select", "( with", "( values (", "( table", "( ("].iter().any(|words| tokens.starts_with(words));
-    let column_names =
-        if is_query_next { Vec::new() } else { tokens.parse_list(Tokens::parse_identifier)? };
-    let clauses = [
-        "returning",
-        "on conflict (",
-        "on conflict on",
-        "on conflict do",
-        "overriding system",
-        "overriding user",
-    ];
-    if let Some(clause) = clauses.iter().find(|words| tokens.contains_words(words)) {
-        bail!(Unsupported, "INSERT with {} is not supported", clause.trim_end_matches(" (").to_uppercase());
-    }
-    let sql = if column_names.is_empty() && tokens.take_words("default values") {
-        "VALUES (DEFAULT)"
-    } else {
-        tokens.take_rest()
+fn parse_comment(tokens: &mut Tokens) -> Result<Comment> {
+    let kind =
+        tokens.take_any(&["table", "view", "column"]).ok_or_else(|| refuse_clause(tokens, "comment on"))?;
+    let mut parts = tokens.parse_qualified_name()?;
+    let subject = match kind {
+        "table" => CommentSubject::Table,
+        "view" => CommentSubject::View,
+        _ if parts.len() == 1 => bail!(Syntax, "the column of COMMENT must be qualified by its relation"),
+        _ => CommentSubject::Column(parts.pop().unwrap_or_default()),
     };
-    if sql.is_empty() {
-        return Err(tokens.build_error("VALUES or a query"));
-    }
-    Ok(Insertion { table, column_names, query: parse_query(sql)? })
+    tokens.expect_words("is")?;
+    let text = if tokens.take_words("null") { String::new() } else { tokens.parse_string()? };
+    Ok(Comment { relation: RelationName::from_parts(parts)?, subject, text })
 }
 
-/// Returns a column's name, and its type if it has one. No constraint or limit on its values is accepted, since none is enforced.
+/// Its type is empty if it has only a name. A constraint that is not enforced is refused.
 pub fn parse_column_declaration(tokens: &mut Tokens) -> Result<ColumnDeclaration> {
     if let Some(constraint) = tokens.take_any(&TABLE_CONSTRAINTS) {
         bail!(Unsupported, "{} is not supported in a table's definition", constraint.to_uppercase());
     }
-    let (name, text) = tokens.parse_column()?;
+    let mut column = ColumnDeclaration { name: tokens.parse_identifier()?, ..Default::default() };
+    let (name, text, mut is_nullable) = (&column.name, tokens.take_until(&COLUMN_CLAUSES), false);
     if text.is_empty() {
-        return Ok(ColumnDeclaration { name, sql_type: text });
+        return Ok(column);
     }
-    let convert_error = |source| error!(Syntax, "syntax error in the type of column \"{name}\": {source}");
-    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&text).map_err(convert_error)?;
-    let data_type = parser.parse_data_type().map_err(convert_error)?;
-    while parser.parse_keyword(Keyword::NULL) || parser.parse_keywords(&[Keyword::DEFAULT, Keyword::NULL]) {}
-    if parser.peek_token().token != Token::EOF {
-        bail!(
-            Unsupported,
-            "column \"{name}\" is declared as \"{text}\", but constraints, defaults and collations are not supported"
-        );
+    let data_type = parse_type(text)
+        .map_err(|source| error!(Syntax, "syntax error in the type of column \"{name}\": {source}"))?;
+    (column.max_length, column.sql_type) = (check_column_type(&data_type)?, data_type.to_string());
+    while let Some(clause) = tokens.take_any(&COLUMN_CLAUSES[2..]) {
+        match clause {
+            "not null" => column.is_not_null = true,
+            "null" => is_nullable = true,
+            "default" => {
+                check_not_repeated(clause, column.default_sql.replace(tokens.take_expression()?.into()))?
+            }
+            "constraint" => _ = tokens.parse_identifier()?,
+            _ => bail!(
+                Unsupported,
+                "{} is not supported in the definition of column \"{name}\"",
+                clause.to_uppercase()
+            ),
+        }
     }
-    check_column_type(&data_type).map(|()| ColumnDeclaration { name, sql_type: data_type.to_string() })
+    if is_nullable && column.is_not_null {
+        bail!(Syntax, "column \"{name}\" is declared as both NULL and NOT NULL");
+    }
+    Ok(column)
 }
 
-/// Refuses the types that a cast accepts, but whose limits a column would not record.
-fn check_column_type(data_type: &DataType) -> Result<()> {
+fn parse_type(text: &str) -> Result<DataType, ParserError> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?;
+    let data_type = parser.parse_data_type()?;
+    parser.expect_token(&Token::EOF).map(|_| data_type)
+}
+
+/// Returns whether `text` is a type, and a cast to it does no more than one to its Arrow type.
+pub fn is_plain_type(text: &str) -> bool {
+    const MAX_NAME_BYTES: usize = 40;
+    text.len() <= MAX_NAME_BYTES
+        && parse_type(text).is_ok_and(|data_type| {
+            !matches!(data_type, DataType::Custom(..) | DataType::Array(_) | DataType::Uuid)
+                && check_column_type(&data_type) == Ok(None)
+        })
+}
+
+/// Refuses the types that a cast accepts, but whose limits a column would not record. Returns the `n` of `varchar(n)`.
+fn check_column_type(data_type: &DataType) -> Result<Option<u32>> {
     use DataType::*;
     let replacement = match data_type {
+        &(Varchar(Some(IntegerLength { length, .. }))
+        | CharacterVarying(Some(IntegerLength { length, .. }))
+        | CharVarying(Some(IntegerLength { length, .. }))) => {
+            if !(1..=MAX_VARCHAR_LENGTH).contains(&length) {
+                bail!(InvalidArgument, "the length of a varchar must be from 1 to {MAX_VARCHAR_LENGTH}");
+            }
+            return Ok(Some(length as u32));
+        }
+        Interval { fields: Some(_), .. } | Interval { precision: Some(..6), .. } => "interval",
         Varchar(Some(_)) | CharacterVarying(Some(_)) | Char(_) | Character(_) | String(Some(_)) => "text",
         Timestamp(Some(..6), _) | Time(Some(..6), _) => "the default precision",
         Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
-            ExactNumberInfo::None | ExactNumberInfo::Precision(..=38) => return Ok(()),
+            ExactNumberInfo::None | ExactNumberInfo::Precision(..=38) => return Ok(None),
             ExactNumberInfo::PrecisionAndScale(precision @ ..=38, scale)
                 if (0..=precision as i64).contains(&scale) =>
             {
-                return Ok(());
+                return Ok(None);
             }
             _ => "numeric, or at most 38 digits with a scale from 0 to the precision",
         },
@@ -108,10 +201,10 @@ fn check_column_type(data_type: &DataType) -> Result<()> {
                 "bigint"
             }
             Some(name) if name.starts_with("reg") => "text",
-            _ => return Ok(()),
+            _ => return Ok(None),
         },
         Regclass => "text",
-        _ => return Ok(()),
+        _ => return Ok(None),
     };
     bail!(Unsupported, "a column of type {data_type} is not supported; use {replacement}")
 }
@@ -129,7 +222,7 @@ pub fn parse_alteration(tokens: &mut Tokens, verb: &str) -> Result<Alteration> {
 fn parse_column_change(tokens: &mut Tokens) -> Result<ColumnChange> {
     let is_constraint =
         ["drop constraint", "rename constraint"].iter().any(|words| tokens.starts_with(words));
-    let action = if is_constraint { None } else { tokens.take_any(&["add", "drop", "rename"]) };
+    let action = if is_constraint { None } else { tokens.take_any(&["add", "drop", "rename", "alter"]) };
     let action = action.ok_or_else(|| refuse_clause(tokens, "alter table"))?;
     tokens.take_words("column");
     Ok(match action {
@@ -137,6 +230,17 @@ fn parse_column_change(tokens: &mut Tokens) -> Result<ColumnChange> {
             if_not_exists: tokens.take_words("if not exists"),
             column: parse_column_declaration(tokens)?,
         },
+        "alter" => {
+            let name = tokens.parse_identifier()?;
+            match tokens.take_any(&["set default", "drop default", "set not null", "drop not null"]) {
+                Some("set default") => {
+                    ColumnChange::SetDefault { name, default_sql: Some(tokens.take_expression()?.into()) }
+                }
+                Some("drop default") => ColumnChange::SetDefault { name, default_sql: None },
+                Some(clause) => ColumnChange::SetNotNull { name, is_not_null: clause == "set not null" },
+                None => return Err(refuse_clause(tokens, "alter column")),
+            }
+        }
         "drop" => {
             let change = ColumnChange::Drop {
                 if_exists: tokens.take_words("if exists"),

@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
-use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect};
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect, check_nesting};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use crate::namespace::RelationName;
+
+/// Bounds the depth of a chain of operators.
+const MAX_EXPRESSION_TOKEN_COUNT: usize = 400;
 
 pub struct Tokens<'a> {
     source: &'a str,
@@ -62,6 +66,19 @@ impl<'a> Tokens<'a> {
         self.index = 0;
     }
 
+    /// Consumes nothing if `parse` returns `None`.
+    pub fn try_parse<T>(&mut self, parse: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let start = self.index;
+        parse(self).or_else(|| {
+            self.index = start;
+            None
+        })
+    }
+
+    pub fn get_rest(&self) -> &'a str {
+        self.get_text(self.index..self.tokens.len())
+    }
+
     pub fn is_at_end(&self) -> bool {
         self.index == self.tokens.len()
     }
@@ -105,16 +122,51 @@ impl<'a> Tokens<'a> {
         self.take_until(&[])
     }
 
-    /// Consumes the text before the first of `terminators` that is outside parentheses.
-    pub fn take_until(&mut self, terminators: &[Token]) -> &'a str {
+    /// Consumes the text before the first of `terminators` that is outside parentheses and brackets.
+    pub fn take_until(&mut self, terminators: &[&str]) -> &'a str {
         let (start, mut depth) = (self.index, 0);
         while let Some((token, _)) = self.tokens.get(self.index)
-            && (depth > 0 || !terminators.contains(token))
+            && (depth > 0 || !terminators.iter().any(|words| self.starts_with(words)))
         {
-            depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+            depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
+            depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
             self.index += 1;
         }
         self.get_text(start..self.index)
+    }
+
+    /// Consumes the longest text that is an expression, within one entry of a list.
+    pub fn take_expression(&mut self) -> Result<&'a str> {
+        let start = self.index;
+        let dialect = SqlDialect::new(self.take_until(&[",", ")"]));
+        let tokens = self.tokens[start..self.index].iter().map(|(token, _)| token.clone());
+        check_nesting(&Vec::from_iter(tokens.clone().map(TokenWithSpan::wrap)))?;
+        if tokens.len() > MAX_EXPRESSION_TOKEN_COUNT {
+            bail!(
+                StatementTooComplex,
+                "a column's definition has more than {MAX_EXPRESSION_TOKEN_COUNT} tokens"
+            );
+        }
+        // The parser would take `x NOT NULL` for `x IS NOT NULL`.
+        let is_constraint =
+            |&index: &usize| self.has_words_at(index, "not null") && !self.has_words_at(index - 1, "is");
+        let length = (start..self.index).find(is_constraint).unwrap_or(self.index) - start;
+        let mut parser = Parser::new(&dialect).with_tokens(tokens.take(length).collect());
+        parser.parse_expr().map_err(|source| error!(Syntax, "syntax error: {source}"))?;
+        self.index = start + parser.index().min(length);
+        Ok(self.get_text(start..self.index))
+    }
+
+    /// Returns the `n` of `$n`.
+    pub fn parse_parameter(&mut self) -> Result<u16> {
+        self.parse_token("a parameter", |token| match token {
+            Token::Placeholder(name) => name.strip_prefix('$')?.parse().ok().filter(|&number| number > 0),
+            _ => None,
+        })
+    }
+
+    pub fn peek_token(&self) -> Option<&Token> {
+        self.tokens.get(self.index).map(|(token, _)| token)
     }
 
     pub fn parse_identifier(&mut self) -> Result<String> {
@@ -135,7 +187,7 @@ impl<'a> Tokens<'a> {
 
     /// Returns a column's name and the text of its type, which may be empty.
     pub fn parse_column(&mut self) -> Result<(String, String)> {
-        Ok((self.parse_identifier()?, self.take_until(&[Token::Comma, Token::RParen]).into()))
+        Ok((self.parse_identifier()?, self.take_until(&[",", ")"]).into()))
     }
 
     pub fn parse_string(&mut self) -> Result<String> {
@@ -192,7 +244,7 @@ impl<'a> Tokens<'a> {
         }
     }
 
-    fn parse_token(&mut self, expected: &str, convert: impl Fn(&Token) -> Option<String>) -> Result<String> {
+    fn parse_token<T>(&mut self, expected: &str, convert: impl Fn(&Token) -> Option<T>) -> Result<T> {
         let value = self.tokens.get(self.index).and_then(|(token, _)| convert(token));
         value.ok_or_else(|| self.build_error(expected)).inspect(|_| self.index += 1)
     }

@@ -36,7 +36,8 @@ CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
 CREATE VIEW pg_catalog.pg_class AS
 SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS reltype, 0 AS reloftype,
     owner_id AS relowner, 0 AS relam, 0 AS reltablespace, 0 AS relpages, -1::real AS reltuples,
-    0 AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+    0 AS reltoastrelid, false AS relhasindex, false AS relisshared,
+    CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence,
     CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text AS relacl,
@@ -46,7 +47,8 @@ FROM (SELECT * FROM system.relations UNION ALL SELECT * FROM system.builtin_rela
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS attstattarget, typlen AS attlen,
     ordinal_position::smallint AS attnum, 0 AS attndims, type_modifier AS atttypmod, typstorage AS attstorage,
-    '' AS attcompression, false AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated,
+    '' AS attcompression, is_not_null AS attnotnull, default_expression IS NOT NULL AS atthasdef,
+    '' AS attidentity, '' AS attgenerated,
     false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text AS attacl,
     NULL::text AS attoptions, NULL::text AS attfdwoptions
 FROM (SELECT * FROM system.columns UNION ALL SELECT * FROM system.builtin_columns) AS columns
@@ -79,8 +81,14 @@ CREATE VIEW pg_catalog.pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, owner AS viewowner, definition
 FROM system.relations WHERE kind = 'view';
 
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT 0 AS oid, relation_id AS adrelid, ordinal_position::smallint AS adnum, expression AS adbin FROM system.defaults;
+
+CREATE VIEW pg_catalog.pg_description AS
+SELECT relation_id AS objoid, id AS classoid, ordinal_position AS objsubid, comment AS description
+FROM system.comments, pg_catalog."$catalog_relations" WHERE name = 'pg_class';
+
 CREATE TABLE pg_catalog.pg_am (oid int, amname text, amtype text);
-CREATE TABLE pg_catalog.pg_attrdef (oid int, adrelid int, adnum smallint, adbin text);
 CREATE TABLE pg_catalog.pg_auth_members (roleid int, member int);
 CREATE TABLE pg_catalog.pg_collation (oid int, collname text, collnamespace int);
 CREATE TABLE pg_catalog.pg_constraint (
@@ -90,7 +98,6 @@ CREATE TABLE pg_catalog.pg_constraint (
 CREATE TABLE pg_catalog.pg_depend (
     classid int, objid int, objsubid int, refclassid int, refobjid int, refobjsubid int, deptype text
 );
-CREATE TABLE pg_catalog.pg_description (objoid int, classoid int, objsubid int, description text);
 CREATE TABLE pg_catalog.pg_enum (oid int, enumtypid int, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid int, extname text, extnamespace int, extversion text);
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid int, ftserver int, ftoptions text);
@@ -119,7 +126,8 @@ FROM pg_catalog.pg_namespace LEFT JOIN system.schemas ON schema_id = oid;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
-    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+    CASE WHEN kind = 'view' THEN 'VIEW' WHEN schema_name = 'pg_temp' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END
+        AS table_type,
     CASE kind WHEN 'table' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM system.relations;
 
@@ -130,8 +138,10 @@ FROM pg_catalog.pg_views;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name,
-    c.name AS column_name, ordinal_position, NULL::text AS column_default, 'YES' AS is_nullable,
-    format_type(type_id, -1) AS data_type, NULL::int AS character_maximum_length,
+    c.name AS column_name, ordinal_position, default_expression AS column_default,
+    CASE WHEN is_not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
+    format_type(type_id, -1) AS data_type,
+    CASE typname WHEN 'varchar' THEN type_modifier - 4 END AS character_maximum_length,
     NULL::int AS character_octet_length,
     CASE typname WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
@@ -195,7 +205,8 @@ FROM (
 CREATE FUNCTION format_type RETURN
 CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 THEN 'bigint'
     WHEN 21 THEN 'smallint' WHEN 23 THEN 'integer' WHEN 25 THEN 'text' WHEN 26 THEN 'oid' WHEN 700 THEN 'real'
-    WHEN 701 THEN 'double precision' WHEN 1043 THEN 'character varying' WHEN 1082 THEN 'date'
+    WHEN 701 THEN 'double precision' WHEN 1082 THEN 'date'
+    WHEN 1043 THEN 'character varying' || CASE WHEN $2::int > 4 THEN '(' || ($2::int - 4)::text || ')' ELSE '' END
     WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
     WHEN 1042 THEN 'character' WHEN 1184 THEN 'timestamp with time zone' WHEN 1186 THEN 'interval'
     WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
@@ -264,7 +275,11 @@ CREATE FUNCTION pg_size_pretty RETURN CASE
     ELSE "$format_size"($1, 562949953421312, ' PB')
 END;
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
-CREATE FUNCTION pg_my_temp_schema RETURN 0;
+CREATE FUNCTION pg_my_temp_schema RETURN coalesce("$find_schema"('pg_temp'), 0);
+-- A session sees only its own temporary schema.
+CREATE FUNCTION pg_is_other_temp_schema RETURN false;
+-- No function takes an advisory lock.
+CREATE FUNCTION pg_advisory_unlock_all RETURN ''::text;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
 CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible RETURN true;
 CREATE FUNCTION pg_table_is_visible RETURN (
@@ -286,6 +301,12 @@ CREATE FUNCTION has_schema_privilege RETURN (
             THEN (SELECT bool_or("$is_writer") FROM pg_catalog."$session") END
 );
 CREATE FUNCTION pg_relation_size, pg_table_size, pg_total_relation_size, pg_database_size RETURN NULL::bigint;
-CREATE FUNCTION obj_description, col_description, shobj_description, pg_get_expr, pg_get_constraintdef,
+CREATE FUNCTION col_description RETURN (
+    SELECT max("$text") FROM system.comments AS "$t" ("$id", "$position", "$text") WHERE "$id" = $1 AND "$position" = $2
+);
+CREATE FUNCTION obj_description RETURN
+CASE WHEN coalesce($2::text, 'pg_class') = 'pg_class' THEN col_description($1, 0) END;
+CREATE FUNCTION pg_get_expr RETURN $1::text;
+CREATE FUNCTION shobj_description, pg_get_constraintdef,
     pg_get_indexdef, pg_get_partkeydef, pg_get_serial_sequence
 RETURN NULL::text;

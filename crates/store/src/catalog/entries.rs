@@ -27,7 +27,11 @@ define_object_id!(SchemaId, RelationId, RoleId);
 
 impl SchemaId {
     pub const PUBLIC: Self = Self(0);
+    /// Each session has its own relations in this schema, and the store has none.
+    pub const TEMPORARY: Self = Self(1);
 }
+
+pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 
 /// The schema that every store starts with.
 pub const PUBLIC_SCHEMA: &str = "public";
@@ -66,7 +70,13 @@ pub struct Relation {
     pub id: RelationId,
     pub owner: Owner,
     pub definition: Definition,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub comments: Comments,
 }
+
+/// The key of a relation's own comment is 0. That of a column is its id in a managed table, and otherwise its position.
+/// Keys are text, since serde cannot read a number as a key within a tagged enum.
+pub type Comments = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
@@ -127,11 +137,28 @@ pub struct Column {
     /// Whether it is an unconstrained `numeric`, for which `sql_type` has a scale only because all its rows so far do.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_inferred_scale: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_not_null: bool,
+    /// The `n` of `varchar(n)`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_length: Option<u32>,
+    /// The expression whose value a row gets if its statement omits the column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub default_sql: Option<String>,
 }
 
 impl Column {
     pub fn new(id: u32, name: &str, sql_type: ColumnType) -> Self {
-        Self { id, name: name.into(), stored_name: name.into(), sql_type, has_inferred_scale: false }
+        Self {
+            id,
+            name: name.into(),
+            stored_name: name.into(),
+            sql_type,
+            has_inferred_scale: false,
+            is_not_null: false,
+            max_length: None,
+            default_sql: None,
+        }
     }
 
     /// Returns the type to which inserted values are converted.
@@ -163,6 +190,8 @@ pub enum ColumnType {
     Time,
     Timestamp,
     Timestamptz,
+    /// The files have its text, since Parquet's own type lacks microseconds and signs.
+    Interval,
 }
 
 /// A Parquet file of one managed table. It never changes.

@@ -6,4 +6,5 @@ pub(crate) mod entries;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod model;
+pub(crate) mod temporary;
 pub(crate) mod transaction;

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId, User,
+    DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId,
+    TEMPORARY_SCHEMA, User,
 };
 
 /// The owner of the schema `public`, and of what the catalog does not define.
@@ -167,6 +168,14 @@ impl Catalog {
             Change::SetRelation { key, relation } => {
                 let relations = self.relations.entry(key.schema_id).or_default();
                 set_entry(relations, key.name, relation);
+                if key.schema_id == SchemaId::TEMPORARY {
+                    let schema = Schema { id: key.schema_id, owner: Owner::Unlisted(SYSTEM_OWNER.into()) };
+                    set_entry(
+                        &mut self.schemas,
+                        TEMPORARY_SCHEMA.into(),
+                        (!relations.is_empty()).then_some(schema),
+                    );
+                }
                 if relations.is_empty() {
                     self.relations.remove(&key.schema_id);
                 }

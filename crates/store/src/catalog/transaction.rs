@@ -3,13 +3,14 @@
 //! Each statement adds a step: a function from a catalog to changes. A commit calls them again on the newest
 //! version, so whatever a statement checked is checked against what others have committed since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plimsoll_protocol::{Error, Result, error};
 
+use crate::catalog::temporary::{TemporaryRelations, select_durable_changes};
 use crate::collection::claims::Claim;
-use crate::{Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, Store};
+use crate::{Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store};
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
 
@@ -68,12 +69,33 @@ pub struct CatalogTransaction {
     read_relations: BTreeMap<RelationKey, Arc<Relation>>,
     /// The same for the files of each table, with its name.
     read_files: BTreeMap<RelationId, (String, DataFiles)>,
+    /// Those that the session's earlier transactions have left.
+    temporary_relations: Arc<TemporaryRelations>,
+    /// The temporary tables with `ON COMMIT DROP`.
+    pub transient_ids: BTreeSet<RelationId>,
 }
 
 impl CatalogTransaction {
-    /// Returns `committed` with the transaction's changes.
+    /// Returns this transaction, and starts the session's next one in its place.
+    pub fn take_changes(&mut self) -> Self {
+        let temporary_relations = self.temporary_relations.clone();
+        std::mem::replace(self, Self { temporary_relations, ..Self::default() })
+    }
+
+    /// Takes the relations of [`Self::plan_commit`], once the commit has succeeded.
+    pub fn set_temporary_relations(&mut self, store: &Store, relations: TemporaryRelations) {
+        self.temporary_relations = store.register_claim(relations);
+    }
+
+    pub fn may_have_temporary_relations(&self) -> bool {
+        let mut changes = self.temporary_relations.0.iter().chain(self.list_changes());
+        changes.any(|change| matches!(change, Change::SetRelation { key, .. } if key.schema_id == SchemaId::TEMPORARY))
+    }
+
+    /// Returns `committed` with the session's temporary relations and the transaction's changes.
     pub fn overlay_changes(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
-        self.list_changes().for_each(|change| Arc::make_mut(&mut committed).apply_change(change.clone()));
+        let changes = self.temporary_relations.0.iter().chain(self.list_changes());
+        changes.for_each(|change| Arc::make_mut(&mut committed).apply_change(change.clone()));
         committed
     }
 
@@ -107,6 +129,9 @@ impl CatalogTransaction {
     /// Notes that a statement on the catalog `committed` reads `relation`. The transaction may then replace, drop or empty
     /// it only in that state, since it would otherwise discard rows that it has not seen.
     pub fn record_read(&mut self, committed: &Catalog, key: &RelationKey, relation: &Arc<Relation>) {
+        if key.schema_id == SchemaId::TEMPORARY {
+            return;
+        }
         if !self.has_changed_relation(key) {
             self.read_relations.entry(key.clone()).or_insert_with(|| relation.clone());
         }
@@ -117,10 +142,15 @@ impl CatalogTransaction {
         }
     }
 
-    /// Returns the changes that commit the transaction on `committed`, or `SourceChanged` for a conflict.
+    /// Returns the changes that commit the transaction on `committed`, and the temporary relations after it.
+    /// A conflict is `SourceChanged`.
     ///
     /// If `is_single_statement`, no later statement has seen its changes, so it runs as if it had started now.
-    pub fn plan_commit(&self, committed: &Catalog, is_single_statement: bool) -> Result<Vec<Change>> {
+    pub fn plan_commit(
+        &self,
+        committed: &Catalog,
+        is_single_statement: bool,
+    ) -> Result<(Vec<Change>, TemporaryRelations)> {
         let changed_relations = self.read_relations.iter().filter_map(|(key, relation)| {
             (committed.get_relation(key) != Some(relation) && self.has_changed_relation(key))
                 .then_some(&key.name)
@@ -133,15 +163,18 @@ impl CatalogTransaction {
             return Err(build_conflict_error(cause));
         }
         let (mut catalog, mut all_changes) = (committed.clone(), Vec::new());
+        self.temporary_relations.0.iter().for_each(|change| catalog.apply_change(change.clone()));
+        let mut temporary_ids = BTreeSet::from_iter(catalog.list_temporary_ids());
         for step in &self.steps {
             let changes = match is_single_statement {
                 true => (step.plan_changes)(&catalog)?,
                 false => step.validate_changes(&catalog)?,
             };
             changes.iter().for_each(|change| catalog.apply_change(change.clone()));
-            all_changes.extend(changes);
+            temporary_ids.extend(catalog.list_temporary_ids());
+            all_changes.extend(select_durable_changes(changes, &temporary_ids));
         }
-        Ok(all_changes)
+        Ok((all_changes, catalog.extract_temporary_relations(&self.transient_ids)))
     }
 
     fn list_changes(&self) -> impl Iterator<Item = &Change> {

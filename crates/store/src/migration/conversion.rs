@@ -136,6 +136,7 @@ impl Store {
             stream::iter(Vec::from_iter(conversions)).buffered(TABLE_CONCURRENCY).try_collect().await?;
         for ((name, original), (definition, files)) in sealed.relations.iter().zip(converted) {
             let relation = Relation {
+                comments: Default::default(),
                 id: RelationId::generate(),
                 owner: owners.find_owner(&original.owner),
                 definition,

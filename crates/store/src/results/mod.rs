@@ -1,5 +1,6 @@
 //! The parts that workers write for a result or a table, and their publication.
 
+pub(crate) mod constraints;
 pub(crate) mod directory_file;
 pub(crate) mod discard;
 pub(crate) mod manifest;

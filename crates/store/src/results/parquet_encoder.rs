@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray};
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
@@ -18,6 +18,7 @@ use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::SchemaDescPtr;
 use plimsoll_expr::convert_from_numerics;
+use plimsoll_expr::format::write_interval;
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
 use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
@@ -85,12 +86,25 @@ fn build_properties(max_value_bytes: usize) -> Arc<WriterProperties> {
     Arc::new(properties.build())
 }
 
-/// Parquet has no type for a per-value `numeric`, so it is stored as its text.
+/// Parquet has no type for a per-value `numeric` or an `interval`.
+fn is_stored_as_text(data_type: &DataType) -> bool {
+    is_numeric_type(data_type) || matches!(data_type, DataType::Interval(_))
+}
+
 fn get_stored_field(field: &FieldRef) -> FieldRef {
-    match is_numeric_type(field.data_type()) {
+    match is_stored_as_text(field.data_type()) {
         true => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
         false => field.clone(),
     }
+}
+
+fn format_intervals(intervals: &IntervalMonthDayNanoArray) -> ArrayRef {
+    let texts = intervals.iter().map(|interval| {
+        let (interval, mut text) = (interval?, Vec::new());
+        write_interval(&mut text, interval.months, interval.days, interval.nanoseconds / 1000);
+        String::from_utf8(text).ok()
+    });
+    Arc::new(StringViewArray::from_iter(texts))
 }
 
 fn build_numeric_property(field: &FieldRef) -> Option<KeyValue> {
@@ -111,13 +125,16 @@ fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnCh
     let mut write_array =
         |array: ArrayRef| compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf));
     for array in arrays {
-        if !is_numeric_type(array.data_type()) {
+        if !is_stored_as_text(array.data_type()) {
             write_array(array)?;
             continue;
         }
         for start in (0..array.len()).step_by(FORMATTED_ROW_COUNT) {
-            let numerics = array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start));
-            write_array(convert_from_numerics(&numerics, field.data_type()).map_err(io::Error::other)?)?;
+            let values = array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start));
+            write_array(match values.as_primitive_opt() {
+                Some(intervals) => format_intervals(intervals),
+                None => convert_from_numerics(&values, field.data_type()).map_err(io::Error::other)?,
+            })?;
         }
     }
     let mut chunk = writer.close()?;

@@ -19,11 +19,12 @@ use parking_lot::{Mutex, MutexGuard};
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_protocol::execution::AttemptId;
-use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
+use plimsoll_protocol::result::{ColumnConstraint, ResultPart, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Store;
+use crate::results::constraints::enforce_constraints;
 use crate::results::manifest::check_quota;
 use crate::results::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
 use crate::results::part_file::{Destination, PartFile, get_attempt_prefix};
@@ -49,6 +50,7 @@ struct SharedState {
     destination: Destination,
     schema: SchemaRef,
     quota_bytes: u64,
+    constraints: Vec<ColumnConstraint>,
     memory: QueryMemory,
     slots: [Mutex<State>; MAX_SLOT_COUNT],
     slot_usage: Mutex<SlotUsage>,
@@ -108,6 +110,7 @@ impl ResultWriter {
             },
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             quota_bytes: spec.quota_bytes,
+            constraints: spec.constraints.clone(),
             memory: memory.clone(),
             slots: std::array::from_fn(|_| {
                 Mutex::new(State {
@@ -150,6 +153,7 @@ impl ResultWriter {
         if batch.row_count == 0 {
             return Ok(());
         }
+        let batch = enforce_constraints(batch, &self.0.constraints).map_err(|(_, error)| error)?;
         let slot = self.0.choose_slot();
         let result = self.0.lock_slot(slot).update(|state| self.0.append(state, batch));
         self.0.slot_usage.lock().call_counts[slot] -= 1;

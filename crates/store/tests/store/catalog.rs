@@ -8,8 +8,12 @@ use super::*;
 
 pub fn build_table_change(name: &str) -> Change {
     let definition = Definition::from_columns(Vec::new(), Default::default());
-    let relation =
-        Relation { id: RelationId::generate(), owner: Owner::Unlisted("analyst".into()), definition };
+    let relation = Relation {
+        id: RelationId::generate(),
+        owner: Owner::Unlisted("analyst".into()),
+        definition,
+        comments: Default::default(),
+    };
     Change::SetRelation { key: RelationKey::in_public_schema(name), relation: Some(Arc::new(relation)) }
 }
 
@@ -71,7 +75,9 @@ async fn transactions_conflict_only_if_they_remove_the_same_file() {
     });
     let mut sqlstates = Vec::new();
     for transaction in transactions {
-        let commit = store.update_catalog(|catalog| transaction.plan_commit(catalog, false)).await;
+        let commit = store
+            .update_catalog(|catalog| transaction.plan_commit(catalog, false).map(|(changes, _)| changes))
+            .await;
         sqlstates.push(commit.err().map(|error| error.kind.get_sqlstate()));
     }
     assert_eq!(sqlstates, [None, None, None, None, Some("40001")]);

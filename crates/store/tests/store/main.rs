@@ -55,7 +55,12 @@ fn build_attempt_id(query_id: u128, attempt: u32) -> AttemptId {
 }
 
 fn build_spec(target: ResultTarget) -> ResultSpec {
-    ResultSpec { target, column_names: vec!["id".into(), "label".into()], quota_bytes: u64::MAX }
+    ResultSpec {
+        target,
+        column_names: vec!["id".into(), "label".into()],
+        quota_bytes: u64::MAX,
+        constraints: Vec::new(),
+    }
 }
 
 fn build_schema() -> SchemaRef {

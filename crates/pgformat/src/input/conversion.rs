@@ -1,0 +1,135 @@
+//! Gives fields their types with the engine's casts, so that they mean what a quoted literal does.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Field};
+use plimsoll_expr::{Binder, CompiledExpr, DateInput, build_array, evaluate_constant};
+use plimsoll_page::Batch;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{Error, Result, error};
+
+use super::{InputFormat, Records};
+use crate::{Parameter, Type, ValueFormat, get_postgres_type};
+
+/// What the meaning of a date or a time depends on.
+#[derive(Clone)]
+pub struct InputSettings {
+    pub time_zone: String,
+    pub date_input: DateInput,
+}
+
+impl InputSettings {
+    fn bind_casts(&self, text: Expr, types: &[DataType]) -> Result<Expr> {
+        let binder =
+            Binder { date_input: self.date_input, ..Binder::new(&[DataType::Utf8View], &self.time_zone) };
+        types.iter().try_fold(text, |value, data_type| binder.cast(value, data_type))
+    }
+}
+
+/// Casts text to each of several types in turn.
+pub struct TextConverter {
+    types: Vec<DataType>,
+    settings: InputSettings,
+    casts: CompiledExpr,
+}
+
+impl TextConverter {
+    /// `types` is not empty.
+    pub fn new(types: Vec<DataType>, settings: &InputSettings) -> Result<Self> {
+        let casts =
+            CompiledExpr::compile(&settings.bind_casts(Expr::Column(0), &types)?, &[DataType::Utf8View])?;
+        Ok(Self { types, settings: settings.clone(), casts })
+    }
+
+    /// An error comes with the index of its row.
+    pub fn convert_texts(&self, texts: StringViewArray) -> Result<ArrayRef, (usize, Error)> {
+        if let Ok(array) = self.casts.evaluate(&Batch::new(vec![Arc::new(texts.clone())], texts.len())) {
+            return Ok(array);
+        }
+        // This finds the row that fails. It also reads `now` and `today`, which only a literal can be.
+        let convert_literal = |text: Option<&str>| {
+            let literal =
+                Expr::Literal(text.map_or(Scalar::Null, |text| Scalar::Text(text.into())), DataType::Utf8);
+            evaluate_constant(&self.settings.bind_casts(literal, &self.types)?)
+        };
+        let values =
+            texts.iter().enumerate().map(|(row, text)| convert_literal(text).map_err(|error| (row, error)));
+        build_array(&values.collect::<Result<Vec<_>, _>>()?, &self.types[self.types.len() - 1])
+            .map_err(|error| (0, error))
+    }
+}
+
+struct ColumnConverter {
+    name: String,
+    /// The type of its fields, if they are in the binary format.
+    binary_type: Option<Type>,
+    converter: TextConverter,
+}
+
+impl ColumnConverter {
+    fn decode_field<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
+        match &self.binary_type {
+            Some(binary_type) => Parameter::decode(binary_type.clone(), ValueFormat::Binary, Some(bytes))
+                .map(|parameter| parameter.text.unwrap_or_default().into())
+                .map_err(|error| Error::new(error.kind, format!("the {} bytes of the field are not a binary {binary_type}", bytes.len()))),
+            None => str::from_utf8(bytes).map(Cow::Borrowed).map_err(|source| {
+                error!(
+                    InvalidEncoding,
+                    "invalid byte sequence for encoding \"UTF8\": {:#04x}; name the data's encoding, as in ENCODING 'WIN1252'",
+                    bytes[source.valid_up_to()]
+                )
+            }),
+        }
+    }
+
+    fn convert_fields<'a>(
+        &self,
+        fields: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone,
+    ) -> Result<ArrayRef, (usize, Error)> {
+        let byte_count: usize = fields.clone().flatten().map(<[u8]>::len).sum();
+        let mut texts =
+            StringViewBuilder::with_capacity(fields.len()).with_fixed_block_size(byte_count.max(1) as u32);
+        for (row, field) in fields.enumerate() {
+            texts.append_option(
+                field.map(|bytes| self.decode_field(bytes)).transpose().map_err(|error| (row, error))?,
+            );
+        }
+        self.converter.convert_texts(texts.finish())
+    }
+}
+
+pub struct RecordConverter(Vec<ColumnConverter>);
+
+impl RecordConverter {
+    pub fn new(format: &InputFormat, fields: &[&Field], settings: &InputSettings) -> Result<Self> {
+        let build_column = |field: &&Field| {
+            Ok(ColumnConverter {
+                name: field.name().clone(),
+                binary_type: matches!(format, InputFormat::Binary)
+                    .then(|| get_postgres_type(field.data_type())),
+                converter: TextConverter::new(vec![field.data_type().clone()], settings)?,
+            })
+        };
+        fields.iter().map(build_column).collect::<Result<_>>().map(Self)
+    }
+
+    /// Returns an array for each column, or the error of the first line that has one.
+    pub fn convert_records(&self, records: &Records) -> Result<Vec<ArrayRef>> {
+        let (mut arrays, mut failures) = (Vec::new(), Vec::new());
+        for (index, column) in self.0.iter().enumerate() {
+            let fields = records.fields.chunks_exact(self.0.len()).map(|row| records.get_bytes(&row[index]));
+            match column.convert_fields(fields) {
+                Ok(array) => arrays.push(array),
+                Err((row, error)) => {
+                    failures.push((row, error.with_context(format_args!("column \"{}\"", column.name))))
+                }
+            }
+        }
+        match failures.into_iter().min_by_key(|(row, _)| *row) {
+            Some((row, error)) => Err(records.locate_error(row, error)),
+            None => Ok(arrays),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! `INSERT`, and its `RETURNING`.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::logical_expr::LogicalPlan;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use plimsoll_page::Batch;
+use plimsoll_pgformat::Parameter;
+use plimsoll_planner::{get_result_schema, plan_local_query};
+use plimsoll_protocol::Result;
+use plimsoll_store::{Column, DataFiles};
+
+use super::WriteTarget;
+use crate::binding::BindingMode;
+use crate::command::{Insertion, Query};
+use crate::local::LOCAL_SHAPE;
+use crate::query::Execution;
+use crate::resolver::{Purpose, Resolver};
+use crate::{Response, RowStream, Session};
+
+/// In the schema `system`, the table of an `INSERT`'s new files. It exists only for the query of its `RETURNING`.
+pub const INSERTED_ROWS_NAME: &str = "inserted rows";
+
+pub fn format_insert_tag(row_count: u64) -> String {
+    format!("INSERT 0 {row_count}")
+}
+
+impl Session {
+    /// Returns the rows of `insertion`, with all columns of the table, unless only the workers can compute them.
+    pub(super) async fn compute_values<'a>(
+        &self,
+        resolver: &Resolver<'_>,
+        insertion: &'a Insertion,
+        target: &'a WriteTarget,
+        parameters: &'a [Parameter],
+    ) -> Result<Option<BoxStream<'a, Result<Batch>>>> {
+        if let Some(rows) = &insertion.literal_rows
+            && let Some(batches) = rows.convert_rows(resolver, target, parameters).await?
+        {
+            return Ok(Some(stream::iter(batches).boxed()));
+        }
+        if !insertion.is_values_list {
+            return Ok(None);
+        }
+        let query = resolver.bind_sql(&insertion.query.sql, parameters, BindingMode::Query).await?;
+        if !query.references.is_empty() {
+            return Ok(None);
+        }
+        let planned =
+            plan_local_query(&resolver.state, target.plan_rows(resolver, query).await?, &LOCAL_SHAPE).await?;
+        let rows = self.service.local_executor.run_query(planned).await?;
+        let check_rows = |batch: Result<RecordBatch>| {
+            target.check_rows(batch?.columns().to_vec()).map_err(|(_, error)| error)
+        };
+        Ok(rows.map(|rows| rows.into_batches().map(check_rows).boxed()))
+    }
+
+    pub(crate) async fn describe_returning(
+        &self,
+        insertion: &Insertion,
+        parameters: &[Parameter],
+    ) -> Result<Option<SchemaRef>> {
+        let Some(query) = &insertion.returning else { return Ok(None) };
+        let resolver = Resolver::new(self, Purpose::Describe)?;
+        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let plan = self.plan_returning(&resolver, query, parameters, &target, DataFiles::default()).await?;
+        get_result_schema(&resolver.state, &plan).await.map(Some)
+    }
+
+    async fn plan_returning(
+        &self,
+        resolver: &Resolver<'_>,
+        query: &Query,
+        parameters: &[Parameter],
+        target: &WriteTarget,
+        files: DataFiles,
+    ) -> Result<Arc<LogicalPlan>> {
+        let columns = Vec::from_iter(target.columns.iter().map(|column| Column {
+            sql_type: column.get_declared_type(),
+            has_inferred_scale: false,
+            ..column.clone()
+        }));
+        let table = self
+            .service
+            .open_managed_files(None, &target.key.name, &columns, &Default::default(), files)
+            .await?;
+        resolver.register_system_table(INSERTED_ROWS_NAME, table)?;
+        resolver.plan_query(resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?).await
+    }
+}
+
+impl Execution<'_> {
+    pub async fn insert_rows(&self, insertion: &Insertion) -> Result<Response> {
+        let target = self.session.resolve_target(&self.resolver, &insertion.target).await?;
+        self.session.describe_returning(insertion, self.parameters).await?;
+        let written =
+            match self.session.compute_values(&self.resolver, insertion, &target, self.parameters).await? {
+                Some(batches) => self.write_batches(&target, batches).await?,
+                None => {
+                    let plan =
+                        target.plan_rows(&self.resolver, self.bind_query(&insertion.query).await?).await?;
+                    self.write_files(&plan, &target.columns).await?
+                }
+            };
+        let rows = match &insertion.returning {
+            Some(query) => Some(self.fetch_returned_rows(query, &target, written.files.clone()).await?),
+            None => None,
+        };
+        let tag = format_insert_tag(self.append_files(&target, written).await?);
+        Ok(match rows {
+            Some(rows) => Response::Rows { rows, tag: Some(tag) },
+            None => Response::Done(tag),
+        })
+    }
+
+    /// A query has one result, so this runs as a second query. It precedes the commit, which its failure must prevent.
+    async fn fetch_returned_rows(
+        &self,
+        query: &Query,
+        target: &WriteTarget,
+        files: DataFiles,
+    ) -> Result<RowStream> {
+        let Session { service, identity, account, .. } = self.session;
+        let handle = service.cluster.register_query(&identity.user_name, identity.created_at, &query.sql);
+        let resolver = Resolver::new(self.session, Purpose::Run(Some(handle.get_id())))?;
+        let execution = Execution { handle: &handle, resolver, ..*self };
+        let fetching = async {
+            let plan = self
+                .session
+                .plan_returning(&execution.resolver, query, self.parameters, target, files)
+                .await?;
+            execution.fetch_rows(&plan).await?.charge_account(account)
+        };
+        let rows = fetching.await;
+        drop(execution);
+        service.record_query(handle.finish(rows.as_ref().map(drop)));
+        rows
+    }
+}

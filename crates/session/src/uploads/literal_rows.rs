@@ -1,0 +1,211 @@
+//! A VALUES list of literals and parameters. Its entries are converted by column, with no plan.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::interleave;
+use arrow::datatypes::DataType;
+use plimsoll_page::Batch;
+use plimsoll_pgformat::input::count_batch_rows;
+use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
+use plimsoll_planner::check_assignment;
+use plimsoll_protocol::Result;
+use plimsoll_store::ColumnType;
+
+use super::WriteTarget;
+use crate::managed_table::get_data_type;
+use crate::resolver::Resolver;
+
+#[derive(Debug, Default)]
+pub struct LiteralRows {
+    pub column_count: usize,
+    /// Row by row.
+    pub entries: Vec<Entry>,
+    pub texts: String,
+    /// The distinct SQL types of the entries' casts.
+    pub cast_types: Vec<String>,
+}
+
+#[derive(Debug)]
+pub struct Entry {
+    pub literal: Literal,
+    /// In [`LiteralRows::texts`].
+    pub text_range: Range<u32>,
+    /// In [`LiteralRows::cast_types`].
+    pub cast_index: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Literal {
+    Default,
+    Null,
+    String,
+    Boolean,
+    Integer,
+    Bigint,
+    Numeric,
+    /// Holds the `n` of `$n`.
+    Parameter(u16),
+}
+
+/// Returns the type that a value has in a statement. That of a quoted literal is `Utf8`.
+fn find_value_type(value_type: &Type) -> Option<DataType> {
+    Some(get_data_type(match *value_type {
+        Type::UNKNOWN | Type::TEXT | Type::VARCHAR => return Some(DataType::Utf8),
+        Type::INTERVAL => ColumnType::Interval,
+        Type::BOOL => ColumnType::Boolean,
+        Type::INT2 => ColumnType::Smallint,
+        Type::INT4 => ColumnType::Integer,
+        Type::INT8 => ColumnType::Bigint,
+        Type::FLOAT4 => ColumnType::Real,
+        Type::FLOAT8 => ColumnType::DoublePrecision,
+        Type::NUMERIC => ColumnType::Numeric { scale: None },
+        Type::BYTEA => ColumnType::Bytea,
+        Type::DATE => ColumnType::Date,
+        Type::TIME => ColumnType::Time,
+        Type::TIMESTAMP => ColumnType::Timestamp,
+        Type::TIMESTAMPTZ => ColumnType::Timestamptz,
+        _ => return None,
+    }))
+}
+
+/// The entries of one column that need the same casts.
+struct EntryGroup<'a> {
+    /// `None` for `DEFAULT`.
+    value_type: Option<&'a Type>,
+    cast_index: Option<u8>,
+    texts: Vec<Option<&'a str>>,
+}
+
+impl EntryGroup<'_> {
+    fn convert_texts(
+        self,
+        target: &WriteTarget,
+        column_index: usize,
+        cast_types: &[DataType],
+    ) -> Result<ArrayRef> {
+        let Some(value_type) = self.value_type else {
+            return target.compute_defaults(column_index, self.texts.len());
+        };
+        let field = target.insertion.schema.field(column_index);
+        let mut types = vec![find_value_type(value_type).expect("the types of the parameters were checked")];
+        types.extend(self.cast_index.map(|index| cast_types[usize::from(index)].clone()));
+        check_assignment(&types[types.len() - 1], field)?;
+        types.retain(|data_type| *data_type != DataType::Utf8);
+        types.push(field.data_type().clone());
+        target.get_converter(types)?.convert_texts(self.texts.into()).map_err(|(_, error)| error)
+    }
+}
+
+impl LiteralRows {
+    async fn resolve_cast_types(
+        &self,
+        resolver: &Resolver<'_>,
+        target: &WriteTarget,
+    ) -> Result<Vec<DataType>> {
+        let mut types = Vec::new();
+        for sql_type in &self.cast_types {
+            types.push(target.resolve_type(resolver, sql_type).await?);
+        }
+        Ok(types)
+    }
+
+    /// Replaces each `Type::UNKNOWN` by the type of the parameter's cast or column, or else by `text`.
+    pub(crate) async fn infer_parameter_types(
+        &self,
+        resolver: &Resolver<'_>,
+        target: &WriteTarget,
+        types: &mut [Type],
+    ) -> Result<()> {
+        let (cast_types, mut inferred_types) =
+            (self.resolve_cast_types(resolver, target).await?, vec![Type::TEXT; types.len()]);
+        for (entry, field) in
+            self.entries.iter().zip(target.insertion.list_fields(self.column_count)?.iter().cycle())
+        {
+            if let Literal::Parameter(number) = entry.literal {
+                let data_type =
+                    entry.cast_index.map_or(field.data_type(), |index| &cast_types[usize::from(index)]);
+                inferred_types[usize::from(number) - 1] = get_postgres_type(data_type);
+            }
+        }
+        for (value_type, inferred) in
+            types.iter_mut().zip(inferred_types).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
+        {
+            *value_type = inferred;
+        }
+        Ok(())
+    }
+
+    /// Returns the rows with all columns of the table, or `None` if a parameter needs the planner.
+    pub(crate) async fn convert_rows<'a>(
+        &'a self,
+        resolver: &Resolver<'_>,
+        target: &'a WriteTarget,
+        parameters: &'a [Parameter],
+    ) -> Result<Option<impl Iterator<Item = Result<Batch>> + use<'a>>> {
+        let is_missing = |entry: &Entry| matches!(entry.literal, Literal::Parameter(number) if usize::from(number) > parameters.len());
+        if self.entries.iter().any(is_missing)
+            || parameters.iter().any(|parameter| find_value_type(&parameter.value_type).is_none())
+        {
+            return Ok(None);
+        }
+        let cast_types = self.resolve_cast_types(resolver, target).await?;
+        let column_indexes = target.insertion.list_indexes(self.column_count)?;
+        let convert_chunk = move |entries: &'a [Entry]| {
+            let arrays = column_indexes.iter().enumerate().map(|(position, &column_index)| {
+                let (groups, indexes) =
+                    self.group_entries(entries[position..].iter().step_by(self.column_count), parameters);
+                let arrays =
+                    groups.into_iter().map(|group| group.convert_texts(target, column_index, &cast_types));
+                match &arrays.collect::<Result<Vec<_>>>()?[..] {
+                    [array] => Ok(array.clone()),
+                    arrays => Ok(interleave(
+                        &Vec::<&dyn Array>::from_iter(arrays.iter().map(AsRef::as_ref)),
+                        &indexes,
+                    )?),
+                }
+            });
+            target.complete_rows(arrays.collect::<Result<_>>()?, |_, error| error)
+        };
+        Ok(Some(
+            self.entries
+                .chunks(self.column_count * count_batch_rows(target.columns.len()))
+                .map(convert_chunk),
+        ))
+    }
+
+    /// Also returns the index of each entry's group, and its index in that.
+    fn group_entries<'a>(
+        &'a self,
+        entries: impl Iterator<Item = &'a Entry>,
+        parameters: &'a [Parameter],
+    ) -> (Vec<EntryGroup<'a>>, Vec<(usize, usize)>) {
+        let (mut groups, mut indexes) = (Vec::<EntryGroup>::new(), Vec::new());
+        for &Entry { literal, ref text_range, cast_index } in entries {
+            let text = Some(&self.texts[text_range.start as usize..text_range.end as usize]);
+            let (value_type, text) = match literal {
+                Literal::Default => (None, None),
+                Literal::Null => (Some(&Type::UNKNOWN), None),
+                Literal::String => (Some(&Type::UNKNOWN), text),
+                Literal::Boolean => (Some(&Type::BOOL), text),
+                Literal::Integer => (Some(&Type::INT4), text),
+                Literal::Bigint => (Some(&Type::INT8), text),
+                Literal::Numeric => (Some(&Type::NUMERIC), text),
+                Literal::Parameter(number) => {
+                    let Parameter { value_type, text } = &parameters[usize::from(number) - 1];
+                    (Some(value_type), text.as_deref())
+                }
+            };
+            let group_index = groups
+                .iter()
+                .take_while(|group| (group.value_type, group.cast_index) != (value_type, cast_index))
+                .count();
+            if group_index == groups.len() {
+                groups.push(EntryGroup { value_type, cast_index, texts: Vec::new() });
+            }
+            indexes.push((group_index, groups[group_index].texts.len()));
+            groups[group_index].texts.push(text);
+        }
+        (groups, indexes)
+    }
+}

@@ -1,0 +1,217 @@
+//! The table to which a statement adds rows: its types, defaults and constraints.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast;
+use parking_lot::Mutex;
+use plimsoll_expr::{CompiledExpr, DateInput};
+use plimsoll_page::Batch;
+use plimsoll_pgformat::Parameter;
+use plimsoll_pgformat::input::{InputSettings, TextConverter};
+use plimsoll_planner::{
+    InsertionTarget, SessionTimes, create_logical_plan, get_result_schema, get_time_zone,
+    lower_inserted_value, run_planning_task,
+};
+use plimsoll_protocol::result::ColumnConstraint;
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_store::{Column, RelationId, RelationKey, Role, enforce_constraints};
+
+use crate::Session;
+use crate::binding::{BindingMode, BoundQuery};
+use crate::command::TargetName;
+use crate::definition::get_owned_relation;
+use crate::managed_table::get_data_type;
+use crate::parser::insertion::is_literal;
+use crate::resolver::Resolver;
+use crate::table_writes::{find_column_index, get_writable_columns, list_constraints};
+
+pub struct WriteTarget {
+    pub key: RelationKey,
+    pub relation_id: RelationId,
+    pub columns: Vec<Column>,
+    pub insertion: InsertionTarget,
+    pub settings: InputSettings,
+    /// For each column.
+    defaults: Vec<Option<CompiledExpr>>,
+    constraints: Vec<ColumnConstraint>,
+    /// These two caches serve a run of similar statements.
+    converters: Mutex<HashMap<Vec<DataType>, Arc<TextConverter>>>,
+    cast_types: Mutex<HashMap<String, DataType>>,
+}
+
+fn build_field(column: &Column) -> Field {
+    Field::new(&column.name, get_data_type(column.get_declared_type()), true)
+}
+
+impl Session {
+    pub(crate) async fn resolve_target(
+        &self,
+        resolver: &Resolver<'_>,
+        name: &TargetName,
+    ) -> Result<WriteTarget> {
+        self.identity.require_role(Role::Writer, "this statement")?;
+        let namespace = resolver.get_namespace().await?;
+        let key = namespace.find_changeable_relation(&name.table, true).await?;
+        let key = key.ok_or_else(|| name.table.build_missing_error())?;
+        let relation = get_owned_relation(&namespace.catalog, &self.identity, &key)?;
+        let (columns, mut listed_indexes) = (get_writable_columns(&key.name, relation)?, Vec::new());
+        for name in &name.column_names {
+            let index = find_column_index(&key.name, columns, name)?;
+            if listed_indexes.contains(&index) {
+                bail!(DuplicateColumn, "column \"{name}\" specified more than once");
+            }
+            listed_indexes.push(index);
+        }
+        resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await
+    }
+}
+
+impl Resolver<'_> {
+    pub async fn build_target(
+        &self,
+        key: RelationKey,
+        relation_id: RelationId,
+        columns: Vec<Column>,
+        listed_indexes: Vec<usize>,
+    ) -> Result<WriteTarget> {
+        let (mut trees, mut defaults) = (HashMap::new(), Vec::new());
+        for column in &columns {
+            let (tree, compiled) = match &column.default_sql {
+                Some(sql) => Some(self.compile_default(column, sql).await?).unzip(),
+                None => (None, None),
+            };
+            trees.extend(tree.map(|tree| (column.name.clone(), tree)));
+            defaults.push(compiled);
+        }
+        let times = self.state.config().get_extension::<SessionTimes>().expect("a resolver sets the times");
+        let now =
+            times.transaction_start.duration_since(UNIX_EPOCH).ok().map(|elapsed| elapsed.as_micros() as i64);
+        let date_input = DateInput { field_order: times.field_order, now, ..DateInput::default() };
+        let schema = Schema::new(Vec::from_iter(columns.iter().map(build_field))).into();
+        Ok(WriteTarget {
+            key,
+            relation_id,
+            insertion: InsertionTarget { schema, listed_indexes, defaults: trees },
+            settings: InputSettings { time_zone: get_time_zone(self.state.config_options()), date_input },
+            defaults,
+            constraints: list_constraints(&columns),
+            columns,
+            converters: Mutex::default(),
+            cast_types: Mutex::default(),
+        })
+    }
+
+    /// Checks `sql` as a default of `column`, and returns what the catalog records for it.
+    pub async fn prepare_default(&self, column: &Column, sql: Option<&str>) -> Result<Option<String>> {
+        let Some(sql) = sql else { return Ok(None) };
+        let (_, compiled) = self.compile_default(column, sql).await?;
+        if !is_literal(sql) {
+            return Ok(Some(sql.into()));
+        }
+        let value = compiled.evaluate(&Batch::new(Vec::new(), 1))?;
+        // The meaning of a date or a time must not depend on the clock or on the session that inserts.
+        let format_value =
+            |text| if value.data_type().is_temporal() { format!("'{text}'") } else { sql.into() };
+        Ok(Parameter::from_array(&plimsoll_pgformat::convert_to_text(&value)?)?.text.map(format_value))
+    }
+
+    /// Returns the default for the planner, and for the coordinator.
+    async fn compile_default(&self, column: &Column, sql: &str) -> Result<(ast::Expr, CompiledExpr)> {
+        let query = self.bind_sql(&format!("VALUES (({sql}))"), &[], BindingMode::View).await?;
+        let Some(tree) = get_first_value(&query.statement).filter(|_| query.references.is_empty()).cloned()
+        else {
+            bail!(Unsupported, "the default of column \"{}\" must not read a relation", column.name)
+        };
+        let schema = Schema::new(vec![build_field(column)]).into();
+        let target = InsertionTarget { schema, listed_indexes: Vec::new(), defaults: HashMap::new() };
+        let plan = create_logical_plan(&self.state, query.statement, Some(target)).await.map_err(
+            |error| match error.kind {
+                ErrorKind::UndefinedColumn => {
+                    error!(Unsupported, "the default of column \"{}\" must not read a column", column.name)
+                }
+                _ => error,
+            },
+        )?;
+        let compile =
+            move |state: &_, _: &_| CompiledExpr::compile(&lower_inserted_value(state, &plan)?, &[]);
+        Ok((tree, run_planning_task(&self.state, compile).await?))
+    }
+}
+
+fn get_first_value(statement: &Statement) -> Option<&ast::Expr> {
+    let Statement::Statement(statement) = statement else { return None };
+    let ast::Statement::Query(query) = &**statement else { return None };
+    let ast::SetExpr::Values(values) = &*query.body else { return None };
+    values.rows.first()?.content.first()
+}
+
+impl WriteTarget {
+    pub fn has_inferred_scale(&self) -> bool {
+        self.columns.iter().any(|column| column.has_inferred_scale)
+    }
+
+    /// Returns a plan that has all columns of the table.
+    pub async fn plan_rows(&self, resolver: &Resolver<'_>, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
+        let plan = resolver
+            .plan_query(BoundQuery { insertion_target: Some(self.insertion.clone()), ..query })
+            .await?;
+        // A file with another type would make the whole table unreadable.
+        let (plan_schema, table_schema) =
+            (get_result_schema(&resolver.state, &plan).await?, &self.insertion.schema);
+        if plan_schema != *table_schema {
+            bail!(Internal, "the plan of an INSERT has the columns {plan_schema}, instead of {table_schema}");
+        }
+        Ok(plan)
+    }
+
+    pub async fn resolve_type(&self, resolver: &Resolver<'_>, sql_type: &str) -> Result<DataType> {
+        if let Some(data_type) = self.cast_types.lock().get(sql_type) {
+            return Ok(data_type.clone());
+        }
+        let data_type = resolver.build_field("", sql_type).await?.data_type().clone();
+        Ok(self.cast_types.lock().entry(sql_type.into()).or_insert(data_type).clone())
+    }
+
+    pub fn get_converter(&self, types: Vec<DataType>) -> Result<Arc<TextConverter>> {
+        let mut converters = self.converters.lock();
+        if !converters.contains_key(&types) {
+            converters.insert(types.clone(), TextConverter::new(types.clone(), &self.settings)?.into());
+        }
+        Ok(converters[&types].clone())
+    }
+
+    pub fn compute_defaults(&self, column_index: usize, row_count: usize) -> Result<ArrayRef> {
+        match &self.defaults[column_index] {
+            Some(default) => default.evaluate(&Batch::new(Vec::new(), row_count)),
+            None => Ok(new_null_array(self.insertion.schema.field(column_index).data_type(), row_count)),
+        }
+    }
+
+    /// Adds the other columns to `arrays`, which are those of the statement, and enforces the constraints.
+    /// `locate_error` gets the index of a row that violates one.
+    pub fn complete_rows(
+        &self,
+        arrays: Vec<ArrayRef>,
+        locate_error: impl Fn(usize, Error) -> Error,
+    ) -> Result<Batch> {
+        let row_count = arrays[0].len();
+        let mut listed_arrays: HashMap<_, _> =
+            self.insertion.list_indexes(arrays.len())?.into_iter().zip(arrays).collect();
+        let build_array =
+            |index| listed_arrays.remove(&index).map_or_else(|| self.compute_defaults(index, row_count), Ok);
+        let columns = (0..self.columns.len()).map(build_array).collect::<Result<_>>()?;
+        self.check_rows(columns).map_err(|(row, error)| locate_error(row, error))
+    }
+
+    /// Enforces the constraints on `columns`, which are all of the table's. An error comes with the index of its row.
+    pub fn check_rows(&self, columns: Vec<ArrayRef>) -> Result<Batch, (usize, Error)> {
+        let row_count = columns[0].len();
+        enforce_constraints(Batch::new(columns, row_count), &self.constraints)
+    }
+}

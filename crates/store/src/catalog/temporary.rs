@@ -1,0 +1,71 @@
+//! A session's temporary tables and views, which only its coordinator knows.
+//!
+//! The queries that wrote their files stay pending, and the session claims them. So the collector deletes the files once
+//! the table, the session or the coordinator is gone, and nothing needs to be written for that.
+
+use std::collections::BTreeSet;
+
+use crate::collection::claims::Claim;
+use crate::results::part_file::parse_attempt_id;
+use crate::{Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
+
+/// Holds the changes that add them to a catalog.
+#[derive(Default)]
+pub struct TemporaryRelations(pub(super) Vec<Change>);
+
+impl Claim for TemporaryRelations {
+    fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
+        for change in &self.0 {
+            let Change::AddFiles { files, .. } = change else { continue };
+            let attempt_ids = files.iter().filter_map(|file| parse_attempt_id(&file.key));
+            claims.query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
+        }
+    }
+}
+
+impl Catalog {
+    pub(super) fn list_temporary_ids(&self) -> impl Iterator<Item = RelationId> {
+        self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten().map(|(_, relation)| relation.id)
+    }
+
+    pub(super) fn extract_temporary_relations(
+        &self,
+        omitted_ids: &BTreeSet<RelationId>,
+    ) -> TemporaryRelations {
+        let relations = self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten();
+        let changes = relations.filter(|(_, relation)| !omitted_ids.contains(&relation.id)).flat_map(
+            |(name, relation)| {
+                let key = RelationKey { schema_id: SchemaId::TEMPORARY, name: name.clone() };
+                [
+                    Change::SetRelation { key, relation: Some(relation.clone()) },
+                    Change::AddFiles { relation_id: relation.id, files: self.get_files(relation.id) },
+                ]
+            },
+        );
+        TemporaryRelations(changes.collect())
+    }
+}
+
+/// Returns those of one statement's `changes` that the store records.
+pub(super) fn select_durable_changes(
+    mut changes: Vec<Change>,
+    temporary_ids: &BTreeSet<RelationId>,
+) -> Vec<Change> {
+    let has_temporary_files = changes
+        .iter()
+        .any(|change| matches!(change, Change::AddFiles { relation_id, .. } if temporary_ids.contains(relation_id)));
+    changes.retain(|change| match change {
+        Change::SetRelation { key, .. } | Change::RemoveInferredScales { key } => {
+            key.schema_id != SchemaId::TEMPORARY
+        }
+        Change::AddFiles { relation_id, .. }
+        | Change::RemoveFiles { relation_id, .. }
+        | Change::RemoveAllFiles { relation_id } => !temporary_ids.contains(relation_id),
+        Change::EndWrite { .. } => !has_temporary_files,
+        Change::SetSchema { .. }
+        | Change::SetUser { .. }
+        | Change::BeginWrite { .. }
+        | Change::FinishMigration => true,
+    });
+    changes
+}
