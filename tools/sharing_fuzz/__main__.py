@@ -22,11 +22,22 @@ def main() -> int:
         "--refusal-probability", type=float, default=0.3, help="the share of memory requests refused"
     )
     parser.add_argument("--work-dir", type=Path, help="an empty directory that keeps the tables and the logs")
+    parser.add_argument(
+        "--partition-cache",
+        nargs="+",
+        choices=["off", "force"],
+        default=["off", "force"],
+        help="used in turn",
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         seeds = range(options.seed, options.seed + options.groups)
         report = compare_groups(
-            options.work_dir or Path(directory), seeds, options.workers, options.refusal_probability
+            options.work_dir or Path(directory),
+            seeds,
+            options.workers,
+            options.refusal_probability,
+            options.partition_cache,
         )
     print(*report.differences, sep="\n\n")
     print("Shared:", ", ".join(f"{label} {count}" for label, count in sorted(report.shared_counts.items())))

@@ -5,7 +5,7 @@ import random
 import re
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -48,6 +48,12 @@ MODE_PATTERNS = {
     "hot keys": r"Join, shared.*\n.*\n +ReadSpool, shared.*\(rows: [1-9]",
     "hot keys of a shared shuffle": r"Filter.*query_mask.*\n +Read spool.*\(rows: [1-9]",
     "relays": r"relay's group.*\n  \w+, shared",
+    "different snapshots": r"Union, shared.*\n +Project, shared.*\n +Scan, shared",
+}
+CACHED_MODE_PATTERNS = {
+    "cached join": r"ForEachBucket, shared.*\n +Join, shared",
+    "cached aggregation": r"ForEachBucket, shared.*\n +Aggregate, shared",
+    "different cached snapshots": r"Union, shared.*\n +Project, shared.*\n +ReadCache, shared",
 }
 
 
@@ -107,13 +113,14 @@ class GroupRunner:
         cursor = use_postgres_dialect(self.reference.cursor()).execute(f"SET TimeZone = '{member.time_zone}'")
         return cursor.execute(member.sql).fetchall()
 
-    def run_group(self, seed: int) -> None:
+    def run_group(self, seed: int, cache_mode: str) -> None:
         rng = random.Random(seed)
         generator = GroupGenerator(rng)
         members = [generator.draw_member() for _ in range(rng.choice([2, 3, 6, 12, 24]))]
         options = f"-cforce_distribution={rng.choice(['off', 'hash', 'hash', 'broadcast'])}"
         options += f" -cforce_routing={rng.choice(['off', 'off', 'relay'])}"
         options += f" -cforce_runtime_filters={'always' if len(members) % 4 else 'off'}"
+        options += f" -cpartition_cache={cache_mode}"
         arrival_index = rng.randrange(1, len(members)) if rng.random() < 0.15 else len(members)
         with ExitStack() as stack:
             executor = ThreadPoolExecutor(len(members))
@@ -168,7 +175,8 @@ class GroupRunner:
         self.report.member_count += 1
         labels = [classify_retry(query)] if query["retry_reason"] else []
         if query["shared_with_count"]:
-            labels += [mode for mode, pattern in MODE_PATTERNS.items() if re.search(pattern, query["plan"])]
+            patterns = MODE_PATTERNS | CACHED_MODE_PATTERNS
+            labels += [mode for mode, pattern in patterns.items() if re.search(pattern, query["plan"])]
             labels += ["any", member.shape, member.behavior.value, *["a file arrives"] * has_arrival]
         if (query["shared_with_count"] or RERUN_LABEL in labels) and isinstance(outcome, str):
             labels += [outcome] if query["shared_with_count"] else [outcome, member.behavior.value]
@@ -190,9 +198,13 @@ class GroupRunner:
 
 
 def compare_groups(
-    directory: Path, seeds: Iterable[int], worker_count: int, refusal_probability: float
+    directory: Path,
+    seeds: Iterable[int],
+    worker_count: int,
+    refusal_probability: float,
+    cache_modes: Sequence[str] = ("off",),
 ) -> Report:
-    """Run one group for each of `seeds` on a new cluster in `directory`."""
+    """Run one group for each of `seeds` on a new cluster in `directory`, with `cache_modes` in turn."""
     write_tables(directory / "tables", 0)
     config = ClusterConfig(
         data=directory / "tables",
@@ -207,7 +219,7 @@ def compare_groups(
         )
         runner = GroupRunner(cluster, directory / "tables", reference)
         for seed in seeds:
-            runner.run_group(seed)
+            runner.run_group(seed, cache_modes[seed % len(cache_modes)])
         runner.check_cluster()
         cluster.wait_until_released()
         cluster.check_memory_cap()

@@ -24,6 +24,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--refusal-probability", type=float, default=0.3, help="the share of memory requests refused"
     )
+    parser.add_argument(
+        "--partition-cache",
+        nargs="+",
+        choices=["off", "force"],
+        default=["off", "force"],
+        help="used in turn",
+    )
     return parser.parse_args()
 
 
@@ -36,7 +43,9 @@ def main() -> int:
         config = ClusterConfig(data=tables, worker_count=options.workers, worker_arguments=worker_arguments)
         with Cluster(config, Path(directory, "state")) as cluster:
             seeds = range(options.seed, options.seed + options.queries)
-            report = compare_queries(cluster, connect_duckdb(tables, 1), seeds, options.clients)
+            report = compare_queries(
+                cluster, connect_duckdb(tables, 1), seeds, options.clients, options.partition_cache
+            )
             cluster.check_memory_cap()
     print(*report.differences, sep="\n\n")
     for feature, query_count in sorted(report.feature_counts.items()):

@@ -1,7 +1,7 @@
 """Runs generated queries on Plimsoll and on the reference."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from enum import Enum
@@ -48,13 +48,16 @@ def choose_query(reference: duckdb.DuckDBPyConnection, seed: int) -> tuple[Query
     return query, expected
 
 
-def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) -> tuple[Outcome, str]:
+def compare_query(
+    endpoint: Endpoint, query: Query, expected: list[Row] | None, cache_mode: str = "off"
+) -> tuple[Outcome, str]:
     """Return the outcome, and a description of any difference."""
     try:
         with endpoint.connect() as connection:
             connection.execute(f"SET force_distribution = {query.distribution}")
             connection.execute(f"SET force_routing = {query.routing}")
             connection.execute(f"SET force_runtime_filters = {query.runtime_filters}")
+            connection.execute(f"SET partition_cache = {cache_mode}")
             rows = connection.execute(query.sql).fetchall()
     except psycopg.Error as error:
         # Without a reference result, the query or its data may be invalid, but the engine must not fail.
@@ -72,11 +75,17 @@ def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) 
 
 
 def compare_queries(
-    cluster: Cluster, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
+    cluster: Cluster,
+    reference: duckdb.DuckDBPyConnection,
+    seeds: Iterable[int],
+    client_count: int,
+    cache_modes: Sequence[str] = ("off",),
 ) -> Report:
+    """The seeds take their values of `partition_cache` from `cache_modes` in turn."""
+
     def compare_seed(seed: int) -> tuple[int, Query, Outcome, str]:
         query, expected = choose_query(reference, seed)
-        return seed, query, *compare_query(cluster, query, expected)
+        return seed, query, *compare_query(cluster, query, expected, cache_modes[seed % len(cache_modes)])
 
     report = Report()
     with ThreadPoolExecutor(client_count) as clients:
@@ -86,6 +95,7 @@ def compare_queries(
                 report.feature_counts.update(query.features)
             elif outcome in (Outcome.DIFFERENT, Outcome.UNSUPPORTED):
                 settings = f"{query.distribution}, {query.routing}, {query.runtime_filters}"
+                settings += f", {cache_modes[seed % len(cache_modes)]}"
                 report.differences.append(f"seed {seed}, {settings}: {query.sql}\n{difference}")
     report.differences += list_process_failures(cluster) + list_retries(cluster)
     return report

@@ -121,14 +121,15 @@ pub async fn plan_with_cache(
         });
         let mut cache = CacheInputs { covered: covered.collect(), assumed_regions: None };
         let cost_model = CostModel { shape, ..cacheable.cost_model };
-        let (plan, tables) = cacheable.source.distribute_plan(&cost_model, &mut cache)?;
-        if !is_admissible(&plan, &shape) {
+        let distributed = cacheable.source.distribute_plan(&cost_model, &mut cache)?;
+        if !is_admissible(&distributed.0, &shape) {
             bail!(StatementTooComplex, "the plan over the partition cache exceeds a worker's memory");
         }
         let mergeable = match &cacheable.source {
-            PlanSource::Query(query) => query.replace_plan(&plan).map(Arc::new),
+            PlanSource::Query(query) => query.replace_plan(&distributed).map(Arc::new),
             PlanSource::Pass(_) => None,
         };
+        let (plan, tables) = distributed;
         Ok(PlannedQuery { plan, tables, schema: cacheable.schema.clone(), mergeable, cacheable: None })
     });
     planning.await.inspect(|_| budget.release_unused_bytes())

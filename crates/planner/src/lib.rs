@@ -187,13 +187,14 @@ async fn build_plan(
         let bind_query = || bind::bind_query(state, runtime, &plan);
         let plan_stages = |mut query, cost_model| -> Result<_> {
             let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
-            let (stages, tables) = distribute::distribute_query(
+            let distributed = distribute::distribute_query(
                 query.clone(),
                 estimator.clone(),
                 &cost_model,
                 &mut Default::default(),
             )?;
-            let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
+            let mergeable = MergeableQuery::new(query, estimator, cost_model, &distributed).map(Arc::new);
+            let (stages, tables) = distributed;
             let schema = convert_schema(&plan)?;
             let source = mergeable.clone().map(cacheable::PlanSource::Query);
             let cacheable =

@@ -33,7 +33,7 @@ mod weak_map;
 
 pub use cache_input::CacheInput;
 pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
-pub use combination::{CombinedScans, ScanFiles};
+pub use combination::{CombinedScans, FileClass, ScanFiles};
 pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
 pub use directory::DataDirectory;
 pub use estimate::ScanEstimate;

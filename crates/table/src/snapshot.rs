@@ -78,12 +78,15 @@ impl FileGroup {
     }
 
     fn prune_files(self: &Arc<Self>, may_match: &mut dyn FnMut(&FileStatistics) -> bool) -> Arc<Self> {
-        let entries = self.files.iter().zip(&self.records);
-        let kept = Vec::from_iter(entries.filter(|(_, record)| may_match(&record.statistics)));
-        if kept.len() == self.records.len() {
-            return self.clone();
-        }
-        let (files, records) = kept.into_iter().map(|(file, record)| (file.clone(), record.clone())).unzip();
+        let kept = Vec::from_iter(
+            (0..self.records.len()).filter(|&index| may_match(&self.records[index].statistics)),
+        );
+        if kept.len() == self.records.len() { self.clone() } else { self.select_files(kept.into_iter()) }
+    }
+
+    pub(crate) fn select_files(&self, indexes: impl Iterator<Item = usize> + Clone) -> Arc<Self> {
+        let files = indexes.clone().map(|index| self.files[index].clone()).collect();
+        let records = indexes.filter_map(|index| self.records.get(index).cloned()).collect();
         Arc::new(Self::new(&self.url, self.partition.clone(), self.origin, files, records))
     }
 }

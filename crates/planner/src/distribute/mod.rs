@@ -33,6 +33,7 @@ pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};
 pub use self::join::split_join_key;
 pub use self::limits::is_admissible;
+pub use self::resources::estimate_partial_group_bytes;
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
 use crate::guard::build_filter_predicate;
@@ -136,7 +137,7 @@ impl<'a> Distributor<'a> {
                 &self.cost_model.shape,
             ),
             estimated_memory_bytes: resources::estimate_memory_bytes(
-                self.state_bytes,
+                self.state_bytes + estimate_partial_group_bytes(&self.stages, &self.cost_model.shape),
                 self.total_cost,
                 &self.cost_model.shape,
             ),

@@ -1,5 +1,6 @@
 //! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
+use plimsoll_protocol::cache::plan::CachedRows;
 use plimsoll_protocol::exchange::estimate_staged_bytes;
 use plimsoll_protocol::plan::{Node, NodeKind, Stage};
 
@@ -11,6 +12,9 @@ const OPERATOR_BYTES: u64 = 128 << 10;
 const COST_PER_OVERHEAD_BYTE: f64 = 32.0;
 const OVERHEAD_DIVISOR: u64 = 5;
 const MAX_OVERHEAD_BYTES: u64 = 256 << 20;
+
+const GROUP_COLUMN_BYTES: f64 = 6.0;
+const MAX_PARTIAL_POOL_FRACTION: f64 = 0.5;
 
 /// What that overhead includes for the buffers of any exchange.
 const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
@@ -28,6 +32,25 @@ pub fn estimate_memory_bytes(state_bytes: f64, total_cost: f64, shape: &ClusterS
     let overhead_bytes = (total_cost / f64::from(shape.worker_count) / COST_PER_OVERHEAD_BYTE) as u64;
     (state_bytes as u64)
         .saturating_add(overhead_bytes.min(shape.pool_bytes / OVERHEAD_DIVISOR).min(MAX_OVERHEAD_BYTES))
+}
+
+/// Returns the memory of the partial aggregations of cached rows on one worker. It is most of what such a plan holds.
+pub fn estimate_partial_group_bytes(stages: &[Stage], shape: &ClusterShape) -> f64 {
+    let (mut pending, mut bytes) = (Vec::from_iter(stages.iter().map(|stage| &stage.root)), 0.0);
+    while let Some(node) = pending.pop() {
+        match &node.kind {
+            NodeKind::ForEachBucket { .. } => continue,
+            NodeKind::Aggregate { spec, .. }
+                if spec.is_partial
+                    && node.list_cache_reads().iter().any(|read| read.rows == CachedRows::Ordinary) =>
+            {
+                bytes += node.estimated_row_count as f64 * GROUP_COLUMN_BYTES * node.types.len() as f64;
+            }
+            _ => {}
+        }
+        pending.extend(node.get_inputs());
+    }
+    (bytes / f64::from(shape.worker_count)).min(shape.pool_bytes as f64 * MAX_PARTIAL_POOL_FRACTION)
 }
 
 /// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.

@@ -269,7 +269,7 @@ impl Estimator {
         Ok(())
     }
 
-    fn define_unknown_columns(&mut self, columns: &[ColumnId], types: &[DataType], row_count: f64) {
+    pub fn define_unknown_columns(&mut self, columns: &[ColumnId], types: &[DataType], row_count: f64) {
         let estimates = columns
             .iter()
             .map(|&column| (column, ColumnEstimate::build_unknown(&types[column], row_count.max(1.0))));

@@ -34,6 +34,8 @@ const MAX_GROUP_FRACTION: f64 = 0.3;
 const MIXED_CONTENTION: f64 = 1.0;
 /// The same, for each further pool of that state.
 const EXCESS_CONTENTION: f64 = 0.1;
+/// The same over the cache, for each pool beyond what the members can hold. Their partial aggregations then pass rows on.
+const CACHED_CONTENTION: f64 = 2.0;
 /// A join holds this many times its packed build rows while it builds its table.
 const BUILD_MEMORY_FACTOR: f64 = 3.0;
 const MAX_SHAPE_COUNT: usize = 8;
@@ -105,6 +107,7 @@ struct PassModel<'a> {
     cost_model: &'a CostModel,
     shape: &'a Shape,
     is_partitioned: bool,
+    is_cached: bool,
     /// By side, the rows that all offered queries together read.
     row_counts: [f64; 2],
 }
@@ -147,7 +150,8 @@ impl PassModel<'_> {
                     .lock_estimator()
                     .get_row_bytes(site.scan.columns.iter().map(|(column, _)| *column)),
             });
-            demand.state_bytes = sizes.map(Size::get_state_bytes).sum::<f64>() * BUILD_MEMORY_FACTOR;
+            demand.state_bytes = sizes.map(Size::get_state_bytes).sum::<f64>() * BUILD_MEMORY_FACTOR
+                + f64::from(self.is_cached) * member.partial_group_bytes;
         } else {
             demand.state_bytes = member.memory_bytes.min(self.cost_model.shape.pool_bytes) as f64;
             demand.grouping_count = usize::from(grouping.is_some());
@@ -181,7 +185,7 @@ impl PassModel<'_> {
             self.compute_sizes(&demand.inputs).into_iter().zip(&demand.inputs).map(|(size, input)| {
                 size.get_scan_cost()
                     + size.row_count * input.filter_count * MASK_COST
-                    + f64::from(self.is_partitioned) * self.compute_shuffle_cost(size)
+                    + f64::from(self.is_partitioned && !self.is_cached) * self.compute_shuffle_cost(size)
             });
         let mut sizes = self.compute_sizes(&demand.join_inputs);
         sizes.sort_by(|left, right| left.get_state_bytes().total_cmp(&right.get_state_bytes()));
@@ -190,12 +194,17 @@ impl PassModel<'_> {
             row_count: build.row_count.max(probe.row_count),
             row_bytes: build.row_bytes + probe.row_bytes,
         };
-        let join_cost =
-            build.get_build_cost() + probe.get_probe_cost(build) + self.cost_model.get_output_cost(output);
-        let state_bytes = build.get_state_bytes() / f64::from(cluster.worker_count);
+        let (join_cost, state_bytes) = match self.is_cached {
+            true => (probe.get_bucket_join_cost(build), 0.0),
+            false => (
+                build.get_build_cost() + probe.get_probe_cost(build),
+                build.get_state_bytes() / f64::from(cluster.worker_count),
+            ),
+        };
         let spilled_fraction = (1.0 - cluster.pool_bytes as f64 * MAX_POOL_FRACTION / state_bytes).max(0.0);
         let cost = input_costs.sum::<f64>()
             + join_cost
+            + self.cost_model.get_output_cost(output)
             + demand.own_cost
             + demand.aggregation_costs.iter().map(|(_, cost)| cost).sum::<f64>()
             + spilled_fraction
@@ -206,6 +215,9 @@ impl PassModel<'_> {
 
     fn compute_slowdown(&self, demand: &Demand) -> f64 {
         let pressure = demand.state_bytes / self.cost_model.shape.pool_bytes as f64;
+        if self.is_cached {
+            return 1.0 + CACHED_CONTENTION * (pressure - MAX_POOL_FRACTION).max(0.0);
+        }
         let is_mixed = demand.join_inputs[0].row_fraction > 0.0
             || (1..demand.member_count).contains(&demand.grouping_count);
         1.0 + f64::from(is_mixed) * MIXED_CONTENTION * pressure.min(1.0)
@@ -267,14 +279,24 @@ pub fn choose_batch<'a>(
             cost_model,
             shape: &shape,
             is_partitioned: !shape.0[0].keys.is_empty(),
+            is_cached: usages[0].is_cached(),
             row_counts: estimate_input_rows(&shape, &usages, runtime)?,
         };
+        let mut all_candidates = describe_candidates(fitting, &model);
+        if model.is_cached && !model.is_partitioned && !options.is_forced {
+            let first = all_candidates[0].demand.aggregation_costs.first().map(|(keys, _)| keys.clone());
+            all_candidates.retain(|candidate| {
+                matches!(&candidate.demand.aggregation_costs[..], [(keys, _)] if Some(keys) == first.as_ref())
+            });
+            if all_candidates.len() < 2 || all_candidates[0].unit_index != 0 {
+                continue;
+            }
+        }
         let others = units
             .iter()
             .enumerate()
-            .filter(|(index, _)| fitting.iter().all(|(fitting_index, _)| fitting_index != index));
+            .filter(|(index, _)| all_candidates.iter().all(|candidate| candidate.unit_index != *index));
         let other_costs = Vec::from_iter(others.flat_map(|(_, unit)| unit).map(|member| member.cost));
-        let all_candidates = describe_candidates(fitting, &model);
         for first_index in list_first_indexes(&all_candidates, options) {
             let mut candidates = order_candidates(all_candidates.clone(), first_index, &model);
             let (score, length) = match options.is_forced {
@@ -305,15 +327,19 @@ fn find_usages<'a>(
     shape: &Shape,
     options: MergeOptions,
 ) -> Option<Vec<Usage<'a>>> {
-    let is_suitable =
-        |usage: &Usage| options.is_forced || usage.iterate_scans().all(|(_, site)| !site.feeds_limit);
+    // A member cannot loop over the buckets of a pass, so a pass over the cache must also do its join or grouping.
+    let is_suitable = |usage: &Usage| {
+        options.is_forced
+            || usage.iterate_scans().all(|(_, site)| !site.feeds_limit)
+                && (!usage.is_cached() || usage.join.is_some() || shape.0[0].keys.is_empty())
+    };
     unit.iter()
         .map(|member| member.find_usage(shape).filter(is_suitable))
         .collect::<Option<_>>()
         .filter(|_| !unit.is_empty())
 }
 
-/// Returns the units that can use `shape`, and whose snapshots agree with those of the earlier ones. The first is the
+/// Returns the units that can use `shape`, and whose snapshots can be combined with those of the earlier ones. The first is the
 /// leader, or there are none.
 fn list_fitting_units<'a>(
     units: &'a [Vec<Arc<MergeableQuery>>],
@@ -321,20 +347,26 @@ fn list_fitting_units<'a>(
     options: MergeOptions,
     runtime: &Handle,
 ) -> Result<Vec<(usize, Vec<Usage<'a>>)>> {
-    let (mut fitting, mut combined) = (Vec::new(), [(); 2].map(|()| CombinedScans::default()));
+    let (mut fitting, mut combined) =
+        (Vec::<(usize, Vec<Usage>)>::new(), [(); 2].map(|()| CombinedScans::default()));
     for (index, unit) in units.iter().enumerate() {
         plimsoll_budget::check_budget();
         let Some(usages) = find_usages(unit, shape, options) else { continue };
-        let mut is_compatible = true;
+        let mut extended = combined.clone();
         for (side, site) in usages.iter().flat_map(Usage::iterate_scans) {
-            let files = site.load_files(runtime)?;
-            is_compatible &= combined[side].is_compatible(files);
-            if is_compatible {
-                combined[side].add_scan(files);
-            }
+            extended[side].add_scan(site.load_files(runtime)?);
         }
+        let mut all_usages = fitting.iter().flat_map(|(_, usages)| usages).chain(&usages);
+        let is_cached = all_usages.clone().next().is_some_and(Usage::is_cached);
+        let is_compatible = extended.iter().all(CombinedScans::is_compatible)
+            && (options.is_forced || usages.iter().all(|usage| usage.is_cached() == is_cached))
+            // A left join cannot exclude any row of its right side.
+            && (extended[1].has_one_version() || !all_usages.any(|usage| usage.join.is_some_and(|join| join.is_left_join)));
         match is_compatible {
-            true => fitting.push((index, usages)),
+            true => {
+                fitting.push((index, usages));
+                combined = extended;
+            }
             false if index == 0 => break,
             false => {}
         }

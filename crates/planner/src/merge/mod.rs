@@ -19,14 +19,14 @@ use arrow::datatypes::Schema;
 pub use pass::{Part, Pass, Subscription};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::sharing::MergeOptions;
+use plimsoll_table::Table;
 use tokio::runtime::Handle;
 
 use self::sites::Sites;
 use crate::cacheable::{CacheablePlan, PlanSource};
 use crate::cost::CostModel;
-use crate::distribute::{CacheInputs, DistributedPlan, distribute_query};
+use crate::distribute::{CacheInputs, DistributedPlan, distribute_query, estimate_partial_group_bytes};
 use crate::estimate::Estimator;
 use crate::relation::Query;
 use crate::{ClusterShape, PlannedQuery};
@@ -43,6 +43,8 @@ pub struct MergeableQuery {
     cost: f64,
     minimum_bytes: u64,
     memory_bytes: u64,
+    partial_group_bytes: f64,
+    cached_tables: Vec<Arc<Table>>,
 }
 
 impl MergeableQuery {
@@ -51,7 +53,7 @@ impl MergeableQuery {
         query: Query,
         estimator: Estimator,
         cost_model: CostModel,
-        plan: &QueryPlan,
+        (plan, tables): &DistributedPlan,
     ) -> Option<Self> {
         let sites = Sites::find_sites(&query);
         let (cost, minimum_bytes) =
@@ -64,11 +66,13 @@ impl MergeableQuery {
             cost,
             minimum_bytes,
             memory_bytes: plan.estimated_memory_bytes,
+            partial_group_bytes: estimate_partial_group_bytes(&plan.stages, &cost_model.shape),
+            cached_tables: plan.list_cache_reads().iter().map(|read| tables[read.scan].clone()).collect(),
         })
     }
 
     /// Returns the same query with the figures of another plan.
-    pub(crate) fn replace_plan(&self, plan: &QueryPlan) -> Option<Self> {
+    pub(crate) fn replace_plan(&self, plan: &DistributedPlan) -> Option<Self> {
         Self::new(self.query.clone(), self.lock_estimator().clone(), self.cost_model, plan)
     }
 

@@ -9,14 +9,15 @@ use plimsoll_page::get_decoded_width;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::sharing::{MAX_MASK_BIT_COUNT, MaskTest, MemberSet};
-use plimsoll_table::CombinedScans;
+use plimsoll_table::{CombinedScans, FileClass};
 use tokio::runtime::Handle;
 
 use super::shape::{Remainder, Shape, Usage, build_reader, is_reader};
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
 use crate::expression::{
-    build_boolean, build_conjunction, build_connective, build_predicate, collect_columns, reads_only,
+    build_bigint, build_boolean, build_conjunction, build_connective, build_predicate, collect_columns,
+    reads_only,
 };
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, PositionalExpr, Query, Relation, Scan,
@@ -138,12 +139,14 @@ impl Pass {
     }
 
     /// Returns the scan of the rows that any member takes from `side`, with `columns`, and adds that side's mask.
+    /// Unless it `divides_files`, the scan is good only for estimates.
     fn build_scan(
         &mut self,
         shape: &Shape,
         side: usize,
         usages: &[Usage],
         mut columns: ColumnSet,
+        divides_files: bool,
         runtime: &Handle,
     ) -> Result<Relation> {
         // A NULL-extended row has a NULL mask, which fails the test that inner joins then have.
@@ -179,12 +182,29 @@ impl Pass {
             predicates
                 .push(build_connective(Function::Or, terms.into_iter().map(build_conjunction).collect()));
         }
+        let tested =
+            collect_columns(predicates.iter().chain(filters.iter().flat_map(|(_, conjuncts)| conjuncts)));
+        let classes =
+            if divides_files && !files.has_one_version() { files.list_file_classes() } else { Vec::new() };
+        let (class_column, mut class_owners) = (self.types.add_column(DataType::Int64), Vec::new());
+        for (index, (member, conjuncts)) in filters.iter_mut().enumerate() {
+            let excluded = (0..).zip(&classes).filter(|(_, class)| class.excluded_scans >> index & 1 == 1);
+            for (class_index, _) in excluded {
+                let conjunct = build_predicate(
+                    Function::NotEqual,
+                    [Expr::Column(class_column), build_bigint(class_index)],
+                );
+                *find_entry(&mut class_owners, conjunct.clone()) |= *member;
+                conjuncts.push(conjunct);
+            }
+        }
+        class_owners
+            .into_iter()
+            .for_each(|(conjunct, members)| find_entry(&mut bits, members).push(conjunct));
         if bits.len() > MAX_MASK_BIT_COUNT {
             // A left join must not test side 1, whose mask is NULL in NULL-extended rows.
             bits = filters.into_iter().filter(|(_, conjuncts)| !conjuncts.is_empty()).collect();
         }
-        let tested =
-            collect_columns(predicates.iter().chain(bits.iter().flat_map(|(_, conjuncts)| conjuncts)));
         columns.extend(&tested);
         self.estimator.add_sampled_columns(tested);
         self.masks[side].bits = bits;
@@ -193,7 +213,7 @@ impl Pass {
         let Some(first) = sites.clone().next() else { return Ok(Relation::default()) };
         let offset = shape.get_column(side, 0).to_index();
         let scan = Scan {
-            table: files.build_table(),
+            table: files.build_first_table(),
             columns: columns.into_iter().map(|column| (column, column.to_index() - offset)).collect(),
             predicates,
             ..first.scan.clone()
@@ -201,7 +221,44 @@ impl Pass {
         let mut relation = Relation::new(Operator::Scan(scan), Vec::new());
         self.estimator.estimate_relation(&mut relation, &self.types)?;
         relation.row_count = sites.map(|site| site.row_count).fold(relation.row_count, f64::max);
-        Ok(relation)
+        Ok(if classes.is_empty() {
+            relation
+        } else {
+            self.scan_file_classes(&relation, &classes, class_column)
+        })
+    }
+
+    /// Replaces the scan `relation` by one for each of `classes`, and adds the index of each row's class.
+    fn scan_file_classes(
+        &mut self,
+        relation: &Relation,
+        classes: &[FileClass],
+        class_column: ColumnId,
+    ) -> Relation {
+        let total_bytes: u64 = classes.iter().map(|class| class.bytes).sum();
+        // A test that excludes one class is estimated to reject the rows that not all members read.
+        let excluded_bytes: u64 =
+            classes.iter().filter(|class| class.excluded_scans != 0).map(|class| class.bytes).sum();
+        let value_count = total_bytes as f64 / excluded_bytes.max(1) as f64;
+        self.estimator.define_unknown_columns(&[class_column], &self.types, value_count);
+        let columns = relation.operator.list_definitions().into_iter().chain([class_column]);
+        let (mut columns, mut inputs) =
+            (Vec::from_iter(columns.map(|column| (column, Vec::new()))), Vec::new());
+        for (class, index) in classes.iter().zip(0..) {
+            let (mut input, mut renames) = self.types.copy_relation(relation);
+            for (&column, &copy) in &renames {
+                self.estimator.define_column(copy, &Expr::Column(column), &self.types);
+            }
+            let fraction = class.bytes as f64 / total_bytes.max(1) as f64;
+            input.row_count = (input.row_count * fraction).max(1.0);
+            if let Operator::Scan(Scan { table, size, .. }) = &mut input.operator {
+                (*table, size.row_count) = (class.table.clone(), (size.row_count * fraction).max(1.0));
+            }
+            renames.insert(class_column, self.types.compute_column(&mut input, build_bigint(index)));
+            columns.iter_mut().for_each(|(column, sources)| sources.push(renames[column]));
+            inputs.push(input);
+        }
+        Relation { operator: Operator::Union(columns), inputs, row_count: relation.row_count }
     }
 
     /// Like [`ColumnTypes::compute_columns`], and also estimates the new columns.
@@ -287,7 +344,8 @@ impl Pass {
 pub fn estimate_input_rows(shape: &Shape, usages: &[Usage], runtime: &Handle) -> Result<[f64; 2]> {
     let (mut pass, mut row_counts) = (Pass::new(shape, runtime), [1.0; 2]);
     for (side, row_count) in row_counts.iter_mut().enumerate().take(shape.0.len()) {
-        *row_count = pass.build_scan(shape, side, usages, ColumnSet::new(), runtime)?.row_count.max(1.0);
+        *row_count =
+            pass.build_scan(shape, side, usages, ColumnSet::new(), false, runtime)?.row_count.max(1.0);
     }
     Ok(row_counts)
 }
@@ -345,7 +403,7 @@ pub fn build_pass(
         let exprs = Vec::from_iter(
             columns.iter().flat_map(|own| &own[side]).map(|(_, expr)| expr).chain(&keys).cloned(),
         );
-        let mut input = pass.build_scan(shape, side, usages, collect_columns(&exprs), runtime)?;
+        let mut input = pass.build_scan(shape, side, usages, collect_columns(&exprs), true, runtime)?;
         if input.is_empty() {
             continue;
         }

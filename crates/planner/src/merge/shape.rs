@@ -121,6 +121,13 @@ impl<'a> Usage<'a> {
         self.scans.into_iter().enumerate().filter_map(|(side, site)| Some((side, site?)))
     }
 
+    /// Whether the member's own plan reads any of these tables from the partition cache.
+    pub fn is_cached(&self) -> bool {
+        self.iterate_scans().any(|(_, site)| {
+            self.member.cached_tables.iter().any(|table| Arc::ptr_eq(table, &site.scan.table))
+        })
+    }
+
     /// Returns the conjuncts of the filter on `side` that the pass evaluates.
     pub fn list_conjuncts(&self, side: usize) -> Vec<PositionalExpr> {
         let Some(site) = self.scans[side] else { return Vec::new() };
