@@ -21,7 +21,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, SpanKind};
 use tokio::sync::mpsc;
 
-use crate::cache::{CacheablePlan, Requester, apply_cache};
+use crate::cache::{CacheablePlan, Requester, apply_cache, apply_cached_rows};
 use crate::cluster::{Shared, State};
 use crate::scheduler::{
     CacheUsage, Completion, Directive, MergeChoice, MergeRequest, Plan, SPLIT_BATCH_LENGTH,
@@ -113,10 +113,7 @@ struct QueryTask<'a> {
 impl Cluster {
     /// Returns the plan that `plan` would become with what the partition cache holds now.
     pub async fn apply_cached_rows(&self, plan: ExecutablePlan, shape: ClusterShape) -> ExecutablePlan {
-        match apply_cache(&self.shared, None, shape, plan).await {
-            PlanningOutcome::Plan(plan) => plan,
-            PlanningOutcome::Wait { .. } => unreachable!("only a requester waits"),
-        }
+        apply_cached_rows(&self.shared, Requester::Explain, shape, plan).await
     }
 
     /// Queues the query, runs it with retries, and publishes its result. Dropping the future cancels it.
@@ -154,9 +151,11 @@ impl Cluster {
         let (replan, is_first_plan) = (&replan, &AtomicBool::new(true));
         let replan = |shape, snapshot_index| {
             replan(shape, snapshot_index).and_then(move |plan| {
-                let requester =
-                    Requester { query_id, is_first_plan: is_first_plan.swap(false, Ordering::Relaxed) };
-                apply_cache(shared, Some(requester), shape, plan).map(Ok)
+                let requester = Requester::Query {
+                    query_id,
+                    is_first_plan: is_first_plan.swap(false, Ordering::Relaxed),
+                };
+                apply_cache(shared, requester, shape, plan).map(Ok)
             })
         };
         let Completion { attempt_id, parts, plan, member_index, node_metrics } =
@@ -259,13 +258,14 @@ impl UnitTask<'_> {
             Some(leader) => leader.merge_units(plans, request.shape, request.options),
             None => std::future::pending().boxed(),
         };
-        let cluster = Cluster { shared: self.shared.clone() };
+        let shared = self.shared.clone();
         Box::pin(async move {
             let mut merged = merging.await;
             if let Ok(merged) = &mut merged
                 && let Some(plan) = merged.plan.take()
             {
-                merged.plan = Some(cluster.apply_cached_rows(plan, request.shape).await);
+                let requester = Requester::Group { leader_id: request.units[0].1[0] };
+                merged.plan = Some(apply_cached_rows(&shared, requester, request.shape, plan).await);
             }
             Progress::Merged(request, merged)
         })

@@ -50,7 +50,7 @@ pub struct PendingFill {
     /// The estimated bytes of one decoded value, and of all pieces.
     pub value_bytes: f64,
     pub disk_bytes: u64,
-    /// The fill is cancelled when the last of these queries ends. A compaction has none.
+    /// The fill is cancelled when the last of these queries ends. One that no query waits for has none.
     pub requester_ids: BTreeSet<QueryId>,
     /// Those of the scans that it serves.
     pub backoff_ids: BTreeSet<Digest>,

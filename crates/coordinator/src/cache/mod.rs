@@ -27,7 +27,7 @@ use directory::Directory;
 use fills::PendingFill;
 pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
-pub(crate) use planning::{Requester, apply_cache};
+pub(crate) use planning::{Requester, apply_cache, apply_cached_rows};
 use plimsoll_protocol::cache::piece::{Layout, SegmentId};
 use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::execution::QueryId;

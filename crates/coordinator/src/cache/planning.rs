@@ -46,18 +46,32 @@ pub struct CacheablePlan {
     pub plan_fill: FillPlanner,
 }
 
-/// The query that a plan is for.
+/// What a plan is for.
 #[derive(Clone, Copy)]
-pub struct Requester {
-    pub query_id: QueryId,
-    /// Only a query's first plan counts as a use.
-    pub is_first_plan: bool,
+pub enum Requester {
+    /// It may wait for fills. Only its first plan counts as a use.
+    Query {
+        query_id: QueryId,
+        is_first_plan: bool,
+    },
+    /// A shared pass reads all its members' columns in all their files. It does not wait, but starts the fills that the
+    /// next one will need, in the name of its leader.
+    Group {
+        leader_id: QueryId,
+    },
+    Explain,
+}
+
+impl Requester {
+    fn get_waiter_id(self) -> Option<QueryId> {
+        if let Self::Query { query_id, .. } = self { Some(query_id) } else { None }
+    }
 }
 
 /// What one plan's scans have in common.
 struct Consultation<'a> {
     shared: &'a Arc<Shared>,
-    requester: Option<Requester>,
+    requester: Requester,
     shape: ClusterShape,
     access: CacheAccess,
     is_forced: bool,
@@ -71,10 +85,22 @@ enum Answer {
     Uncached,
 }
 
-/// Without a `requester`, it only reads what the cache has, and never returns a wait.
+/// Like [`apply_cache`], for a `requester` that does not wait.
+pub async fn apply_cached_rows(
+    shared: &Arc<Shared>,
+    requester: Requester,
+    shape: ClusterShape,
+    cold_plan: ExecutablePlan,
+) -> ExecutablePlan {
+    match apply_cache(shared, requester, shape, cold_plan).await {
+        PlanningOutcome::Plan(plan) => plan,
+        PlanningOutcome::Wait { .. } => unreachable!("only a query waits"),
+    }
+}
+
 pub async fn apply_cache(
     shared: &Arc<Shared>,
-    requester: Option<Requester>,
+    requester: Requester,
     shape: ClusterShape,
     mut cold_plan: ExecutablePlan,
 ) -> PlanningOutcome {
@@ -82,7 +108,7 @@ pub async fn apply_cache(
         let saving: f64 = plan.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
         plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
     });
-    let query_id = requester.map(|requester| requester.query_id);
+    let query_id = requester.get_waiter_id();
     let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_id, shape));
     let Some((cacheable, access)) = cacheable.and_then(|cacheable| Some((cacheable, find_access()?))) else {
         return PlanningOutcome::Plan(cold_plan);
@@ -144,14 +170,19 @@ async fn open_scan(candidate: CacheCandidate, table: Arc<Table>) -> Option<Arc<S
 
 impl Consultation<'_> {
     async fn answer_scan(&self, scan: &Arc<Scan>) -> Answer {
-        if self.requester.is_some_and(|requester| requester.is_first_plan) {
+        if scan.files.is_empty() {
+            return Answer::Covered(CacheCoverage { columns: scan.columns.clone(), segments: Vec::new() });
+        }
+        if let Requester::Query { is_first_plan: true, .. } = self.requester {
             let saving = compute_saving(&scan.candidate);
             self.shared.update_state(|state, now| state.cache.policy.record_use(&scan.demand, saving, now));
         }
         let selection = scan.select_segments(self.shared, &self.access.ownership);
         let coverage = scan.build_coverage(&selection);
-        let Some(Requester { query_id, .. }) = self.requester.filter(|_| self.access.may_wait) else {
-            return coverage.map_or(Answer::Uncached, Answer::Covered);
+        let query_id = match self.requester {
+            Requester::Query { query_id, .. } if self.access.may_wait => query_id,
+            Requester::Group { leader_id } => leader_id,
+            _ => return coverage.map_or(Answer::Uncached, Answer::Covered),
         };
         let record_failure = |error| {
             tracing::warn!(table_name = scan.candidate.scan.table_name, %error, "cannot form segments");
@@ -220,6 +251,9 @@ impl Consultation<'_> {
             fill_ids.extend(
                 fills.into_iter().map(|fill| state.submit_fill(self.shared, fill, query_id, cpu_time, now)),
             );
+            if self.requester.get_waiter_id().is_none() {
+                return Answer::Uncached;
+            }
             for fill_id in &fill_ids {
                 state.cache.fills.entry(*fill_id).and_modify(|fill| {
                     fill.requester_ids.insert(query_id);

@@ -29,10 +29,11 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// `files` is not empty.
     pub fn new(layout: &Layout, columns: &[ColumnId], files: &[Digest]) -> Self {
         let mut sample = files.to_vec();
-        sample.select_nth_unstable(SAMPLED_FILE_COUNT.min(files.len() - 1));
+        if sample.len() > SAMPLED_FILE_COUNT {
+            sample.select_nth_unstable(SAMPLED_FILE_COUNT);
+        }
         let account_ids =
             sample.iter().take(SAMPLED_FILE_COUNT).map(|file| Digest::from_value(&(layout, file)));
         Self {

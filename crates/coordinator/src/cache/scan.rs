@@ -38,7 +38,7 @@ pub struct Readiness {
 }
 
 impl Scan {
-    /// Returns `None` if the scan has no file, or one file twice.
+    /// Returns `None` if the scan has one file twice.
     pub fn new(candidate: CacheCandidate, input: CacheInput) -> Option<Self> {
         let columns =
             Vec::from_iter(candidate.scan.columns.iter().map(|column| input.compute_column_id(column)));
@@ -51,8 +51,7 @@ impl Scan {
         };
         let files = input.compute_file_digests();
         let file_indexes = FileIndexes::from_iter(files.iter().copied().zip(0..));
-        let demand =
-            (file_indexes.len() == files.len().max(1)).then(|| Demand::new(&layout, &columns, &files))?;
+        let demand = (file_indexes.len() == files.len()).then(|| Demand::new(&layout, &columns, &files))?;
         Some(Self { candidate, input, layout, columns, files, file_indexes, demand })
     }
 

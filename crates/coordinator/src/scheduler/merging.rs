@@ -241,9 +241,12 @@ impl Merger {
         admission: &mut Admission,
         clock: &ClusterClock,
         request: &MergeRequest,
-        choice: MergeChoice,
+        mut choice: MergeChoice,
         now: Duration,
     ) -> Option<Unit> {
+        if forfeits_cache(workload, request, &choice) {
+            (choice.unit_indexes, choice.plan) = (vec![0], None);
+        }
         let leader_id = workload.find_unit(request.units[0].0)?.id;
         let leader = &mut workload.get_execution_mut(leader_id).unit;
         leader.merging.pending.take_if(|(pending, _)| pending.group_id == request.group_id)?;
@@ -271,6 +274,17 @@ impl Merger {
         unit.priority_state.limit_deadline(deadline);
         Some(unit)
     }
+}
+
+/// Whether some members read the partition cache alone, and their pass costs more because the cache lacks some of its rows.
+fn forfeits_cache(workload: &Workload, request: &MergeRequest, choice: &MergeChoice) -> bool {
+    let query_ids = choice.unit_indexes.iter().flat_map(|&index| &request.units[index].1);
+    let mut plans = query_ids.filter_map(|query_id| workload.queries.get(query_id)?.plan.as_ref());
+    let separate_ms: u64 =
+        plans.clone().map(|plan| plan.decoded.estimated_cpu_ms).fold(0, u64::saturating_add);
+    !request.options.is_forced
+        && choice.plan.as_ref().is_some_and(|plan| plan.estimated_cpu_ms > separate_ms)
+        && plans.any(|plan| plan.cache.ownership.is_some())
 }
 
 /// Returns the leader and the units that could join it, or `None` while it waits for the members of a forced group.

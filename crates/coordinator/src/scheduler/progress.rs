@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use plimsoll_protocol::cache::plan::{CacheRead, CachedRows};
 use plimsoll_protocol::metrics::{NodeMetrics, NodeProgress};
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, StageId};
 use plimsoll_protocol::sharing::MemberSet;
@@ -179,6 +180,11 @@ impl Forecast<'_> {
                 let SplitProgress { total_count, assigned_fraction } = self.splits[*scan];
                 let read_fraction = total_count.map_or(0.0, |count| completed_count / count.max(1) as f64);
                 extrapolate_rows((current / estimate.max(1.0)).min(assigned_fraction).max(read_fraction))
+            }
+            NodeKind::ReadCache(CacheRead { input, rows: CachedRows::Ordinary, .. }) => {
+                let segments = self.plan.cached_inputs[*input].coverage.segments.iter();
+                let stored_count: u64 = segments.map(|segment| segment.row_count).sum();
+                extrapolate_rows(completed_count / stored_count.max(1) as f64)
             }
             NodeKind::Receive(producer) => self.outputs[*producer].total * self.count_copies(*producer),
             NodeKind::ReadSpool(spool) if self.plan.stages[*spool].output == Output::Spool => {
