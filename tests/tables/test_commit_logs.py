@@ -136,9 +136,10 @@ def test_commit_markers_exclude_removed_and_uncommitted_files(table):
         ("Paimon", ["schema/schema-0", "snapshot/snapshot-1"]),
     ],
 )
-def test_table_format_is_refused_at_every_level(table, format_name, markers):
+def test_files_of_a_table_format_are_not_read_as_a_directory(table, format_name, markers):
     table.write_files({"lake/data/day=1/a": 1, "plain/a": 2} | {f"lake/{marker}": "{}" for marker in markers})
-    for path in ("lake/data/day=1/a", "lake/data/day=1", "lake/data", "lake", ""):
+    roots = [] if format_name in ("Delta Lake", "Iceberg") else ["lake"]
+    for path in ("lake/data/day=1/a", "lake/data/day=1", "lake/data", *roots, ""):
         with raises_sqlstate("0A000", format_name):
             table.fetch_sum(path)
     assert table.fetch_sum("plain") == 2

@@ -14,7 +14,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.mock_bucket import PAGE_LENGTH, MockBucket
 from harness.parquet_bytes import encode_parquet
 from harness.process import wait_until
-from harness.session import raises_sqlstate, run_in_background
+from harness.session import fetch_after_change, raises_sqlstate, run_in_background
 
 ONE_ROW = encode_parquet(v=[1])
 
@@ -47,23 +47,6 @@ def write_files(directory, contents):
     for name, content in contents.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(content)
-
-
-def fetch_after_change(cluster, sql, change_files):
-    """Call `change_files` when the query has been planned and has not started."""
-    with cluster.connect() as connection:
-        for worker in cluster.workers:
-            worker.pause()
-        with run_in_background(connection, sql) as (query_id, future):
-            try:
-                status_sql = f"""SELECT attempt_count > 0 OR wait_reason <> 'planning'
-                    FROM system.queries WHERE query_id = '{query_id}'"""
-                wait_until(lambda: cluster.fetch_value(status_sql), "the query waits for the workers")
-                change_files()
-            finally:
-                for worker in cluster.workers:
-                    worker.resume()
-            return future.result().fetchone()[0]
 
 
 @contextmanager

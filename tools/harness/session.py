@@ -1,6 +1,6 @@
 """Support for tests that follow single statements, and that inspect or damage the store."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,7 +12,7 @@ import psycopg
 import pytest
 from pyarrow import fs
 
-from harness.cluster import Endpoint, Row
+from harness.cluster import Cluster, Endpoint, Row
 from harness.minio import Minio
 from harness.process import wait_until
 
@@ -57,6 +57,23 @@ def run_in_background(connection: psycopg.Connection[Row], sql: str) -> Iterator
         finally:
             if not future.done():
                 connection.cancel_safe()
+
+
+def fetch_after_change(cluster: Cluster, sql: str, change_files: Callable[[], object]) -> Any:
+    """Call `change_files` when the query has been planned and has not started."""
+    with cluster.connect() as connection:
+        for worker in cluster.workers:
+            worker.pause()
+        with run_in_background(connection, sql) as (query_id, future):
+            try:
+                status_sql = f"""SELECT attempt_count > 0 OR wait_reason <> 'planning'
+                    FROM system.queries WHERE query_id = '{query_id}'"""
+                wait_until(lambda: cluster.fetch_value(status_sql), "the query waits for the workers")
+                change_files()
+            finally:
+                for worker in cluster.workers:
+                    worker.resume()
+            return future.result().fetchone()[0]
 
 
 @dataclass(frozen=True)

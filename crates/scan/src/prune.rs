@@ -265,3 +265,9 @@ pub fn compare_scalars(left: &Scalar, right: &Scalar) -> Option<Ordering> {
         _ => None,
     }
 }
+
+/// Returns a string that exceeds every one that starts with `prefix`, whether or not a writer rounded that up.
+pub fn bound_prefix(prefix: &[u8]) -> Option<Vec<u8>> {
+    let length = prefix.iter().rposition(|&byte| byte < 0x7f)?;
+    Some([&prefix[..length], &[prefix[length] + 1]].concat())
+}

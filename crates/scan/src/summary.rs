@@ -14,7 +14,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use crate::duration::list_duration_units;
 use crate::metadata::{ChunkMetadata, FileMetadata, SchemaElement, Statistics};
-use crate::prune::compare_scalars;
+use crate::prune::{bound_prefix, compare_scalars};
 use crate::range_index::{RangeIndex, list_range_indexes};
 use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
@@ -397,9 +397,7 @@ fn convert_bounds(
     let mut max = Cow::from(max?);
     if statistics.is_max_truncated && matches!(format.stored_type, DataType::Utf8View | DataType::BinaryView)
     {
-        // The result exceeds every string that starts with `max`, whether or not the writer rounded that up.
-        let length = max.iter().rposition(|&byte| byte < 0x7f)?;
-        max = [&max[..length], &[max[length] + 1]].concat().into();
+        max = bound_prefix(&max)?.into();
     }
     match (parse_bound(min?, format)?, parse_bound(&max, format)?) {
         (min, max) if compare_scalars(&min, &max)?.is_gt() => None,

@@ -30,6 +30,7 @@ use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::search_path::VisibleSchemas;
+use crate::table_versions::bind_table_version;
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
 /// Bounds how far repeated references to large parameters expand a query.
@@ -120,6 +121,9 @@ impl Session {
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
         if mode == BindingMode::Query && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
+            if self.has_unknown_schema_in_search_path() {
+                self.service.iceberg_schemas.refresh_names().await?;
+            }
         }
         let catalog = self.get_cached_catalog();
         let context = BindingContext {
@@ -142,7 +146,10 @@ impl Session {
         if !names.is_empty() {
             let namespace = self.read_namespace().await?;
             for name in names {
-                namespace.find_relation(name).await?.ok_or_else(|| name.build_missing_error())?;
+                if namespace.find_relation(name).await?.is_none() && !namespace.is_iceberg_table(name).await?
+                {
+                    return Err(name.build_missing_error());
+                }
             }
         }
         Ok(())
@@ -310,7 +317,7 @@ impl VisitorMut for Binder<'_> {
             self.has_relations = true;
             self.reads_catalog |= pg_catalog::is_catalog_relation(name);
         }
-        convert_to_flow(bind_result_call(factor))
+        convert_to_flow(bind_result_call(factor).and_then(|()| bind_table_version(factor)))
     }
 
     /// An array parameter is bound before its placeholder is reached, and everything else afterwards.

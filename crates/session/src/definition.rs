@@ -127,7 +127,9 @@ impl Execution<'_> {
                     let locations = &self.session.service.locations;
                     let location =
                         locations.rebase_on_store(locations.resolve_readable(location).await?).await?;
-                    self.resolver.open_external_table(&location, columns, Some(*has_column_list)).await?;
+                    self.resolver
+                        .open_external_table(&location, columns, Some(*has_column_list), Default::default())
+                        .await?;
                     let definition = Definition::External {
                         location,
                         columns: columns.clone(),
@@ -190,6 +192,16 @@ impl Execution<'_> {
             let namespace = self.resolver.get_namespace().await?;
             let mut dependencies = Vec::new();
             for written in names {
+                // A dependency cannot record such a schema.
+                if written.schema.is_none()
+                    && let Some(schema_name) = namespace.find_iceberg_schema(&written.name).await?
+                {
+                    bail!(
+                        Unsupported,
+                        "a view must name a table of --iceberg-catalog with its schema: {schema_name}.{}",
+                        written.name
+                    );
+                }
                 if let Some(key) = namespace.find_relation(&written).await? {
                     dependencies.push(Dependency {
                         written_schema: written.schema,
@@ -270,6 +282,11 @@ impl Execution<'_> {
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
     async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
         let namespace = self.resolver.get_namespace().await?;
+        if let Some(schema_name) = target.name.schema.as_ref().or(namespace.search_path.first())
+            && namespace.is_iceberg_schema(schema_name).await?
+        {
+            bail!(PermissionDenied, "schema \"{schema_name}\" is in --iceberg-catalog, which is read-only");
+        }
         let key = namespace.locate_new_relation(&target.name)?;
         match namespace.find_read_only_source(&key).await? {
             None => check_replacement(&self.session.identity, &namespace.catalog, &key, target, is_new_view),

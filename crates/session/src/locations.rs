@@ -59,6 +59,10 @@ impl Locations {
         check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
     }
 
+    pub async fn check_readable(self: Arc<Self>, url: String) -> Result<()> {
+        self.resolve_readable(&url).await.map(drop)
+    }
+
     /// If `url` reaches the store's exports through another name of the store, returns it under the store's URL, which a
     /// restore replaces. Links below the exports stay unresolved.
     pub async fn rebase_on_store(&self, url: String) -> Result<String> {

@@ -13,7 +13,9 @@ use plimsoll_store::{
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
+use crate::iceberg_schemas::is_reserved_name;
 use crate::saved_result::RESULT_SCHEMA;
+use crate::table_versions::remove_version;
 use crate::{Service, Session, pg_catalog};
 
 pub const CATALOG_NAME: &str = "plimsoll";
@@ -44,7 +46,7 @@ impl RelationName {
     }
 
     pub fn from_reference(reference: &TableReference) -> Self {
-        Self { schema: reference.schema().map(String::from), name: reference.table().into() }
+        Self { schema: reference.schema().map(String::from), name: remove_version(reference.table()).into() }
     }
 
     /// Returns the relation that this name means in a view that has `dependencies`.
@@ -120,12 +122,53 @@ impl Namespace {
         Ok(None)
     }
 
+    /// Returns the schema of `--iceberg-catalog` that has the unqualified `name`, if it is the first in `search_path`.
+    pub async fn find_iceberg_schema(&self, name: &str) -> Result<Option<&str>> {
+        let schemas = &self.service.iceberg_schemas;
+        let is_iceberg_schema =
+            |name: &String| !self.catalog.schemas.contains_key(name) && schemas.has_cached_name(name);
+        let count = self.search_path.iter().rposition(is_iceberg_schema).map_or(0, |index| index + 1);
+        for schema_name in &self.search_path[..count] {
+            if self
+                .find_relation(&RelationName { schema: Some(schema_name.clone()), name: name.into() })
+                .await?
+                .is_some()
+            {
+                break;
+            }
+            if is_iceberg_schema(schema_name) && schemas.has_table(schema_name, name).await? {
+                return Ok(Some(schema_name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `name` means a table of `--iceberg-catalog`.
+    pub async fn is_iceberg_table(&self, name: &RelationName) -> Result<bool> {
+        match &name.schema {
+            Some(schema_name) => Ok(self.is_iceberg_schema(schema_name).await?
+                && self.service.iceberg_schemas.has_table(schema_name, &name.name).await?),
+            None => Ok(self.find_iceberg_schema(&name.name).await?.is_some()),
+        }
+    }
+
+    pub async fn is_iceberg_schema(&self, name: &str) -> Result<bool> {
+        if self.catalog.schemas.contains_key(name) || is_reserved_name(name) {
+            return Ok(false);
+        }
+        self.service.iceberg_schemas.refresh_names().await?;
+        Ok(self.service.iceberg_schemas.has_cached_name(name))
+    }
+
     /// Returns the relation of the catalog that `name` means. It is `None` only with `if_exists`.
     pub async fn find_changeable_relation(
         &self,
         name: &RelationName,
         if_exists: bool,
     ) -> Result<Option<RelationKey>> {
+        if self.is_iceberg_table(name).await? {
+            bail!(PermissionDenied, "table \"{}\" is in --iceberg-catalog, which is read-only", name.name);
+        }
         if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema()) {
             self.get_changeable_schema(schema_name)?;
         }

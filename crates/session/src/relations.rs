@@ -110,10 +110,13 @@ impl Session {
     /// Returns the name and the owner of each schema in which users can define relations.
     pub async fn list_schemas(&self) -> Result<Vec<(String, String)>> {
         let catalog = self.read_namespace().await?.catalog;
+        self.service.iceberg_schemas.refresh_names_briefly().await;
+        let iceberg_names = self.service.iceberg_schemas.list_cached_names(&catalog);
         Ok(catalog
             .schemas
             .iter()
             .map(|(name, schema)| (name.clone(), catalog.get_owner_name(&schema.owner).into()))
+            .chain(iceberg_names.into_iter().map(|name| (name, SYSTEM_OWNER.into())))
             .collect())
     }
 
@@ -131,15 +134,24 @@ impl Session {
     ) -> Result<(Vec<RelationInfo>, Option<SemaphorePermit<'static>>)> {
         let resolver = Resolver::new(self, Purpose::Describe)?;
         let namespace = resolver.get_namespace().await?;
-        let data_tables = namespace.list_data_tables(None).await?.into_iter().map(|(name, urls)| {
-            let definition = Definition::External {
-                location: urls[0].clone(),
-                columns: Vec::new(),
-                has_column_list: Some(false),
-            };
-            ((name, USER_SCHEMA), (SYSTEM_OWNER, definition, Vec::new()))
-        });
+        let define_external = |location| {
+            (
+                SYSTEM_OWNER,
+                Definition::External { location, columns: Vec::new(), has_column_list: Some(false) },
+                Vec::new(),
+            )
+        };
+        let data_tables = namespace.list_data_tables(None).await?.into_iter();
+        let data_tables =
+            data_tables.map(|(name, urls)| ((name, USER_SCHEMA), define_external(urls[0].clone())));
         let catalog = &namespace.catalog;
+        let iceberg_tables = self.list_iceberg_tables(catalog).await;
+        let iceberg_tables = iceberg_tables.iter().map(|(schema_name, name)| {
+            (
+                (name.clone(), schema_name.as_str()),
+                define_external(self.service.config.iceberg_catalog.clone().unwrap_or_default()),
+            )
+        });
         let defined = catalog.list_relations().map(|(key, relation)| {
             (
                 (key.name, catalog.get_schema_name(key.schema_id).unwrap_or_default()),
@@ -150,7 +162,7 @@ impl Session {
                 ),
             )
         });
-        let relations: BTreeMap<_, _> = data_tables.chain(defined).collect();
+        let relations: BTreeMap<_, _> = data_tables.chain(iceberg_tables).chain(defined).collect();
         let mut used_ids = BTreeSet::new();
         let infos = relations.iter().map(|((name, schema_name), (owner, definition, comments))| {
             let prefix = if *schema_name == USER_SCHEMA { String::new() } else { format!("{schema_name}.") };
@@ -178,9 +190,22 @@ impl Session {
         let first_denial = &OnceLock::new();
         let add_schema = |(mut info, is_selected): (RelationInfo, bool)| async move {
             if is_selected {
-                let key =
-                    RelationKey { schema_id: catalog.schemas[&info.schema_name].id, name: info.name.clone() };
-                info.schema = match resolver.describe_relation(&key).await {
+                let outcome = match catalog.schemas.get(&info.schema_name) {
+                    Some(schema) => {
+                        resolver
+                            .describe_relation(&RelationKey { schema_id: schema.id, name: info.name.clone() })
+                            .await
+                    }
+                    None => {
+                        let opening = self.service.open_iceberg_table(
+                            &info.schema_name,
+                            &info.name,
+                            Default::default(),
+                        );
+                        opening.await.map(|table| table.get_schema().clone())
+                    }
+                };
+                info.schema = match outcome {
                     // A valid relation must not appear to have no columns.
                     Err(error)
                         if matches!(

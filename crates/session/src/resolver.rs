@@ -30,12 +30,14 @@ use plimsoll_planner::{
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_store::{Definition, Dependency, Relation, RelationKey, SchemaId, SpanKind};
-use plimsoll_table::Table;
+use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
+use crate::equality_deletes::plan_anti_join;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
+use crate::table_versions::{build_version_error, copy_version, parse_revision, remove_version};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -145,10 +147,10 @@ impl<'a> Resolver<'a> {
     }
 
     pub async fn describe_relation(&self, key: &RelationKey) -> Result<SchemaRef> {
-        let mut outcome = self.open_relation(key, 0).await;
+        let mut outcome = self.open_relation(key, Revision::Latest, 0).await;
         for _ in 0..MAX_REOPEN_COUNT {
             if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SourceChanged) {
-                outcome = self.open_relation(key, 0).await;
+                outcome = self.open_relation(key, Revision::Latest, 0).await;
             }
         }
         let provider = outcome?;
@@ -216,14 +218,19 @@ impl<'a> Resolver<'a> {
         Some(Arc::new(state))
     }
 
-    async fn open_relation(&self, key: &RelationKey, depth: usize) -> Result<Arc<dyn TableProvider>> {
+    async fn open_relation(
+        &self,
+        key: &RelationKey,
+        revision: Revision,
+        depth: usize,
+    ) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
         let name = &key.name;
         if let Some(relation) = namespace.catalog.get_relation(key) {
             if self.purpose != Purpose::Describe {
                 namespace.record_read(key, relation);
             }
-            return self.open_definition(name, relation, depth).await;
+            return self.open_definition(name, relation, revision, depth).await;
         }
         let urls =
             if key.schema_id == SchemaId::PUBLIC { namespace.find_data_table(name).await? } else { None };
@@ -232,23 +239,25 @@ impl<'a> Resolver<'a> {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
         };
         self.session.service.locations.check_data_table(url).await?;
-        self.open_table(url, &[], None).await
+        self.open_table(url, Vec::new(), None, revision).await
     }
 
     async fn open_definition(
         &self,
         name: &str,
         relation: &Relation,
+        revision: Revision,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
         match &relation.definition {
+            Definition::External { location, columns, has_column_list } => {
+                self.open_external_table(location, columns, *has_column_list, revision).await
+            }
+            _ if revision != Revision::Latest => Err(build_version_error(name)),
             Definition::Managed { columns, variable_scales, .. } => {
                 let files = self.get_namespace().await?.catalog.get_files(relation.id);
                 service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
-            }
-            Definition::External { location, columns, has_column_list } => {
-                self.open_external_table(location, columns, *has_column_list).await
             }
             Definition::View { sql, column_names, renamed_columns, dependencies, time_zone } => {
                 let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
@@ -265,11 +274,12 @@ impl<'a> Resolver<'a> {
         location: &str,
         columns: &[(String, String)],
         has_column_list: Option<bool>,
+        revision: Revision,
     ) -> Result<Arc<dyn TableProvider>> {
         let fields =
             try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type))).await?;
         let url = self.session.service.locations.resolve_readable(location).await?;
-        self.open_table(&url, &fields, has_column_list).await
+        self.open_table(&url, fields, has_column_list, revision).await
     }
 
     async fn open_view(
@@ -315,7 +325,7 @@ impl<'a> Resolver<'a> {
         query: &BoundQuery,
         depth: usize,
     ) -> Result<Option<(TableReference, TableReference)>> {
-        let target = self.find_target(reference, query).await?;
+        let target = self.find_target(reference, query).await?.map(|target| copy_version(reference, &target));
         let written = TableReference::partial(reference.schema().unwrap_or(USER_SCHEMA), reference.table());
         let target = target.filter(|target| *target != written);
         let may_be_function =
@@ -341,6 +351,11 @@ impl<'a> Resolver<'a> {
             {
                 None
             }
+            None if let Some(schema_name) =
+                self.get_namespace().await?.find_iceberg_schema(&name.name).await? =>
+            {
+                return Ok(Some(TableReference::partial(schema_name, name.name)));
+            }
             None => match self.get_namespace().await?.find_relation(&name).await? {
                 None if !self.state.table_functions().contains_key(&name.name) => {
                     return Err(name.build_missing_error());
@@ -354,13 +369,26 @@ impl<'a> Resolver<'a> {
     }
 
     async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
-        let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
+        let build_error = || {
+            error!(UndefinedTable, "relation \"{}\" does not exist", remove_version(&reference.to_string()))
+        };
         let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
-        let schema_id =
-            match BUILTIN_SCHEMAS.contains(&schema_name) || pg_catalog::find_view_sql(reference).is_some() {
-                true => None,
-                false => self.get_namespace().await?.catalog.schemas.get(schema_name).map(|schema| schema.id),
-            };
+        let revision = parse_revision(name, &get_time_zone(self.state.config_options()))?;
+        let is_builtin =
+            BUILTIN_SCHEMAS.contains(&schema_name) || pg_catalog::find_view_sql(reference).is_some();
+        let schema_id = match is_builtin {
+            true => None,
+            false => self.get_namespace().await?.catalog.schemas.get(schema_name).map(|schema| schema.id),
+        };
+        if is_builtin && revision != Revision::Latest {
+            return Err(build_version_error(remove_version(name)));
+        }
+        let may_be_iceberg = !is_builtin && schema_id.is_none();
+        if may_be_iceberg && self.schemas.schema(schema_name).is_none() {
+            self.schemas
+                .register_schema(schema_name, Arc::new(MemorySchemaProvider::new()))
+                .map_err(convert_error)?;
+        }
         let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
         if schema.table_exist(name) {
             return Ok(());
@@ -368,7 +396,21 @@ impl<'a> Resolver<'a> {
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
             (Some(sql), ..) => self.open_view(sql, &[], &[], depth, None).await?,
             _ if let Some(schema_id) = schema_id => {
-                self.open_relation(&RelationKey { schema_id, name: name.into() }, depth).await?
+                self.open_relation(
+                    &RelationKey { schema_id, name: remove_version(name).into() },
+                    revision,
+                    depth,
+                )
+                .await?
+            }
+            _ if may_be_iceberg => {
+                self.build_provider(
+                    self.session
+                        .service
+                        .open_iceberg_table(schema_name, remove_version(name), revision)
+                        .await?,
+                )
+                .await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
@@ -406,13 +448,26 @@ impl<'a> Resolver<'a> {
     async fn open_table(
         &self,
         url: &str,
-        columns: &[Field],
+        columns: Vec<Field>,
         has_column_list: Option<bool>,
+        revision: Revision,
     ) -> Result<Arc<dyn TableProvider>> {
-        let time_zone = &get_time_zone(self.state.config_options());
-        let table =
-            Table::open_with_columns(&self.session.service.storage, url, columns, has_column_list, time_zone)
-                .await?;
+        let time_zone = get_time_zone(self.state.config_options()).to_string();
+        let declaration = Declaration { columns, has_column_list, time_zone };
+        self.build_provider(
+            Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?,
+        )
+        .await
+    }
+
+    async fn build_provider(&self, table: Arc<Table>) -> Result<Arc<dyn TableProvider>> {
+        if self.purpose != Purpose::Describe
+            && let Some(join) = table.find_equality_deletes().await?
+        {
+            return plan_anti_join(join, table.get_schema())
+                .map(|plan| build_view_table(plan.into()))
+                .map_err(convert_error);
+        }
         Ok(Arc::new(ParquetTable::new(table.clone()).with_variable_scales(table.get_variable_scales())))
     }
 

@@ -15,9 +15,14 @@ impl Execution<'_> {
         if name.starts_with("pg_") {
             bail!(ReservedName, "schema name \"{name}\" is reserved, because it starts with \"pg_\"");
         }
+        self.session.service.iceberg_schemas.refresh_names_briefly().await;
+        let is_iceberg_schema = self.session.service.iceberg_schemas.has_cached_name(name);
         let (name, id) = (name.to_owned(), SchemaId::generate());
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
-            if catalog.schemas.contains_key(&name) || BUILTIN_SCHEMAS.contains(&name.as_str()) {
+            if catalog.schemas.contains_key(&name)
+                || is_iceberg_schema
+                || BUILTIN_SCHEMAS.contains(&name.as_str())
+            {
                 if if_not_exists {
                     return Ok(Vec::new());
                 }

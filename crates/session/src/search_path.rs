@@ -22,6 +22,7 @@ impl Session {
     pub(crate) fn list_visible_schemas(&self, catalog: &Catalog) -> VisibleSchemas {
         let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
         all.extend(catalog.schemas.keys().cloned());
+        all.extend(self.service.iceberg_schemas.list_cached_names(catalog));
         let mut search_path = Vec::new();
         for name in parse_names(self.get_settings().get_search_path()).unwrap_or_default() {
             let name = if name == USER_PLACEHOLDER { self.identity.user_name.clone() } else { name };
@@ -30,6 +31,14 @@ impl Session {
             }
         }
         VisibleSchemas { search_path, all }
+    }
+
+    pub(crate) fn has_unknown_schema_in_search_path(&self) -> bool {
+        let known_names = self.list_visible_schemas(&self.get_cached_catalog()).all;
+        let names = parse_names(self.get_settings().get_search_path()).unwrap_or_default();
+        names
+            .iter()
+            .any(|name| name != USER_PLACEHOLDER && !name.starts_with("pg_") && !known_names.contains(name))
     }
 
     /// If so, unqualified names can be resolved without the catalog.

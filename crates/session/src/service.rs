@@ -19,6 +19,7 @@ use plimsoll_store::{QueryRecord, Retention, Store};
 use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 
+use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
 use crate::locations::Locations;
@@ -40,6 +41,14 @@ pub struct ServiceConfig {
     /// Further directories or S3 URLs that CREATE EXTERNAL TABLE may read
     #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
     pub external_location: Vec<String>,
+
+    /// URL of an Iceberg REST catalog, whose namespaces appear as read-only schemas
+    #[arg(long, value_name = "URL")]
+    pub iceberg_catalog: Option<String>,
+
+    /// File of NAME=VALUE lines for --iceberg-catalog, such as warehouse, token, credential and scope
+    #[arg(long, value_name = "FILE", requires = "iceberg_catalog")]
+    pub iceberg_properties_file: Option<PathBuf>,
 
     /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]
     #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
@@ -91,6 +100,7 @@ pub struct Service {
     pub(crate) storage: MetadataStorage,
     pub(crate) file_groups: FileGroupCache,
     pub(crate) locations: Arc<Locations>,
+    pub(crate) iceberg_schemas: IcebergSchemas,
     pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
@@ -120,11 +130,13 @@ impl Service {
         }
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let locations = Arc::new(Locations::new(&config, &store).await?);
-        let link_locations = locations.clone();
+        let (link_locations, log_locations) = (locations.clone(), locations.clone());
         let storage = MetadataStorage::new(storage)
-            .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)));
+            .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)))
+            .with_location_check(move |url| Box::pin(log_locations.clone().check_readable(url)));
         let service = Arc::new(Self {
             locations,
+            iceberg_schemas: IcebergSchemas::new(&config)?,
             memory: MemoryPools::new(config.memory_budget)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(

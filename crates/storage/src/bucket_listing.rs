@@ -3,6 +3,9 @@
 //! `object_store` rejects a whole page of a listing if one key has an empty segment or a control character. So its
 //! HTTP client removes such keys from the response's body, and attaches the complete page as an extension.
 
+use std::ops::Range;
+use std::time::SystemTime;
+
 use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::aws::AmazonS3;
@@ -177,6 +180,34 @@ pub async fn list_prefix(bucket: &AmazonS3, prefix: &str, page_limit: usize) -> 
     // The key of a directory's marker object is the prefix itself.
     entries.files.retain(|file| !file.name.is_empty());
     Ok(exists.then_some(entries))
+}
+
+pub async fn list_key_range(
+    bucket: &AmazonS3,
+    prefix: &str,
+    names: &Range<String>,
+) -> Result<Vec<(FileEntry, SystemTime)>> {
+    let offset = Some(format!("{prefix}{}", names.start));
+    let mut options = PaginatedListOptions { offset, delimiter: Some("/".into()), ..Default::default() };
+    let mut files = Vec::new();
+    loop {
+        let page = request_page(bucket, prefix, options.clone()).await?;
+        for Object { key, size, last_modified, e_tag } in &page.contents {
+            match key.strip_prefix(prefix) {
+                Some(name) if *name >= *names.end => return Ok(files),
+                Some(name) if *name >= *names.start => {
+                    let time = chrono::DateTime::parse_from_rfc3339(last_modified)
+                        .map_err(|source| error!(Io, "invalid listing: LastModified of {key}: {source}"))?;
+                    files.push((describe_object(name, *size, e_tag.as_deref()), time.into()));
+                }
+                _ => {}
+            }
+        }
+        options.page_token = page.next_continuation_token;
+        if options.page_token.is_none() {
+            return Ok(files);
+        }
+    }
 }
 
 pub fn describe_object(name: &str, bytes: u64, entity_tag: Option<&str>) -> FileEntry {

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use plimsoll_protocol::{Error, Result, bail, error};
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,7 +29,10 @@ pub fn get_path(url: &str) -> &Path {
     Path::new(url.strip_prefix(FILE_SCHEME).filter(|path| !path.is_empty()).unwrap_or("/"))
 }
 
-pub(crate) async fn run_blocking<T: Send + 'static>(url: &str, access: fn(&Path) -> Result<T>) -> Result<T> {
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    url: &str,
+    access: impl FnOnce(&Path) -> Result<T> + Send + 'static,
+) -> Result<T> {
     let path = get_path(url).to_owned();
     let outcome = limit_request(url, run_file_access(url, move || access(&path))).await?;
     outcome?.map_err(|error| name_file(url, error))
@@ -150,6 +154,20 @@ fn add_entry(entries: &mut Entries, entry: &fs::DirEntry, examines_links: bool) 
         None => entries.directories.push(name.to_string_lossy().into()),
     }
     Ok(true)
+}
+
+pub(crate) fn list_file_range(path: &Path, names: &Range<String>) -> Result<Vec<(FileEntry, SystemTime)>> {
+    let mut files = Vec::new();
+    for entry in allow_missing(fs::read_dir(path))?.into_iter().flatten() {
+        if let Some(entry) = allow_missing(entry)?
+            && let Some(name) = entry.file_name().into_string().ok().filter(|name| names.contains(name))
+            && let Some(metadata) = allow_missing(fs::metadata(entry.path()))?.filter(Metadata::is_file)
+        {
+            files.push((build_entry(&name, &metadata), metadata.modified().map_err(convert_io_error)?));
+        }
+    }
+    check_mount(path)?;
+    Ok(files)
 }
 
 pub(crate) fn preview_directory(path: &Path) -> Result<Option<Preview>> {

@@ -1,6 +1,8 @@
 //! The entries of a directory, alike for a file system and a bucket. Every URL here is normalized.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use object_store::ObjectStoreExt;
 use plimsoll_protocol::Result;
@@ -66,6 +68,24 @@ impl Storage {
             return self.list_directory(url).await;
         }
         Ok(run_blocking(url, |path| file_system::list_directory(path, false)).await?.map(Entries::sort_names))
+    }
+
+    /// Returns the files of the directory `url` whose names are in `names`, sorted, each with its modification time.
+    /// The others cost no request. `names.start` must not be the whole name of a file.
+    pub async fn list_file_range(
+        &self,
+        url: &str,
+        names: Range<String>,
+    ) -> Result<Vec<(FileEntry, SystemTime)>> {
+        let mut files = match split_bucket(&format!("{url}/")) {
+            Some((bucket, prefix)) => {
+                bucket_listing::list_key_range(&*self.connect_bucket(bucket)?, prefix, &names).await?
+            }
+            None => run_blocking(url, move |path| file_system::list_file_range(path, &names)).await?,
+        };
+        files.sort_unstable_by(|left, right| left.0.name.cmp(&right.0.name));
+        files.dedup_by(|left, right| left.0.name == right.0.name);
+        Ok(files)
     }
 
     /// Lists as many of the first `urls` as one request to a bucket covers. They are below `root_url`, end with a

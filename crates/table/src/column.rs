@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::scan::ColumnFormat;
+use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::types::{advise_declaration, format_type, is_convertible, is_exact_declaration};
 use plimsoll_scan::{FileColumn, Footer, RangeIndex};
@@ -74,6 +74,9 @@ pub(crate) enum TypeSource {
     Declaration,
     Files,
     Partitions,
+    Log,
+    /// The log gives the column this type, which cannot be read.
+    Unsupported(&'static str),
 }
 
 /// Where a column is in every row group of one file.
@@ -112,6 +115,13 @@ impl FieldId {
         }
     }
 
+    pub(crate) fn format_partition_key(&self) -> String {
+        match self {
+            Self::Name(name) | Self::ExactName(name) => name.clone(),
+            Self::Number { id, .. } => id.to_string(),
+        }
+    }
+
     pub(crate) fn matches_partition_key(&self, key: &str) -> bool {
         match self {
             Self::Number { id, .. } => key.parse() == Ok(*id),
@@ -133,6 +143,24 @@ impl TableColumn {
             statistics_index: None,
             duration_unit: None,
             partition_role: PartitionRole::Source,
+        }
+    }
+
+    /// The error of `data_type` is the name of an unsupported type.
+    pub(crate) fn from_log(
+        id: FieldId,
+        name: &str,
+        data_type: Result<DataType, &'static str>,
+        statistics_index: Option<usize>,
+    ) -> Self {
+        match data_type {
+            Ok(data_type) => {
+                Self { type_source: TypeSource::Log, statistics_index, ..Self::new(id, name, data_type) }
+            }
+            Err(type_name) => Self {
+                type_source: TypeSource::Unsupported(type_name),
+                ..Self::new(id, name, DataType::Utf8View)
+            },
         }
     }
 
@@ -178,6 +206,9 @@ impl TableColumn {
         footer: &'a Footer,
         stored: Option<&FileColumn>,
     ) -> Result<Placement<'a>> {
+        if let TypeSource::Unsupported(type_name) = self.type_source {
+            bail!(Unsupported, "column \"{}\" has an unsupported type: {type_name}", self.name);
+        }
         if let Some(stored) = stored {
             return self.locate_chunk(stored);
         }
@@ -207,7 +238,20 @@ impl TableColumn {
             }
             _ => {}
         }
-        let is_declared = self.type_source == TypeSource::Declaration;
+        // The log knows what a file's writer did not annotate: an instant, or a UUID.
+        match (&mut format.stored_type, data_type) {
+            _ if self.type_source != TypeSource::Log => {}
+            (DataType::Timestamp(_, stored_zone), DataType::Timestamp(_, zone)) => {
+                stored_zone.clone_from(zone)
+            }
+            (DataType::BinaryView, DataType::Utf8View)
+                if format.physical_type == PhysicalType::FixedByteArray(16) =>
+            {
+                format.stored_type = DataType::Utf8View
+            }
+            _ => {}
+        }
+        let is_declared = matches!(self.type_source, TypeSource::Declaration | TypeSource::Log);
         if is_convertible(&format, data_type) || is_declared && is_exact_declaration(&format, data_type) {
             return Ok(Placement::Stored(index, format));
         }

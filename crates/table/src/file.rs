@@ -112,7 +112,13 @@ impl File {
 
     /// Returns the URL of the directory above the file's partition directories.
     pub(crate) fn get_table_url(&self) -> &str {
-        self.get_directory_url().rsplitn(self.partition.len() + 1, '/').last().unwrap_or_default()
+        let level_count = match self.origin {
+            Origin::Logged => {
+                self.get_directory_url().rsplit('/').take_while(|name| name.contains('=')).count()
+            }
+            _ => self.partition.len(),
+        };
+        self.get_directory_url().rsplitn(level_count + 1, '/').last().unwrap_or_default()
     }
 
     fn get_fetcher(&self, storage: &MetadataStorage) -> Arc<Fetcher> {
@@ -165,16 +171,16 @@ impl File {
         storage: &MetadataStorage,
         range: Range<u64>,
     ) -> Result<Vec<u8>> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
         limit_file_request(&self.url, self.read_range(storage, range)).await?
     }
 
     /// Returns the first `byte_limit` bytes. An error names the file.
     pub(crate) async fn read_start(&self, storage: &MetadataStorage, byte_limit: u64) -> Result<Vec<u8>> {
-        if self.bytes == 0 {
-            return Ok(Vec::new());
-        }
-        let reading = self.read_range(storage, 0..self.bytes.min(byte_limit));
-        limit_file_request(&self.url, reading).await?.map_err(|error| name_file(&self.url, error))
+        let reading = self.read_range_with_timeout(storage, 0..self.bytes.min(byte_limit));
+        reading.await.map_err(|error| name_file(&self.url, error))
     }
 
     pub(crate) async fn load_footer(&self, storage: &MetadataStorage) -> Result<Arc<Footer>> {
@@ -193,9 +199,17 @@ impl File {
     }
 
     async fn load_metadata(mut self, storage: MetadataStorage) -> Result<(Self, Arc<Footer>)> {
-        let footer = self.load_footer(&storage).await?;
+        let outcome = match self.load_footer(&storage).await {
+            Ok(footer) => self.load_deletions(&storage, &footer).await.map(|()| footer),
+            failure => failure,
+        };
+        storage.caches.missing_files.record_outcome(&self, outcome.as_ref().err());
+        Ok((self, outcome?))
+    }
+
+    async fn load_deletions(&mut self, storage: &MetadataStorage, footer: &Footer) -> Result<()> {
         if !self.deletions.is_empty() {
-            let deletions = self.deletions.clone();
+            let (deletions, storage) = (self.deletions.clone(), storage.clone());
             let rows = run_in_parallel(async move { load_deleted_rows(&storage, &deletions).await }).await?;
             match (rows.max(), &self.url) {
                 (Some(row), url) if row >= footer.get_row_count() => {
@@ -211,7 +225,7 @@ impl File {
                 _ => self.deleted_rows = Some(rows),
             }
         }
-        Ok((self, footer))
+        Ok(())
     }
 }
 

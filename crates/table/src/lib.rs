@@ -1,7 +1,7 @@
 //! Tables, as a coordinator sees them. Workers do not link this crate.
 //!
 //! ```text
-//! directory, managed     each implements TableSource
+//! directory, lake, managed: each implements TableSource
 //!         | TableSnapshot: columns, and groups of file versions
 //! table                  fixes one snapshot for a statement (combination: for several)
 //!         | footers and deleted rows, cached by file version
@@ -18,6 +18,7 @@ mod directory;
 mod estimate;
 mod file;
 mod footer;
+mod lake;
 mod managed;
 mod partition;
 mod record;
@@ -35,9 +36,10 @@ pub use cache_input::CacheInput;
 pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
 pub use combination::{CombinedScans, FileClass, ScanFiles};
 pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
-pub use directory::DataDirectory;
+pub use directory::{DataDirectory, Declaration};
 pub use estimate::ScanEstimate;
 pub use file::{File, FileId};
+pub use lake::{AntiJoin, RestCatalog, Revision, SEQUENCE_COLUMN};
 pub use managed::ManagedTable;
 pub use record::{FileRecord, FileStatistics};
 pub use snapshot::{FileGroup, SnapshotDifference, TableSnapshot};

@@ -123,6 +123,7 @@ fn is_timestamp(text: &str, has_offset: bool) -> bool {
 /// Parses an integer or a date only if printing it gives `text` again, so that no leading zero is lost.
 fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
     let integer = match data_type {
+        DataType::Int32 => text.parse::<i32>().ok().filter(|value| value.to_string() == text)?.into(),
         DataType::Int64 => text.parse::<i64>().ok().filter(|value| value.to_string() == text)?.into(),
         DataType::Date32 => {
             text.parse::<NaiveDate>().ok().filter(|date| date.to_string() == text)?.to_epoch_days().into()
@@ -173,6 +174,9 @@ pub fn find_partition_text<'a>(
 
 pub fn parse_partition_value(text: Option<&str>, column: &TableColumn, time_zone: &str) -> Result<Scalar> {
     let (TableColumn { name, data_type, .. }, Some(text)) = (column, text) else { return Ok(Scalar::Null) };
+    if column.type_source == TypeSource::Log && *data_type == DataType::BinaryView {
+        return cast_value(Scalar::Text(text.into()), &DataType::Utf8View, data_type);
+    }
     let is_accepted = column.type_source != TypeSource::Partitions
         || text == NULL_LITERAL
         || is_printed_form(text, data_type);
@@ -184,6 +188,20 @@ pub fn parse_partition_value(text: Option<&str>, column: &TableColumn, time_zone
             format_type(data_type)
         )
     })
+}
+
+/// Returns the text of a value from a log, which [`parse_partition_value`] restores in the zone UTC.
+pub fn format_partition_value(value: Scalar, data_type: &DataType) -> Result<Option<String>> {
+    Ok(if let Scalar::Text(text) = cast_value(value, data_type, &DataType::Utf8View)? {
+        Some(text)
+    } else {
+        None
+    })
+}
+
+fn cast_value(value: Scalar, from: &DataType, to: &DataType) -> Result<Scalar> {
+    let literal: Expr = Expr::Literal(value, from.clone());
+    evaluate_constant(&Binder::new(&[], "UTC").cast(literal, to)?)
 }
 
 fn parse_value(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {

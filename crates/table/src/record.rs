@@ -1,9 +1,10 @@
 //! What a table's log or catalog records about one of its files, besides its name, size and partition.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_scan::prune::{Domain, ValueSet};
+use plimsoll_scan::prune::{Domain, ValueSet, compare_scalars};
 
 use crate::deletion::Deletion;
 
@@ -63,4 +64,19 @@ impl FileStatistics {
         };
         Domain { may_be_null, values }
     }
+}
+
+pub(crate) fn build_domain(
+    bounds: Option<(Scalar, Scalar)>,
+    null_count: Option<u64>,
+    row_count: Option<u64>,
+) -> Domain {
+    let values = match bounds {
+        Some((min, max)) if compare_scalars(&min, &max).is_some_and(Ordering::is_le) => {
+            ValueSet::Between(min, max)
+        }
+        None if null_count.is_some() && null_count == row_count => ValueSet::Empty,
+        _ => ValueSet::Any,
+    };
+    Domain { may_be_null: null_count != Some(0), values }
 }

@@ -8,6 +8,7 @@ use plimsoll_protocol::scan::ScanSpec;
 
 use crate::MetadataStorage;
 use crate::column::{NameUsage, TableDefinition};
+use crate::lake::AntiJoin;
 use crate::partition::PartitionFilter;
 use crate::snapshot::TableSnapshot;
 
@@ -26,6 +27,11 @@ pub trait TableSource: Send + Sync {
     /// would have matched. Only a source that sets [`TableDefinition::may_lack_columns`] needs to implement it.
     async fn check_all_columns(&self, _usage: &NameUsage) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns the tables that a statement must read instead of this one, if it deletes rows by their values.
+    async fn find_equality_deletes(&self) -> Result<Option<AntiJoin>> {
+        Ok(None)
     }
 
     /// Returns every file that `request` needs, and possibly others, as of one state of the table. That state

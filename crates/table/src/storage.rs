@@ -10,16 +10,18 @@ use plimsoll_scan::TableStorage;
 use crate::deletion::DeletionCache;
 use crate::directory::SharedListings;
 use crate::footer::FooterCache;
+use crate::lake::{LogCache, MissingFiles};
 use crate::row_sample::SampleCache;
 use crate::snapshot::FileGroup;
 use crate::weak_map::WeakMap;
 
-type CheckLink = dyn Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync;
+type CheckUrl = dyn Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync;
 
 #[derive(Clone)]
 pub struct MetadataStorage {
     storage: Arc<TableStorage>,
-    pub(crate) check_link: Arc<CheckLink>,
+    pub(crate) check_link: Arc<CheckUrl>,
+    pub(crate) check_location: Arc<CheckUrl>,
     pub(crate) caches: Arc<Caches>,
 }
 
@@ -28,6 +30,9 @@ pub(crate) struct Caches {
     pub footers: FooterCache,
     pub deletions: DeletionCache,
     pub samples: SampleCache,
+    pub logs: LogCache,
+    /// The files from logs that were recently found to be missing, or whose deletions were.
+    pub missing_files: MissingFiles,
     pub listings: SharedListings,
     /// By the hash of their content.
     pub groups: WeakMap<u64, FileGroup>,
@@ -38,6 +43,7 @@ impl MetadataStorage {
         Self {
             storage: storage.into(),
             check_link: Arc::new(|_| Box::pin(async { Ok(()) })),
+            check_location: Arc::new(|_| Box::pin(async { Ok(()) })),
             caches: Arc::default(),
         }
     }
@@ -48,6 +54,15 @@ impl MetadataStorage {
         check_link: impl Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
     ) -> Self {
         Self { check_link: Arc::new(check_link), ..self }
+    }
+
+    /// `check_location` gets each URL that a catalog names, or that a log names outside its table's directory, and
+    /// fails if it may not be read.
+    pub fn with_location_check(
+        self,
+        check_location: impl Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { check_location: Arc::new(check_location), ..self }
     }
 }
 

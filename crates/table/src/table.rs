@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
@@ -19,12 +19,14 @@ use tokio::sync::OnceCell;
 use crate::column::{NameUsage, TableDefinition};
 use crate::estimate::{self, ScanEstimate};
 use crate::file::load_footers;
+use crate::lake::{AntiJoin, Revision, open_any_format};
 use crate::partition::Partition;
 use crate::row_sample;
 use crate::selector::Selector;
 use crate::snapshot::TableSnapshot;
 use crate::source::{SnapshotRequest, TableSource};
 use crate::splits::group_into_splits;
+use crate::{Declaration, MetadataStorage};
 
 pub struct Table {
     pub(crate) source: Arc<dyn TableSource>,
@@ -48,6 +50,25 @@ impl std::fmt::Debug for Table {
 }
 
 impl Table {
+    /// Opens a directory, a single file, a Delta table or an Iceberg table, with the columns that it has.
+    pub async fn open(storage: &MetadataStorage, url: &str) -> Result<Arc<Self>> {
+        Self::open_revision(storage, url, &Declaration::default(), Revision::Latest).await
+    }
+
+    pub async fn open_revision(
+        storage: &MetadataStorage,
+        url: &str,
+        declaration: &Declaration,
+        revision: Revision,
+    ) -> Result<Arc<Self>> {
+        Ok(Self::from_source(open_any_format(storage, url, declaration, revision).boxed().await?, None))
+    }
+
+    /// See [`TableSource::find_equality_deletes`]. A table that has some cannot be frozen.
+    pub async fn find_equality_deletes(&self) -> Result<Option<AntiJoin>> {
+        self.source.find_equality_deletes().await
+    }
+
     /// With a `snapshot`, the table is already frozen.
     pub fn from_source(source: Arc<dyn TableSource>, snapshot: Option<TableSnapshot>) -> Arc<Self> {
         let definition = source.get_definition();

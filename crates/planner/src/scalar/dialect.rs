@@ -27,6 +27,15 @@ pub struct SqlDialect {
     operand_depth: Cell<usize>,
     /// Whether the next call of `parse_prefix` comes from `parse_operand`, which needs the parser's own rules.
     is_delegating: Cell<bool>,
+    has_table_version: bool,
+}
+
+fn has_table_version(sql: &str) -> bool {
+    let words = sql.split_ascii_whitespace();
+    words
+        .clone()
+        .zip(words.skip(1))
+        .any(|(first, second)| first.eq_ignore_ascii_case("AS") && second.eq_ignore_ascii_case("OF"))
 }
 
 impl SqlDialect {
@@ -35,6 +44,7 @@ impl SqlDialect {
             remaining_operand_count: Cell::new(10_000 + 2 * sql.len()),
             operand_depth: Cell::new(0),
             is_delegating: Cell::new(false),
+            has_table_version: has_table_version(sql),
         }
     }
 
@@ -182,6 +192,11 @@ impl Dialect for SqlDialect {
         supports_select_wildcard_with_alias() -> bool,
         supports_string_escape_constant() -> bool,
         supports_unicode_string_literal() -> bool,
+    }
+
+    /// With this, sqlparser reserves the table aliases `at`, `before` and `changes`.
+    fn supports_table_versioning(&self) -> bool {
+        self.has_table_version
     }
 
     /// A sign after an operator belongs to the operand, as in `x<>-1`, and a slash to a comment.

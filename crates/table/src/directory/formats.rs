@@ -15,7 +15,7 @@ use crate::partition::is_number;
 const MARKER_NAMES: [&str; 7] =
     ["_delta_log", ".hoodie", "metadata", "schema", "snapshot", "manifest", STREAM_LOG_NAME];
 
-/// Fails if the directory `url`, which has `entries`, is part of a table in an unsupported format.
+/// Fails if the directory `url`, which has `entries`, is part of a table in one of these formats.
 pub async fn check_directory(storage: &MetadataStorage, url: &str, entries: &Entries) -> Result<()> {
     let file_names = entries.files.iter().map(|file| &*file.name);
     let names: Vec<_> = file_names.chain(entries.directories.iter().map(String::as_str)).collect();
@@ -87,13 +87,13 @@ async fn check_names(storage: &MetadataStorage, url: &str, names: &[&str]) -> Re
     let paimon_name_count =
         ["schema", "snapshot", "manifest"].iter().filter(|name| names.contains(name)).count();
     let format = if names.contains(&"_delta_log") {
-        "Delta Lake"
+        return refuse_files(url, "Delta Lake");
     } else if names.contains(&".hoodie") {
         "Hudi"
     } else if is_hive_acid_directory(url, names) {
         "Hive ACID"
     } else if has_file("metadata", is_iceberg_metadata).await? {
-        "Iceberg"
+        return refuse_files(url, "Iceberg");
     } else if paimon_name_count >= 2
         && (has_file("schema", |name| name.strip_prefix("schema-").is_some_and(is_number)).await?
             || has_file("snapshot", |name| name.strip_prefix("snapshot-").is_some_and(is_number)).await?)
@@ -105,6 +105,13 @@ async fn check_names(storage: &MetadataStorage, url: &str, names: &[&str]) -> Re
     refuse_format(url, format)
 }
 
+fn refuse_files(url: &str, format: &str) -> Result<()> {
+    bail!(
+        Unsupported,
+        "{url} is a table in the {format} format, whose files can include deleted rows: use exactly that location"
+    )
+}
+
 fn refuse_format(url: &str, format: &str) -> Result<()> {
     bail!(
         Unsupported,
@@ -113,7 +120,7 @@ fn refuse_format(url: &str, format: &str) -> Result<()> {
 }
 
 /// Matches `v3.metadata.json`, `00003-UUID.metadata.json`, their compressed forms, manifests and manifest lists.
-fn is_iceberg_metadata(name: &str) -> bool {
+pub fn is_iceberg_metadata(name: &str) -> bool {
     if let Some(stem) = name.strip_suffix(".avro") {
         return stem.starts_with("snap-")
             || stem.rsplit_once("-m").is_some_and(|(_, index)| is_number(index));

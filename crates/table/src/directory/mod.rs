@@ -29,16 +29,17 @@ use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::normalize_url;
 
 pub use self::data_directory::DataDirectory;
+pub(crate) use self::formats::is_iceberg_metadata;
 pub(crate) use self::inference::infer_file_columns;
 use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
 pub(crate) use self::stream_log::describe_damaged_files;
 use self::tree::Directory;
+use crate::MetadataStorage;
 use crate::column::{NameUsage, TableDefinition, build_sample_error, is_same_name, list_sql_names};
 use crate::file::File;
 use crate::snapshot::TableSnapshot;
 use crate::source::{SnapshotRequest, TableSource};
-use crate::{MetadataStorage, Table};
 
 /// How often a table is opened, if every sampled file is replaced before its footer is read.
 const MAX_OPEN_COUNT: usize = 8;
@@ -53,6 +54,12 @@ pub struct Declaration {
     pub time_zone: String,
 }
 
+impl Default for Declaration {
+    fn default() -> Self {
+        Self { columns: Vec::new(), has_column_list: None, time_zone: "UTC".into() }
+    }
+}
+
 struct DirectorySource {
     storage: MetadataStorage,
     url: String,
@@ -65,27 +72,7 @@ struct DirectorySource {
     estimated_row_count: f64,
 }
 
-impl Table {
-    /// Opens a directory or a single file, and infers its columns.
-    pub async fn open(storage: &MetadataStorage, url: &str) -> Result<Arc<Self>> {
-        Self::open_with_columns(storage, url, &[], None, "UTC").await
-    }
-
-    /// Like [`Self::open`], with the fields of a [`Declaration`].
-    pub async fn open_with_columns(
-        storage: &MetadataStorage,
-        url: &str,
-        columns: &[Field],
-        has_column_list: Option<bool>,
-        time_zone: &str,
-    ) -> Result<Arc<Self>> {
-        let declaration =
-            Declaration { columns: columns.into(), has_column_list, time_zone: time_zone.into() };
-        Ok(Self::from_source(open_source(storage, url, &declaration).await?, None))
-    }
-}
-
-async fn open_source(
+pub(crate) async fn open_directory(
     storage: &MetadataStorage,
     url: &str,
     declaration: &Declaration,
@@ -219,6 +206,6 @@ impl TableSource for DirectorySource {
     }
 
     async fn reopen_source(&self) -> Result<Arc<dyn TableSource>> {
-        open_source(&self.storage, &self.url, &self.declaration).await
+        open_directory(&self.storage, &self.url, &self.declaration).await
     }
 }

@@ -16,7 +16,7 @@ use crate::fixture::{
 };
 use crate::rows::{convert_to_engine_types, generate_properties, generate_rows};
 
-fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
+pub fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
     use Function::*;
     if depth > 0 && random.random_bool(0.7) {
         let function = [And, And, And, Or, Not].choose(random).unwrap().clone();
@@ -53,7 +53,7 @@ fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
     build_predicate(function, std::iter::once(operand).chain(literals).collect())
 }
 
-fn evaluate_expr(expr: &Expr, rows: &Batch) -> arrow::array::ArrayRef {
+pub fn evaluate_expr(expr: &Expr, rows: &Batch) -> arrow::array::ArrayRef {
     let types: Vec<_> = rows.columns.iter().map(|column| column.data_type().clone()).collect();
     CompiledExpr::compile(expr, &types).unwrap().evaluate(rows).unwrap()
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use futures::TryStreamExt;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
@@ -14,7 +14,7 @@ use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, TableStorage};
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
-use plimsoll_table::{MetadataStorage, Table, TableSnapshot};
+use plimsoll_table::{Declaration, MetadataStorage, Table, TableSnapshot};
 
 pub struct Fixture {
     directory: tempfile::TempDir,
@@ -52,6 +52,16 @@ impl Fixture {
 
     pub fn open_table(&self) -> Result<Arc<Table>> {
         self.runtime.block_on(Table::open(&self.storage, self.get_url()))
+    }
+
+    pub fn open_with_columns(
+        &self,
+        url: &str,
+        columns: &[Field],
+        has_column_list: Option<bool>,
+    ) -> Result<Arc<Table>> {
+        let declaration = Declaration { columns: columns.into(), has_column_list, ..Default::default() };
+        self.runtime.block_on(Table::open_revision(&self.storage, url, &declaration, Default::default()))
     }
 
     pub fn take_snapshot(&self, table: &Table) -> TableSnapshot {

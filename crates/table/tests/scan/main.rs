@@ -2,6 +2,7 @@
 
 mod corruption;
 mod decoding;
+mod deletions;
 mod filtering;
 mod fixture;
 mod memory;

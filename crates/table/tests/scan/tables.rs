@@ -154,19 +154,15 @@ fn declared_columns_override_inference() {
     fixture.write_columns("month=08/a", &[("added", Arc::new(StringArray::from(vec!["new"])))]);
     let columns = [("month", DataType::Int32), ("ID", DataType::Int64), ("added", DataType::Utf8)];
     let columns = columns.map(|(name, data_type)| Field::new(name, data_type, true));
-    let table = fixture
-        .runtime
-        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns, Some(true), "UTC"))
-        .unwrap();
+    let table = fixture.open_with_columns(fixture.get_url(), &columns, Some(true)).unwrap();
     assert_eq!(
         format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()),
         ["7|1|NULL", "8|NULL|new"]
     );
 
-    let partition_columns =
-        Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1], None, "UTC");
+    let partition_columns = fixture.open_with_columns(fixture.get_url(), &columns[..1], None);
     assert_eq!(
-        list_types(&fixture.runtime.block_on(partition_columns).unwrap()),
+        list_types(&partition_columns.unwrap()),
         [DataType::Int32, DataType::Utf8View, DataType::Int32]
     );
 }
@@ -271,20 +267,19 @@ fn names_that_differ_in_case_within_a_file_stay_apart() {
     fixture.write_columns("a", &[("Id", build_integers(&[1])), ("ID", build_integers(&[2]))]);
     assert_eq!(format_rows(&fixture.scan_all().unwrap()), ["1|2"]);
     let columns = [Field::new("id", DataType::Int32, true)];
-    let opening = Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns, Some(true), "UTC");
-    let table = fixture.runtime.block_on(opening).unwrap();
+    let table = fixture.open_with_columns(fixture.get_url(), &columns, Some(true)).unwrap();
     let spec = select_all(&table);
     assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, ErrorKind::AmbiguousColumn);
 }
 
 #[test]
-fn refuses_table_formats_with_a_transaction_log() {
+fn refuses_subdirectories_with_a_transaction_log() {
     for (marker, format) in
         [("_delta_log/0.json", "Delta"), ("metadata/v1.metadata.json", "Iceberg"), (".hoodie/a", "Hudi")]
     {
         let fixture = Fixture::new();
         write_id(&fixture, "data/a", 1);
-        fixture.write_bytes(marker, b"{}");
+        fixture.write_bytes(&format!("data/{marker}"), b"{}");
         let error = fixture.open_table().unwrap_err();
         assert!(error.kind == ErrorKind::Unsupported && error.message.contains(format), "{error}");
     }
@@ -336,9 +331,7 @@ fn estimates_distinct_counts_of_overlapping_and_disjoint_row_groups() {
 fn missing_directory_and_link_loop_are_errors() {
     let fixture = Fixture::new();
     let columns = [Field::new("id", DataType::Int32, true)];
-    let open_table = |url: &str| {
-        fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns, Some(true), "UTC"))
-    };
+    let open_table = |url: &str| fixture.open_with_columns(url, &columns, Some(true));
     let empty = open_table(fixture.get_url()).unwrap();
     assert_eq!(fixture.scan_table(&empty, &select_all(&empty)).unwrap().row_count, 0);
     assert_eq!(

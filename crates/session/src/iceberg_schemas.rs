@@ -1,0 +1,129 @@
+//! The namespaces of `--iceberg-catalog`, as read-only schemas. A schema of the store hides a namespace of its name.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_store::Catalog;
+use plimsoll_table::{RestCatalog, Revision, Table};
+
+use crate::namespace::BUILTIN_SCHEMAS;
+use crate::{Notice, Service, ServiceConfig, Session};
+
+/// Drivers list the schemas when they connect, which an outage of the catalog must not prevent.
+const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+const CONCURRENT_LISTINGS: usize = 16;
+
+/// It has no schemas if there is no `--iceberg-catalog`.
+pub struct IcebergSchemas {
+    catalog: Option<Arc<RestCatalog>>,
+    /// The result of the last listing.
+    cached_names: Mutex<Vec<String>>,
+}
+
+pub fn is_reserved_name(name: &str) -> bool {
+    BUILTIN_SCHEMAS.contains(&name) || name.starts_with("pg_")
+}
+
+fn read_properties(path: &Path) -> Result<HashMap<String, String>> {
+    let option = format!("--iceberg-properties-file {}", path.display());
+    let text = std::fs::read_to_string(path)
+        .map_err(|source| error!(InvalidArgument, "cannot read {option}: {source}"))?;
+    let lines =
+        text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    let parse_line = |(line, number): (&str, usize)| match line.split_once('=') {
+        Some((name, value)) => Ok((name.trim().into(), value.trim().into())),
+        None => bail!(InvalidArgument, "line {number} of {option} is not NAME=VALUE"),
+    };
+    lines.map(parse_line).collect()
+}
+
+impl IcebergSchemas {
+    pub fn new(config: &ServiceConfig) -> Result<Self> {
+        let properties =
+            config.iceberg_properties_file.as_deref().map(read_properties).transpose()?.unwrap_or_default();
+        let catalog =
+            config.iceberg_catalog.as_deref().map(|url| RestCatalog::new(url, properties)).transpose()?;
+        Ok(Self { catalog, cached_names: Mutex::default() })
+    }
+
+    pub async fn refresh_names(&self) -> Result<()> {
+        if let Some(catalog) = &self.catalog {
+            let mut names = catalog.list_schemas().await?;
+            names.retain(|name| !is_reserved_name(name));
+            *self.cached_names.lock() = names;
+        }
+        Ok(())
+    }
+
+    /// Keeps the cached names if the catalog fails or is slow.
+    pub async fn refresh_names_briefly(&self) {
+        _ = tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, self.refresh_names()).await;
+    }
+
+    pub fn has_cached_name(&self, name: &str) -> bool {
+        self.cached_names.lock().iter().any(|other| other == name)
+    }
+
+    /// Returns the names that no schema of `store_catalog` hides.
+    pub fn list_cached_names(&self, store_catalog: &Catalog) -> Vec<String> {
+        self.cached_names
+            .lock()
+            .iter()
+            .filter(|name| !store_catalog.schemas.contains_key(*name))
+            .cloned()
+            .collect()
+    }
+
+    pub async fn has_table(&self, schema_name: &str, name: &str) -> Result<bool> {
+        let Some(catalog) = &self.catalog else { return Ok(false) };
+        Ok(catalog.list_tables(schema_name).await?.iter().any(|other| other == name))
+    }
+
+    async fn list_tables(&self, store_catalog: &Catalog) -> Result<Vec<(String, String)>> {
+        let Some(catalog) = &self.catalog else { return Ok(Vec::new()) };
+        self.refresh_names().await?;
+        let list_schema = |schema_name: String| async move {
+            let names = catalog.list_tables(&schema_name).await?;
+            Ok(Vec::from_iter(names.into_iter().map(|name| (schema_name.clone(), name))))
+        };
+        stream::iter(self.list_cached_names(store_catalog))
+            .map(list_schema)
+            .buffered(CONCURRENT_LISTINGS)
+            .try_concat()
+            .await
+    }
+}
+
+impl Service {
+    pub(crate) async fn open_iceberg_table(
+        &self,
+        schema_name: &str,
+        name: &str,
+        revision: Revision,
+    ) -> Result<Arc<Table>> {
+        let Some(catalog) = &self.iceberg_schemas.catalog else {
+            bail!(UndefinedTable, "relation \"{schema_name}.{name}\" does not exist")
+        };
+        catalog.open_table(&self.storage, schema_name, name, revision).await
+    }
+}
+
+impl Session {
+    /// Returns the schema and the name of each table. An outage must not fail the listing of other relations.
+    pub(crate) async fn list_iceberg_tables(&self, store_catalog: &Catalog) -> Vec<(String, String)> {
+        self.service.iceberg_schemas.list_tables(store_catalog).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot list the tables of --iceberg-catalog");
+            if self.get_settings().are_warnings_enabled() {
+                self.send_notice(Notice::Warning(
+                    "the tables of --iceberg-catalog are omitted, because listing them failed",
+                ));
+            }
+            Vec::new()
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! The kernel's default engine, confined to one table's directory. Its calls block.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use delta_kernel::schema::SchemaRef;
+use delta_kernel::{
+    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, JsonHandler, KernelError,
+    KernelResult, KernelResultIteratorStatic, ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
+};
+use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
+use delta_kernel_default_engine::{DefaultEngine, DefaultEngineBuilder};
+use plimsoll_protocol::{Error, error};
+use plimsoll_storage::FileEntry;
+use url::Url;
+
+use super::LOG_DIRECTORY;
+use super::log_store::LogStore;
+use crate::MetadataStorage;
+
+/// The URL by which the kernel knows every table. Given a file URL, it would access the file system itself.
+pub const TABLE_ROOT: &str = "table:///";
+const CONCURRENT_READS: NonZero<usize> = NonZero::new(16).unwrap();
+
+pub struct LogEngine {
+    store: LogStore,
+    engine: DefaultEngine<TokioMultiThreadExecutor>,
+}
+
+impl LogEngine {
+    pub fn new(storage: &MetadataStorage, url: &str) -> Self {
+        let (store, executor) =
+            (LogStore::new(storage, url), TokioMultiThreadExecutor::new(storage.get_runtime().clone()));
+        let builder = DefaultEngineBuilder::new(Arc::new(store.clone())).with_buffer_size(CONCURRENT_READS);
+        Self { store, engine: builder.with_task_executor(Arc::new(executor)).build() }
+    }
+
+    pub fn get_url(&self) -> &str {
+        &self.store.url
+    }
+
+    pub fn get_listed_file(&self, name: &str) -> Option<FileEntry> {
+        self.store.listed_files.lock().get(&format!("{LOG_DIRECTORY}/{name}")).cloned()
+    }
+
+    pub fn take_storage_error(&self) -> Option<Error> {
+        self.store.failure.lock().take()
+    }
+
+    pub fn convert_error(&self, source: KernelError) -> Error {
+        let url = self.get_url();
+        self.take_storage_error().unwrap_or_else(|| match source {
+            KernelError::Backtraced { source, .. } => self.convert_error(*source),
+            KernelError::EmptyLog => error!(UndefinedTable, "Delta table {url} has no commit"),
+            KernelError::MaxCatalogVersion(_) => {
+                error!(Unsupported, "Delta table {url}: the feature catalogManaged is not supported")
+            }
+            KernelError::Unsupported(message) => error!(Unsupported, "Delta table {url}: {message}"),
+            _ => error!(
+                DataCorrupted,
+                "the log of Delta table {url} is invalid: {}",
+                source.to_string().replace(TABLE_ROOT, "")
+            ),
+        })
+    }
+}
+
+impl Engine for LogEngine {
+    fn evaluation_handler(&self) -> Arc<dyn EvaluationHandler> {
+        self.engine.evaluation_handler()
+    }
+
+    fn storage_handler(&self) -> Arc<dyn StorageHandler> {
+        self.engine.storage_handler()
+    }
+
+    fn json_handler(&self) -> Arc<dyn JsonHandler> {
+        self.engine.json_handler()
+    }
+
+    fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
+        Arc::new(CheckpointReader(self.engine.parquet_handler()))
+    }
+}
+
+/// A checkpoint can name a sidecar by any URL, and the default handler would request an HTTP one itself.
+struct CheckpointReader(Arc<dyn ParquetHandler>);
+
+fn check_location(FileMeta { location, .. }: &FileMeta) -> KernelResult<()> {
+    match location.as_str().starts_with(TABLE_ROOT) {
+        true => Ok(()),
+        false => {
+            Err(KernelError::unsupported(format!("the absolute path of sidecar {location} is not supported")))
+        }
+    }
+}
+
+impl ParquetHandler for CheckpointReader {
+    fn read_parquet_files(
+        &self,
+        files: &[FileMeta],
+        schema: SchemaRef,
+        predicate: Option<PredicateRef>,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        files.iter().try_for_each(check_location)?;
+        self.0.read_parquet_files(files, schema, predicate)
+    }
+
+    fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
+        check_location(file)?;
+        self.0.read_parquet_footer(file)
+    }
+
+    fn write_parquet_file(
+        &self,
+        _: Url,
+        _: KernelResultIteratorStatic<Box<dyn EngineData>>,
+    ) -> KernelResult<u64> {
+        Err(KernelError::unsupported("Delta tables are read-only"))
+    }
+}

@@ -1,0 +1,167 @@
+//! A table's directory in this project's storage, as the read-only object store that the kernel's engine expects.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use delta_kernel::object_store::path::Path;
+use delta_kernel::object_store::{
+    self as store, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use plimsoll_storage::{FileEntry, is_local, name_file};
+
+use super::LOG_DIRECTORY;
+use crate::{File, MetadataStorage};
+
+#[derive(Clone)]
+pub struct LogStore {
+    storage: MetadataStorage,
+    pub url: String,
+    /// By path in the table. They are read in the listed version.
+    pub listed_files: Arc<Mutex<HashMap<String, FileEntry>>>,
+    /// The storage's own error, whose kind the kernel's errors do not keep.
+    pub failure: Arc<Mutex<Option<Error>>>,
+}
+
+/// Returns the commits and checkpoints whose names are not less than `first_name`.
+pub async fn list_log(
+    storage: &MetadataStorage,
+    table_url: &str,
+    first_name: &str,
+) -> Result<Vec<(FileEntry, SystemTime)>> {
+    // A colon follows the digits.
+    storage.list_file_range(&format!("{table_url}/{LOG_DIRECTORY}"), first_name.into()..":".into()).await
+}
+
+fn describe_object(location: Path, size: u64, time: SystemTime) -> ObjectMeta {
+    ObjectMeta { location, last_modified: time.into(), size, e_tag: None, version: None }
+}
+
+fn refuse_operation<T>() -> store::Result<T> {
+    Err(store::Error::NotSupported { source: "a Delta log is only listed and read".into() })
+}
+
+impl LogStore {
+    pub fn new(storage: &MetadataStorage, url: &str) -> Self {
+        Self {
+            storage: storage.clone(),
+            url: url.into(),
+            listed_files: Arc::default(),
+            failure: Arc::default(),
+        }
+    }
+
+    fn record_error(&self, path: &Path, error: Error) -> store::Error {
+        if error.kind == ErrorKind::SourceChanged {
+            return store::Error::NotFound { path: path.to_string(), source: error.into() };
+        }
+        *self.failure.lock() = Some(error.clone());
+        store::Error::Generic { store: "log", source: error.into() }
+    }
+
+    async fn read_object(&self, url: &str, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let listed = self.listed_files.lock().get(path.as_ref()).cloned();
+        let file = match listed {
+            Some(FileEntry { bytes, version, .. }) => {
+                if is_local(url) {
+                    (self.storage.check_link)(url.into()).await?;
+                }
+                File { version, ..File::from_log(url.into(), bytes) }
+            }
+            None => File::find_logged_file(&self.storage, url).await?,
+        };
+        let range = match options.range {
+            _ if options.head => 0..0,
+            Some(range) => range.as_range(file.bytes).map_err(|source| error!(DataCorrupted, "{source}"))?,
+            None => 0..file.bytes,
+        };
+        let bytes = file.read_range_with_timeout(&self.storage, range.clone()).await?;
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed()),
+            meta: describe_object(path.clone(), file.bytes, SystemTime::UNIX_EPOCH),
+            range,
+            attributes: Default::default(),
+        })
+    }
+}
+
+impl fmt::Debug for LogStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.url)
+    }
+}
+
+impl fmt::Display for LogStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.url)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for LogStore {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> store::Result<GetResult> {
+        let url = format!("{}/{path}", self.url);
+        self.read_object(&url, path, options)
+            .await
+            .map_err(|error| self.record_error(path, name_file(&url, error)))
+    }
+
+    /// The kernel lists only the log.
+    fn list_with_offset(
+        &self,
+        _: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, store::Result<ObjectMeta>> {
+        let (store, offset) = (self.clone(), offset.clone());
+        let listing = async move {
+            let first_name = offset.as_ref().split_once('/').unwrap_or_default().1;
+            let files = list_log(&store.storage, &store.url, first_name).await;
+            let files = files.map_err(|error| store.record_error(&offset, error))?;
+            store::Result::<_>::Ok(stream::iter(files).map(move |(file, time)| {
+                let path = format!("{LOG_DIRECTORY}/{}", file.name);
+                let object = describe_object(path.as_str().into(), file.bytes, time);
+                store.listed_files.lock().insert(path, file);
+                Ok(object)
+            }))
+        };
+        stream::once(listing).try_flatten().boxed()
+    }
+
+    fn list(&self, _: Option<&Path>) -> BoxStream<'static, store::Result<ObjectMeta>> {
+        stream::iter([refuse_operation()]).boxed()
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> store::Result<ListResult> {
+        refuse_operation()
+    }
+
+    async fn put_opts(&self, _: &Path, _: PutPayload, _: PutOptions) -> store::Result<PutResult> {
+        refuse_operation()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> store::Result<Box<dyn MultipartUpload>> {
+        refuse_operation()
+    }
+
+    fn delete_stream(
+        &self,
+        _: BoxStream<'static, store::Result<Path>>,
+    ) -> BoxStream<'static, store::Result<Path>> {
+        stream::iter([refuse_operation()]).boxed()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> store::Result<()> {
+        refuse_operation()
+    }
+}

@@ -1,0 +1,186 @@
+//! Delta Lake. `delta_kernel` replays the log, through this project's storage.
+
+mod actions;
+mod engine;
+mod file_index;
+mod log_store;
+mod schema;
+mod statistics;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
+use delta_kernel::{KernelResult, Snapshot, SnapshotRef};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::FileEntry;
+use tokio::sync::Mutex;
+
+use self::actions::{ActionReader, compute_file_key};
+use self::engine::{LogEngine, TABLE_ROOT};
+use self::file_index::FileIndex;
+use self::log_store::list_log;
+use self::schema::DeltaSchema;
+use super::files::VersionFiles;
+use super::{Revision, TableVersion, run_blocking};
+use crate::{MetadataStorage, TableColumn};
+
+pub const LOG_DIRECTORY: &str = "_delta_log";
+/// A snapshot ignores new checkpoints until it has this many commits, since only commits say what has changed.
+const MAX_RETAINED_COMMITS: usize = 1000;
+
+/// The version that was last read.
+#[derive(Default)]
+pub struct DeltaLog(parking_lot::Mutex<Option<Arc<DeltaVersion>>>);
+
+#[derive(Clone)]
+pub struct DeltaVersion {
+    url: String,
+    snapshot: SnapshotRef,
+    schema: Arc<DeltaSchema>,
+    /// While the log has this file, the table has not been replaced by another.
+    commit_file: Option<FileEntry>,
+    /// It is shared with the earlier and later versions of the table that have the same schema.
+    loaded: Arc<Mutex<Option<LoadedFiles>>>,
+}
+
+struct LoadedFiles {
+    version: u64,
+    index: FileIndex,
+    files: Arc<VersionFiles>,
+}
+
+impl DeltaLog {
+    pub async fn read_version(
+        &self,
+        storage: &MetadataStorage,
+        url: &str,
+        revision: Revision,
+    ) -> Result<Arc<DeltaVersion>> {
+        let mut base = self.0.lock().clone();
+        if let Some(known) = base.take() {
+            let prefix = format!("{:020}", known.snapshot.version());
+            let files = list_log(storage, url, &prefix).await?;
+            if files.iter().any(|(file, _)| Some(file) == known.commit_file.as_ref()) {
+                if matches!(revision, Revision::Version(_))
+                    || files.iter().all(|(file, _)| file.name.starts_with(&prefix))
+                {
+                    return Ok(known);
+                }
+                base = Some(known);
+            }
+        }
+        let engine = LogEngine::new(storage, url);
+        let outcome = run_blocking(move || DeltaVersion::read(&engine, base, revision).map(Arc::new)).await;
+        *self.0.lock() = outcome.clone().ok();
+        outcome
+    }
+}
+
+impl DeltaVersion {
+    /// `base` is a version of the same table.
+    fn read(engine: &LogEngine, base: Option<Arc<Self>>, revision: Revision) -> Result<Self> {
+        let url = engine.get_url();
+        let snapshot = match (revision, &base) {
+            (Revision::Latest, Some(base)) => base.read_later_snapshot(engine),
+            (Revision::Latest, None) => Snapshot::builder_for(TABLE_ROOT).build(engine),
+            _ => Ok(read_earlier_snapshot(engine, revision)?),
+        };
+        let snapshot = snapshot.map_err(|source| engine.convert_error(source))?;
+        let schema = DeltaSchema::new(&snapshot)
+            .map_err(|error| error.with_context(format_args!("Delta table {url}")))?;
+        Ok(Self {
+            url: url.into(),
+            commit_file: engine.get_listed_file(&format!("{:020}.json", snapshot.version())),
+            loaded: base
+                .filter(|base| *base.schema == schema && base.snapshot.version() <= snapshot.version())
+                .map(|base| base.loaded.clone())
+                .unwrap_or_default(),
+            schema: schema.into(),
+            snapshot,
+        })
+    }
+
+    fn read_later_snapshot(&self, engine: &LogEngine) -> KernelResult<SnapshotRef> {
+        let builder = Snapshot::builder_from(self.snapshot.clone());
+        match self.snapshot.log_segment().listed.ascending_commit_files.len() {
+            ..MAX_RETAINED_COMMITS => builder.skip_new_checkpoints().build(engine),
+            _ => builder.build(engine),
+        }
+    }
+
+    /// Reads only the commits after `earlier`, if the snapshot has them all.
+    fn read_files(&self, engine: &LogEngine, earlier: Option<LoadedFiles>) -> Result<LoadedFiles> {
+        let convert_error = |source| engine.convert_error(source);
+        let (snapshot, mut reader) =
+            (&self.snapshot, ActionReader::new(&self.url, &self.snapshot, &self.schema));
+        let (mut index, mut removed_keys) = (FileIndex::default(), Vec::new());
+        if let Some(earlier) = earlier
+            && let Some(mut changes) = snapshot
+                .clone()
+                .incremental_scan_builder(earlier.version)
+                .build(engine)
+                .map_err(convert_error)?
+        {
+            changes.try_for_each(|actions| reader.add_files(actions.map_err(convert_error)?))?;
+            let removes = changes.into_summary().map_err(convert_error)?.removes;
+            removed_keys.extend(removes.iter().map(|key| compute_file_key(key.path(), key.dv_unique_id())));
+            index = earlier.index;
+        } else {
+            let scan = snapshot.clone().scan_builder().build().map_err(convert_error)?;
+            for metadata in scan.scan_metadata(engine).map_err(convert_error)? {
+                reader.add_files(metadata.map_err(convert_error)?.scan_files)?;
+            }
+        }
+        index.apply_changes(removed_keys, reader.files);
+        let files = VersionFiles::new(&self.url, index.list_groups(), Default::default());
+        Ok(LoadedFiles { version: snapshot.version(), index, files })
+    }
+}
+
+fn read_earlier_snapshot(engine: &LogEngine, revision: Revision) -> Result<SnapshotRef> {
+    let url = engine.get_url();
+    let convert_error = |source| {
+        let error =
+            error!(UndefinedObject, "Delta table {url} does not have the requested version: {source}");
+        engine.take_storage_error().unwrap_or(error)
+    };
+    let version = match revision {
+        Revision::Time(time) => {
+            let latest = Snapshot::builder_for(TABLE_ROOT)
+                .build(engine)
+                .map_err(|source| engine.convert_error(source))?;
+            latest_version_as_of(&latest, engine, time, HistoryCommitType::Recreatable)
+                .map_err(convert_error)?
+                .version
+        }
+        Revision::Version(version @ 0..) => version as u64,
+        _ => bail!(UndefinedObject, "Delta table {url} has no negative version"),
+    };
+    Snapshot::builder_for(TABLE_ROOT).at_version(version).build(engine).map_err(convert_error)
+}
+
+#[async_trait]
+impl TableVersion for DeltaVersion {
+    fn get_url(&self) -> &str {
+        &self.url
+    }
+
+    fn get_columns(&self) -> &[TableColumn] {
+        &self.schema.columns
+    }
+
+    async fn load_files(&self, storage: &MetadataStorage) -> Result<Arc<VersionFiles>> {
+        let mut loaded = self.loaded.clone().lock_owned().await;
+        if let Some(loaded) = loaded.as_ref().filter(|loaded| loaded.version >= self.snapshot.version()) {
+            return Ok(loaded.files.clone());
+        }
+        // The thread holds the lock, so that later statements use the result even if this one is cancelled.
+        let (version, engine) = (self.clone(), LogEngine::new(storage, &self.url));
+        run_blocking(move || {
+            let later = version.read_files(&engine, loaded.take())?;
+            Ok(loaded.insert(later).files.clone())
+        })
+        .await
+    }
+}

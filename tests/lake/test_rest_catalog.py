@@ -1,0 +1,156 @@
+"""The namespaces of `--iceberg-catalog` are read-only schemas."""
+
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, unquote, urlsplit
+
+import pyarrow as pa
+import pytest
+from pyiceberg.exceptions import NoSuchNamespaceError, NoSuchTableError
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.lake import commit_delete_file
+from harness.session import raises_sqlstate
+
+
+class CatalogHandler(BaseHTTPRequestHandler):
+    """Serves `server.catalog` to the clients that have `server.token`."""
+
+    def send_json(self, status, content):
+        body = json.dumps(content).encode()
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_POST(self):
+        form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
+        if form["client_secret"] != [self.server.secret]:
+            return self.send_json(401, {})
+        self.send_json(200, {"access_token": self.server.token, "token_type": "bearer"})
+
+    def do_GET(self):
+        if self.headers["Authorization"] != f"Bearer {self.server.token}":
+            return self.send_json(401, {})
+        try:
+            self.send_json(200, self.build_response(self.server.catalog, urlsplit(self.path)))
+        except (NoSuchNamespaceError, NoSuchTableError):
+            self.send_json(404, {})
+
+    def build_response(self, catalog, url):
+        match unquote(url.path).replace("\x1f", ".").split("/")[2:]:
+            case ["config"]:
+                return {"defaults": {}, "overrides": {"prefix": parse_qs(url.query)["warehouse"][0]}}
+            case ["main", "namespaces"]:
+                return {"namespaces": catalog.list_namespaces()}
+            case ["main", "namespaces", namespace, "tables"]:
+                return {
+                    "identifiers": [
+                        {"namespace": name[:-1], "name": name[-1]} for name in catalog.list_tables(namespace)
+                    ]
+                }
+            case ["main", "namespaces", namespace, "tables", name]:
+                table = catalog.load_table(f"{namespace}.{name}")
+                return {
+                    "metadata-location": table.metadata_location,
+                    "metadata": json.loads(table.metadata.model_dump_json()),
+                }
+
+
+@pytest.fixture
+def server(catalog):
+    with ThreadingHTTPServer(("127.0.0.1", 0), CatalogHandler) as server:
+        server.catalog, server.token, server.secret = catalog, "first", "hunter2"
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def orders(catalog):
+    rows = pa.table({"id": [1, 2], "city": ["Bern", "Chur"]})
+    table = catalog.create_table("sales.orders", rows.schema)
+    table.append(rows)
+    return table
+
+
+@pytest.fixture
+def cluster(server, orders, tmp_path):
+    (tmp_path / "properties").write_text("# OAuth\ncredential = plimsoll:hunter2\n\nwarehouse=main\n")
+    arguments = [
+        f"--iceberg-catalog=http://127.0.0.1:{server.server_port}",
+        f"--iceberg-properties-file={tmp_path}/properties",
+        f"--external-location={tmp_path}/warehouse",
+    ]
+    with Cluster(
+        ClusterConfig(worker_count=1, coordinator_arguments=arguments), tmp_path / "state"
+    ) as cluster:
+        yield cluster
+
+
+def test_tables_follow_the_catalog(cluster, catalog, orders):
+    cluster.execute("CREATE VIEW total AS SELECT sum(id) FROM sales.orders")
+    assert cluster.fetch_value("SELECT * FROM total") == 3
+    first_id = orders.current_snapshot().snapshot_id
+    orders.append(pa.table({"id": [4]}))
+    commit_delete_file(orders, pa.table({"id": [1]}))
+    assert cluster.fetch_value("SELECT * FROM total") == 6
+    assert cluster.fetch_value(f"SELECT sum(id) FROM sales.orders VERSION AS OF {first_id}") == 3
+    catalog.create_namespace("sales.europe")
+    catalog.rename_table("sales.orders", "sales.europe.orders")
+    assert cluster.fetch_value('SELECT sum(id) FROM "sales.europe".orders') == 6
+    for name in ["sales.orders", "absent.orders", 'sales."../../../config"']:
+        with raises_sqlstate("42P01"):
+            cluster.fetch_rows(f"SELECT * FROM {name}")
+
+
+def test_clients_can_browse_and_search_the_schemas(cluster, connection):
+    connection.execute("SET search_path = public, sales")
+    assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(3,)]
+    assert ("sales",) in cluster.fetch_rows("SELECT nspname FROM pg_namespace")
+    sql = "SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = 'sales'"
+    assert cluster.fetch_rows(f"{sql} ORDER BY 1") == [("city", "text"), ("id", "bigint")]
+    assert (
+        cluster.fetch_value("SELECT count(*) FROM pg_attribute WHERE attrelid = 'sales.orders'::regclass")
+        == 2
+    )
+    with raises_sqlstate("0A000", "sales.orders"):
+        connection.execute("CREATE VIEW unqualified AS SELECT * FROM orders")
+    connection.execute("CREATE TABLE orders AS SELECT 9 AS id")
+    assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(9,)]
+    connection.execute("SET search_path = sales, public")
+    assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(3,)]
+    with raises_sqlstate("42501", "read-only"):
+        connection.execute("DROP TABLE orders")
+
+
+def test_schemas_are_read_only(cluster):
+    for sql in [
+        "DROP TABLE sales.orders",
+        "INSERT INTO sales.orders VALUES (1)",
+        "CREATE TABLE sales.t AS SELECT 1",
+    ]:
+        with raises_sqlstate("42501", "read-only"):
+            cluster.execute(sql)
+    with raises_sqlstate("42P06"):
+        cluster.execute("CREATE SCHEMA sales")
+
+
+def test_table_must_be_in_a_permitted_location(cluster, catalog, tmp_path):
+    catalog.create_table(
+        "sales.outside", pa.schema({"id": pa.int64()}), location=f"file://{tmp_path}/outside"
+    )
+    with raises_sqlstate("42501", "--external-location"):
+        cluster.fetch_rows("SELECT * FROM sales.outside")
+
+
+def test_expired_token_is_renewed_and_a_refusal_spares_other_tables(cluster, server):
+    cluster.execute("CREATE TABLE managed AS SELECT 1 AS id")
+    server.token = "second"
+    assert cluster.fetch_value("SELECT count(*) FROM sales.orders") == 2
+    server.token, server.secret = "third", "changed"
+    with raises_sqlstate("58030", "Iceberg catalog"):
+        cluster.fetch_rows("SELECT * FROM sales.orders")
+    assert ("managed",) in cluster.fetch_rows("SELECT table_name FROM information_schema.tables")
+    assert "hunter2" not in cluster.coordinators[0].log_path.read_text()
