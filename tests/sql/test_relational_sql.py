@@ -133,7 +133,7 @@ REFUSED_QUERIES = {
         "42883",
         "generate_series",
     ),
-    "array": ("SELECT array_agg(k) FROM a", "0A000", "array_agg"),
+    "array": ("SELECT array_agg(k) OVER () FROM a", "0A000", "array_agg"),
     "series": ("SELECT * FROM generate_series(1, (SELECT max(k) FROM a))", "0A000", "generate_series"),
     "length": (f"SELECT '{'x' * 2**20}'", "54000", "1048576"),
     "parentheses": (f"SELECT {'(' * 100_000}1{')' * 100_000}", "54001", "nesting"),

@@ -14,6 +14,7 @@ mod exact_sum;
 pub mod format;
 mod functions;
 mod kernels;
+pub mod nested;
 mod numeric_extent;
 mod operand;
 mod projection;

@@ -60,15 +60,7 @@ impl Projection {
     ) -> Result<()> {
         self.evaluate_slices(batch, require_scratch, &mut |output| {
             for slice in output.split_to_limits() {
-                if slice.row_count == 1
-                    && let row_bytes = slice.get_decoded_bytes()
-                    && row_bytes > MAX_ROW_BYTES
-                {
-                    bail!(
-                        LimitExceeded,
-                        "a row of {row_bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
-                    );
-                }
+                slice.check_row_size()?;
                 emit(slice)?;
             }
             Ok(())

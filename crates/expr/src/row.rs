@@ -1,6 +1,6 @@
 //! Kernels for the functions that are written for one row: strings, transcendentals and calendar rules.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray, UInt32Array};
@@ -12,8 +12,10 @@ use plimsoll_page::{hash_rows, match_physical_type};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, error};
 
+use crate::SqlType;
 use crate::functions::TokenCache;
 use crate::kernels::numeric::{NumericWriter, get_encoded_values};
+use crate::nested::{Value, ValueWriter, decode_in_budget};
 use crate::operand::{Call, Kernel, Operand, build_primitive_array};
 use crate::text_writer::{TextWriter, count_buffer_bytes};
 use crate::types::{get_scale, get_type_name};
@@ -35,6 +37,10 @@ pub(crate) enum RowFunction {
     Float(fn(&Row) -> Result<f64>),
     Interval(fn(&Row) -> Result<Interval>),
     Text(fn(&Row, &mut TextWriter) -> Result<()>),
+    /// Writes an array, a struct or a map, or nothing for NULL.
+    Nested(fn(&Row, &mut ValueWriter) -> Result<()>),
+    /// Gives a part of a nested argument.
+    Part(for<'a> fn(&Row<'a>) -> Result<Value<'a>>),
 }
 
 enum Values<'a> {
@@ -57,6 +63,7 @@ pub(crate) struct Row<'a> {
     pub result_type: &'a DataType,
     is_result_null: Cell<bool>,
     last_zone: Cell<Option<(&'a str, Zone)>>,
+    nested_type: OnceCell<Result<SqlType>>,
     pub token_cache: RefCell<TokenCache<'a>>,
 }
 
@@ -95,6 +102,7 @@ impl<'a> Row<'a> {
             result_type: call.data_type,
             is_result_null: Cell::new(false),
             last_zone: Cell::new(None),
+            nested_type: OnceCell::new(),
             token_cache: RefCell::default(),
         }
     }
@@ -128,6 +136,24 @@ impl<'a> Row<'a> {
         Values::Text(values) => values.value(index).as_bytes(),
         Values::Binary(values) => values.value(index),
     });
+
+    /// Also accepts NULL.
+    #[inline]
+    pub fn get_nested(&self, argument: usize) -> Value<'a> {
+        let (Values::Binary(values), operand) = &self.columns[argument] else {
+            panic!("argument {argument} is not nested")
+        };
+        let index = operand.get_index(self.index);
+        if self.is_null(argument) { Value::default() } else { Value::from_bytes(values.value(index)) }
+    }
+
+    /// `argument` must be the same in all calls.
+    pub fn get_nested_type(&self, argument: usize) -> Result<&SqlType> {
+        self.nested_type
+            .get_or_init(|| SqlType::from_arrow(self.get_argument_type(argument)))
+            .as_ref()
+            .map_err(Clone::clone)
+    }
 
     /// Parses a text argument as a time zone.
     pub fn get_zone(&self, argument: usize) -> Result<Zone> {
@@ -166,6 +192,7 @@ impl<'a> Row<'a> {
 }
 
 /// The rows of a call that a function sees.
+#[derive(Clone)]
 struct Rows<'a> {
     skipped: Option<NullBuffer>,
     /// The row of each result, if the results are not in the order of the rows.
@@ -235,6 +262,18 @@ impl RowFunction {
             }
             Self::Float(function) => build_values!(function),
             Self::Interval(function) => build_values!(|row| function(row)?.to_arrow()),
+            Self::Nested(function) => {
+                call.budget.build_nested_array(call.row_count, call.data_type, &mut |output| {
+                    let write_row = |row: Option<&Row>| {
+                        row.map_or(Ok(()), |row| function(row, output))?;
+                        output.finish_value()
+                    };
+                    visit_rows(call, rows.clone(), write_row).map(drop)
+                })
+            }
+            Self::Part(function) => {
+                decode_in_budget(&collect_rows(call, rows, function)?.0, call.data_type, call.budget)
+            }
             Self::Text(function) => {
                 let mut writer = TextWriter::new(call.row_count, call.budget);
                 let nulls = visit_rows(call, rows, |row| {
@@ -255,10 +294,10 @@ pub(crate) fn build_range_error(data_type: &DataType) -> plimsoll_protocol::Erro
     }
 }
 
-fn collect_rows<T: Default>(
-    call: &Call,
+fn collect_rows<'a, T: Default>(
+    call: &'a Call,
     rows: Rows,
-    compute: impl Fn(&Row) -> Result<T>,
+    compute: impl Fn(&Row<'a>) -> Result<T>,
 ) -> Result<(Vec<T>, Option<NullBuffer>)> {
     let mut values = Vec::with_capacity(call.row_count);
     let nulls = visit_rows(call, rows, |row| {
@@ -269,10 +308,10 @@ fn collect_rows<T: Default>(
 }
 
 /// Calls `visit` for each row, with `None` for a skipped row. Returns the rows whose result is NULL.
-fn visit_rows(
-    call: &Call,
+fn visit_rows<'a>(
+    call: &'a Call,
     Rows { mut skipped, order }: Rows,
-    mut visit: impl FnMut(Option<&Row>) -> Result<()>,
+    mut visit: impl FnMut(Option<&Row<'a>>) -> Result<()>,
 ) -> Result<Option<NullBuffer>> {
     if let (Some(nulls), Some(order)) = (&mut skipped, order) {
         *nulls = order.iter().map(|&row| nulls.is_valid(row as usize)).collect();

@@ -1,6 +1,7 @@
 //! SQL's types, and the Arrow types that hold their values.
 
 use std::borrow::Cow;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -111,7 +112,7 @@ impl SqlType {
             Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => Self::Bytes,
             _ if let Some(id_type) = IdType::from_arrow(data_type) => Self::Id(id_type),
             Dictionary(_, value_type) => Self::from_arrow(value_type)?,
-            List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
+            List(_) => bail!(Unsupported, "the arrays of pg_catalog are not supported in this query"),
             other => bail!(Unsupported, "values of type {other} are not supported"),
         })
     }
@@ -193,6 +194,58 @@ impl SqlType {
                 return format!("map({}, {})", types[0].get_name(), types[1].get_name()).into();
             }
         })
+    }
+
+    /// Returns the type of an array's elements, of a struct's fields, or of a map's keys and values.
+    pub fn list_parts(&self) -> Vec<&Self> {
+        match self {
+            Self::Array(element) => vec![element],
+            Self::Struct(fields) => fields.iter().map(|(_, field_type)| field_type).collect(),
+            Self::Map(types) => types.iter().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// `parts` replace those of [`Self::list_parts`].
+    pub fn replace_parts(&self, mut parts: Vec<Self>) -> Self {
+        match self {
+            Self::Array(_) => Self::Array(parts.remove(0).into()),
+            Self::Struct(fields) => {
+                Self::Struct(fields.iter().map(|(name, _)| name.clone()).zip(parts).collect())
+            }
+            Self::Map(_) => Self::Map(Arc::new([parts.remove(0), parts.remove(0)])),
+            _ => self.clone(),
+        }
+    }
+
+    /// Returns the corresponding parts of two nested types of the same kind and size.
+    pub fn pair_parts<'a>(&'a self, other: &'a Self) -> Option<impl Iterator<Item = (&'a Self, &'a Self)>> {
+        let (parts, other_parts) = (self.list_parts(), other.list_parts());
+        (discriminant(self) == discriminant(other) && !parts.is_empty() && parts.len() == other_parts.len())
+            .then(|| parts.into_iter().zip(other_parts))
+    }
+
+    /// Returns the type of an array's elements, or of a map's entries.
+    pub fn get_element_type(&self) -> Option<Self> {
+        match self {
+            Self::Array(element) => Some((**element).clone()),
+            Self::Map(types) => Some(Self::Struct(
+                ["key", "value"].map(String::from).into_iter().zip((**types).clone()).collect(),
+            )),
+            _ => None,
+        }
+    }
+
+    /// Returns the type inside all levels of arrays, and their number.
+    pub fn split_dimensions(&self) -> (&Self, usize) {
+        let Self::Array(element) = self else { return (self, 0) };
+        let (base_type, dimension_count) = element.split_dimensions();
+        (base_type, dimension_count + 1)
+    }
+
+    /// Returns whether `is_match` holds for this type, or for a part at any depth.
+    pub fn contains_type(&self, is_match: fn(&Self) -> bool) -> bool {
+        is_match(self) || self.list_parts().into_iter().any(|part| part.contains_type(is_match))
     }
 
     /// Returns a category and a rank in it. A type converts implicitly to the higher ranks of its category.

@@ -12,9 +12,10 @@ use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use crate::kernels::numeric::get_encoded_values;
+use crate::nested::{TextFormatter, ValueWriter};
 use crate::values::decimal::{Decimal, build_overflow_error};
 use crate::values::numeric::Numeric;
-use crate::{MAX_ROW_BYTES, format};
+use crate::{MAX_ROW_BYTES, Zone, format};
 
 /// The bytes of computed strings that may exist at once while several rows are evaluated together.
 pub const BATCH_BUDGET_BYTES: usize = 1 << 20;
@@ -35,6 +36,20 @@ impl TextBudget {
         self.remaining_bytes.get()
     }
 
+    /// Returns the `row_count` nested values that `write_values` writes.
+    pub fn build_nested_array(
+        &self,
+        row_count: usize,
+        data_type: &DataType,
+        write_values: &mut dyn FnMut(&mut ValueWriter) -> Result<()>,
+    ) -> Result<ArrayRef> {
+        let reserve_bytes = &mut |bytes| check_budget(bytes, self.get_remaining_bytes());
+        let mut output = ValueWriter::new(row_count, reserve_bytes);
+        write_values(&mut output)?;
+        self.remaining_bytes.update(|bytes| bytes.saturating_sub(output.get_data_bytes()));
+        Ok(output.finish_array(data_type))
+    }
+
     /// Credits what was charged since `previous_remaining_bytes`, except what `result` may still hold.
     pub fn release_intermediates(&self, previous_remaining_bytes: usize, result: &dyn Array) {
         let charged_bytes = previous_remaining_bytes - self.remaining_bytes.get();
@@ -43,6 +58,13 @@ impl TextBudget {
             self.remaining_bytes.set(previous_remaining_bytes - held_bytes);
         }
     }
+}
+
+fn check_budget(required_bytes: usize, limit_bytes: usize) -> Result<()> {
+    if required_bytes > limit_bytes {
+        bail!(LimitExceeded, "the strings computed for one row exceed the limit of {ROW_BUDGET_BYTES} bytes");
+    }
+    Ok(())
 }
 
 /// Returns the size of the buffers that a string array refers to, or 0 for another array.
@@ -64,8 +86,8 @@ pub(crate) struct TextWriter<'a> {
     /// Whether every write was a `str`.
     is_text: bool,
     budget: &'a TextBudget,
-    /// Holds one encoded `numeric`, whose length is not known in advance.
-    numeric_bytes: Vec<u8>,
+    /// Holds one value whose length is not known in advance.
+    value_bytes: Vec<u8>,
 }
 
 impl<'a> TextWriter<'a> {
@@ -76,7 +98,7 @@ impl<'a> TextWriter<'a> {
             value_start: 0,
             is_text: true,
             budget,
-            numeric_bytes: Vec::new(),
+            value_bytes: Vec::new(),
         }
     }
 
@@ -101,12 +123,7 @@ impl<'a> TextWriter<'a> {
             );
         }
         let limit_bytes = self.budget.get_remaining_bytes().min(MAX_ROW_BYTES);
-        if required_bytes > limit_bytes {
-            bail!(
-                LimitExceeded,
-                "the strings computed for one row exceed the limit of {ROW_BUDGET_BYTES} bytes"
-            );
-        }
+        check_budget(required_bytes, limit_bytes)?;
         let capacity = (2 * self.data.capacity()).max(1024).clamp(required_bytes, limit_bytes);
         self.data.reserve_exact(capacity - self.data.len());
         Ok(())
@@ -163,6 +180,22 @@ impl<'a> TextWriter<'a> {
         self.push_bounded(format::MAX_TEXT_BYTES, write)
     }
 
+    /// Appends the text of nested values, or of their parts.
+    pub fn push_nested(
+        &mut self,
+        time_zone: Zone,
+        write: &mut dyn FnMut(&mut TextFormatter) -> Result<()>,
+    ) -> Result<()> {
+        let mut text = std::mem::take(&mut self.value_bytes);
+        text.clear();
+        // `text` is copied.
+        let max_bytes = self.budget.get_remaining_bytes().saturating_sub(self.data.len()) / 2;
+        write(&mut TextFormatter { output: &mut text, time_zone, max_bytes })?;
+        self.push_bytes(&text)?;
+        self.value_bytes = text;
+        Ok(())
+    }
+
     pub fn push_hexadecimal(&mut self, bytes: &[u8]) -> Result<()> {
         self.push_bounded(2 * bytes.len(), |output| format::write_hexadecimal(output, bytes))
     }
@@ -202,14 +235,14 @@ impl<'a> TextWriter<'a> {
 
     /// Writes `value` as one whole value of a per-value `numeric`.
     pub fn write_numeric(&mut self, value: &Numeric) -> Result<()> {
-        let mut bytes = std::mem::take(&mut self.numeric_bytes);
+        let mut bytes = std::mem::take(&mut self.value_bytes);
         bytes.clear();
         value.encode(&mut bytes)?;
         // Computing and encoding a value take quadratic time.
         report_steps(bytes.len().pow(2) / 8)?;
         self.push_bytes(&bytes)?;
         self.finish_value();
-        self.numeric_bytes = bytes;
+        self.value_bytes = bytes;
         Ok(())
     }
 

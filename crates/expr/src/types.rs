@@ -97,6 +97,9 @@ pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     if left == Null {
         return Some(right);
     }
+    if is_nested_type(&left) {
+        return combine_nested_types(&SqlType::from_arrow(&left).ok()?, &SqlType::from_arrow(&right).ok()?);
+    }
     let (left_rank, right_rank) = (get_conversion_rank(&left)?, get_conversion_rank(&right)?);
     if left_rank.0 != right_rank.0 {
         return None;
@@ -116,6 +119,20 @@ pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         }
         other => other,
     })
+}
+
+/// Fields correspond by position, and keep the names in `left`. Numbers keep their scales.
+fn combine_nested_types(left: &SqlType, right: &SqlType) -> Option<DataType> {
+    let combine = |(left, right): (&SqlType, &SqlType)| {
+        let (left, right) = (left.get_physical_type(), right.get_physical_type());
+        match get_static_scale(&left).zip(get_static_scale(&right)) {
+            Some((left_scale, right_scale)) if left_scale != right_scale => {
+                Some(SqlType::Numeric { scale: None })
+            }
+            _ => SqlType::from_arrow(&get_common_type(&left, &right)?).ok(),
+        }
+    };
+    Some(left.replace_parts(left.pair_parts(right)?.map(combine).collect::<Option<_>>()?).get_physical_type())
 }
 
 /// Returns whether the cast never fails and keeps distinct values distinct and in order.

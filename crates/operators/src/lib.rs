@@ -14,6 +14,7 @@ pub mod runtime_filter;
 pub mod sort;
 pub mod spool;
 pub mod streaming;
+pub mod unnest;
 pub mod window;
 
 pub use context::{Context, Counters};

@@ -143,6 +143,20 @@ impl Batch {
         slices
     }
 
+    /// Fails if the batch is one row that exceeds [`MAX_ROW_BYTES`].
+    pub fn check_row_size(&self) -> Result<()> {
+        if self.row_count == 1
+            && let row_bytes = self.get_decoded_bytes()
+            && row_bytes > MAX_ROW_BYTES
+        {
+            plimsoll_protocol::bail!(
+                LimitExceeded,
+                "a row of {row_bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
+            );
+        }
+        Ok(())
+    }
+
     /// Returns the count and total size of the leading rows that fit in [`MAX_BATCH_ROWS`] and
     /// `limit_bytes`. The first row is always included.
     pub fn count_fitting_rows(row_bytes: impl Iterator<Item = usize>, limit_bytes: usize) -> (usize, usize) {

@@ -7,13 +7,14 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use plimsoll_expr::{MICROSECONDS_PER_DAY, Numeric, Zone, format};
 use plimsoll_page::unwrap_tagged_array;
-use plimsoll_protocol::expr::is_numeric_type;
+use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
 use crate::cells::{Cells, format_dates, format_numbers};
+use crate::nested::format_nested_values;
 use crate::numeric::{write_binary_decimal, write_binary_numeric, write_numeric_text};
-use crate::{POSTGRES_EPOCH_DAYS, get_postgres_type};
+use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 pub(crate) struct Column {
     nulls: Option<NullBuffer>,
@@ -87,6 +88,9 @@ impl Column {
         let postgres_type = get_postgres_type(array.data_type());
         let values = match (&postgres_type, array.data_type()) {
             (_, DataType::Dictionary(_, values)) => return Self::new(&cast_array(array, values)?, time_zone),
+            (_, data_type) if is_nested_type(data_type) => {
+                return Self::new(&format_nested_values(array, ValueFormat::Text, time_zone)?, time_zone);
+            }
             (&Type::BOOL, _) => Values::Boolean(array.as_boolean().values().clone()),
             (&Type::INT2, _) => Values::Int16(cast_values::<Int16Type>(array)?),
             (&Type::INT4, _) => Values::Int32(cast_values::<Int32Type>(array)?),
@@ -132,6 +136,14 @@ impl Column {
             },
         };
         Ok(Self { nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0), values })
+    }
+
+    /// Like [`Self::new`], for a column that is only written in the binary format.
+    pub fn from_binary_values(array: &dyn Array, time_zone: Zone) -> Result<Self> {
+        match is_nested_type(array.data_type()) {
+            true => Self::new(&format_nested_values(array, ValueFormat::Binary, time_zone)?, time_zone),
+            false => Self::new(array, time_zone),
+        }
     }
 
     /// Returns the text of `rows`, if that is faster than [`Self::write_text`]. That of a NULL is arbitrary.
@@ -207,17 +219,9 @@ impl Column {
             Values::Numeric(values) => write_binary_numeric(output, &Numeric::decode(values.value(row))),
             Values::Float32(values) => output.extend_from_slice(&values[row].to_be_bytes()),
             Values::Float64(values) => output.extend_from_slice(&values[row].to_be_bytes()),
-            Values::Date(values) => output
-                .extend_from_slice(&values[row].saturating_sub(POSTGRES_EPOCH_DAYS as i32).to_be_bytes()),
-            Values::Timestamp(values, _) => {
-                let microseconds = values[row].saturating_sub(POSTGRES_EPOCH_DAYS * MICROSECONDS_PER_DAY);
-                output.extend_from_slice(&microseconds.to_be_bytes());
-            }
-            Values::Interval(values) => {
-                let (months, days, microseconds) = values[row];
-                output.extend_from_slice(&microseconds.to_be_bytes());
-                output.extend([days, months].into_iter().flat_map(i32::to_be_bytes));
-            }
+            Values::Date(values) => write_binary_date(output, values[row]),
+            Values::Timestamp(values, _) => write_binary_timestamp(output, values[row]),
+            Values::Interval(values) => write_binary_interval(output, values[row]),
             Values::Text(values) => output.extend_from_slice(values.value(row).as_bytes()),
             Values::Binary(values) => output.extend_from_slice(values.value(row)),
             Values::Array { offsets, elements, element_oid } => elements.write_binary_array(
@@ -250,15 +254,35 @@ impl Column {
 
     #[inline(never)]
     fn write_binary_array(&self, output: &mut Vec<u8>, rows: std::ops::Range<usize>, element_oid: u32) {
-        let has_nulls = rows.clone().any(|row| self.is_null(row));
-        // The dimension count, flags and element type, and then the dimension's length and lower bound.
-        let header = [(!rows.is_empty()).into(), has_nulls.into(), element_oid, rows.len() as u32, 1];
-        output
-            .extend(header.into_iter().take(if rows.is_empty() { 3 } else { 5 }).flat_map(u32::to_be_bytes));
+        write_array_header(output, rows.len(), rows.clone().any(|row| self.is_null(row)), element_oid);
         for row in rows {
             self.write_field(output, row, |output| self.write_binary(output, row));
         }
     }
+}
+
+pub(crate) fn write_array_header(output: &mut Vec<u8>, length: usize, has_nulls: bool, element_oid: u32) {
+    // The dimension count, flags and element type, and then the dimension's length and lower bound.
+    let header = [(length > 0).into(), has_nulls.into(), element_oid, length as u32, 1];
+    output.extend(header.into_iter().take(if length == 0 { 3 } else { 5 }).flat_map(u32::to_be_bytes));
+}
+
+#[inline]
+pub(crate) fn write_binary_date(output: &mut Vec<u8>, days: i32) {
+    output.extend_from_slice(&days.saturating_sub(POSTGRES_EPOCH_DAYS as i32).to_be_bytes());
+}
+
+#[inline]
+pub(crate) fn write_binary_timestamp(output: &mut Vec<u8>, microseconds: i64) {
+    output.extend_from_slice(
+        &microseconds.saturating_sub(POSTGRES_EPOCH_DAYS * MICROSECONDS_PER_DAY).to_be_bytes(),
+    );
+}
+
+#[inline]
+pub(crate) fn write_binary_interval(output: &mut Vec<u8>, (months, days, microseconds): (i32, i32, i64)) {
+    output.extend_from_slice(&microseconds.to_be_bytes());
+    output.extend([days, months].into_iter().flat_map(i32::to_be_bytes));
 }
 
 /// Encloses `output[start..]` in `quote`, and puts `escape` before each `quote` and `escape` in it.

@@ -3,6 +3,7 @@
 mod cells;
 mod column;
 pub mod input;
+mod nested;
 mod numeric;
 mod parameter;
 mod rows;
@@ -11,7 +12,7 @@ mod types;
 pub use column::convert_to_text;
 pub use parameter::Parameter;
 pub use plimsoll_expr::Zone;
-pub use postgres_types::Type;
+pub use postgres_types::{Kind, Type};
 pub use rows::{DelimitedFormat, RowEncoder, RowFormat, ValueFormat};
 pub use types::{get_postgres_type, get_type_modifier, get_type_size, get_varchar_modifier};
 

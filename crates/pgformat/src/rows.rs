@@ -73,7 +73,13 @@ impl RowEncoder {
     }
 
     pub fn encode_batch(&self, batch: &RecordBatch) -> Result<Vec<u8>> {
-        let columns = batch.columns().iter().map(|array| Column::new(array, self.time_zone));
+        let columns = batch.columns().iter().enumerate().map(|(index, array)| match &self.format {
+            RowFormat::Delimited(_) => Column::new(array, self.time_zone),
+            RowFormat::Fields(formats) if formats[index] == ValueFormat::Text => {
+                Column::new(array, self.time_zone)
+            }
+            _ => Column::from_binary_values(array, self.time_zone),
+        });
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let mut output = Vec::with_capacity(batch.num_rows() * (columns.len() + 1) * ESTIMATED_FIELD_BYTES);
         let is_text: Vec<bool> = match &self.format {

@@ -1,8 +1,11 @@
 //! The PostgreSQL type that stands for each Arrow type.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::is_numeric_type;
+use plimsoll_expr::SqlType;
+use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
 use postgres_types::Type;
+
+use crate::nested::get_nested_type;
 
 /// The size of the length header that PostgreSQL includes in a type modifier.
 const MODIFIER_OFFSET: i32 = 4;
@@ -26,23 +29,35 @@ pub fn get_postgres_type(data_type: &DataType) -> Type {
         Duration(_) | Interval(_) => Type::INTERVAL,
         Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Type::BYTEA,
         Dictionary(_, values) => get_postgres_type(values),
-        List(element) => match get_postgres_type(element.data_type()) {
-            Type::BOOL => Type::BOOL_ARRAY,
-            Type::INT2 => Type::INT2_ARRAY,
-            Type::INT4 => Type::INT4_ARRAY,
-            Type::INT8 => Type::INT8_ARRAY,
-            Type::FLOAT4 => Type::FLOAT4_ARRAY,
-            Type::FLOAT8 => Type::FLOAT8_ARRAY,
-            Type::NUMERIC => Type::NUMERIC_ARRAY,
-            Type::DATE => Type::DATE_ARRAY,
-            Type::TIME => Type::TIME_ARRAY,
-            Type::TIMESTAMP => Type::TIMESTAMP_ARRAY,
-            Type::TIMESTAMPTZ => Type::TIMESTAMPTZ_ARRAY,
-            Type::INTERVAL => Type::INTERVAL_ARRAY,
-            Type::BYTEA => Type::BYTEA_ARRAY,
-            Type::TEXT => Type::TEXT_ARRAY,
-            _ => Type::TEXT,
-        },
+        List(element) => get_array_type(&get_postgres_type(element.data_type())),
+        _ if is_nested_type(data_type)
+            && let Ok(sql_type) = SqlType::from_arrow(data_type) =>
+        {
+            get_nested_type(&sql_type)
+        }
+        _ => Type::TEXT,
+    }
+}
+
+pub(crate) fn get_array_type(element_type: &Type) -> Type {
+    match *element_type {
+        Type::BOOL => Type::BOOL_ARRAY,
+        Type::INT2 => Type::INT2_ARRAY,
+        Type::INT4 => Type::INT4_ARRAY,
+        Type::INT8 => Type::INT8_ARRAY,
+        Type::FLOAT4 => Type::FLOAT4_ARRAY,
+        Type::FLOAT8 => Type::FLOAT8_ARRAY,
+        Type::NUMERIC => Type::NUMERIC_ARRAY,
+        Type::DATE => Type::DATE_ARRAY,
+        Type::TIME => Type::TIME_ARRAY,
+        Type::TIMESTAMP => Type::TIMESTAMP_ARRAY,
+        Type::TIMESTAMPTZ => Type::TIMESTAMPTZ_ARRAY,
+        Type::INTERVAL => Type::INTERVAL_ARRAY,
+        Type::BYTEA => Type::BYTEA_ARRAY,
+        Type::TEXT => Type::TEXT_ARRAY,
+        Type::JSON => Type::JSON_ARRAY,
+        Type::JSONB => Type::JSONB_ARRAY,
+        Type::RECORD => Type::RECORD_ARRAY,
         _ => Type::TEXT,
     }
 }

@@ -174,6 +174,15 @@ impl Formatter<'_> {
                     Vec::from_iter(projections[0].iter().map(|&index| expressions[index as usize].clone()));
                 (format!("Expand {} times", projections.len()), format_exprs(&first))
             }
+            NodeKind::Unnest { spec, .. } => {
+                let arrays = select_names(&spec.array_columns, &names);
+                let elements = arrays.iter().map(|array| format!("unnest({array})"));
+                let outputs = select_names(&spec.kept_columns, &names)
+                    .into_iter()
+                    .chain(elements)
+                    .chain(["ordinality".into()]);
+                (format!("Unnest {}", arrays.join(", ")), outputs.collect())
+            }
             NodeKind::Limit { offset, count, .. } => (
                 format!("Limit {} offset {offset}", count.map_or("all".into(), |count| count.to_string())),
                 names,

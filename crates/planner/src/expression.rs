@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar, get_static_scale, is_tagged_type};
+use plimsoll_expr::SqlType;
+use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar};
 
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, PositionalExpr};
 
@@ -112,8 +113,11 @@ pub fn has_identical_equals(data_type: &DataType) -> bool {
 
 /// Whether joins and groupings, which compare bits, would tell equal values apart, such as 1.0 and 1.00, or 1 day and 24 hours.
 pub fn needs_equality_key(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Interval(_))
-        || is_tagged_type(data_type) && get_static_scale(data_type).is_none()
+    use SqlType::{Double, Interval, Jsonb, Numeric, Real};
+    let has_equal_forms =
+        |part: &SqlType| matches!(part, Real | Double | Interval | Jsonb | Numeric { scale: None });
+    !data_type.is_floating()
+        && SqlType::from_arrow(data_type).is_ok_and(|sql_type| sql_type.contains_type(has_equal_forms))
 }
 
 /// Returns the operands of an equality as the keys of a hash join, if they have a common type.

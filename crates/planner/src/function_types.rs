@@ -10,14 +10,15 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{IdType, get_engine_type, get_type_name, is_exact_number, is_number};
+use plimsoll_expr::{Binder, IdType, get_engine_type, get_type_name, is_exact_number, is_number};
 use plimsoll_protocol::error;
-use plimsoll_protocol::expr::build_numeric_type;
+use plimsoll_protocol::expr::{Expr, build_numeric_type};
 
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES, derive_sum_type};
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
 const AGGREGATES: &[(&str, &[usize])] = &[
+    ("array_agg", &[1]),
     ("avg", &[1]),
     ("every", &[1]),
     ("median", &[1]),
@@ -73,6 +74,11 @@ impl Declaration {
         let is_interval = matches!(argument_type, DataType::Interval(_));
         Ok(match (self.name, is_exact_number(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
+            ("array_agg", _) => {
+                let array = Binder::new(std::slice::from_ref(&argument_type), "UTC")
+                    .bind_call("build array", vec![Expr::Column(0)]);
+                array.map_err(wrap_error)?.get_type(&[])
+            }
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
                 id_type.cloned().unwrap_or(argument_type)

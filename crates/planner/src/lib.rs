@@ -55,7 +55,7 @@ pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
     RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
-    derive_type_name, name_item, normalize_name, parse_sql,
+    derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
 };
 pub use sql::{check_nesting, lower_inserted_value};
 pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};

@@ -12,7 +12,7 @@ use arrow::datatypes::DataType;
 use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::{ColumnReference, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
-use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
+use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_table::Table;
 
@@ -197,6 +197,13 @@ pub enum Operator {
         copy_count: usize,
         definitions: Vec<(ColumnId, Vec<Expr>)>,
     },
+    /// Emits each row once for each `position` in its longest array. Each pair is a new column of elements, and their array.
+    Unnest {
+        elements: Vec<(ColumnId, ColumnId)>,
+        position: ColumnId,
+        /// Whether a row without elements is emitted too.
+        is_outer: bool,
+    },
     /// Emits only new columns, each with its source in each input.
     Union(Vec<(ColumnId, Vec<ColumnId>)>),
     Join {
@@ -250,7 +257,7 @@ impl JoinKind {
 pub struct Scan {
     pub table: Arc<Table>,
     pub table_name: String,
-    /// Each column, and its index in the table's schema.
+    /// Each column, and its index for [`Table::get_scan_column`].
     pub columns: Vec<(ColumnId, usize)>,
     pub predicates: Vec<Expr>,
     /// An estimate, which join ordering sets.
@@ -270,9 +277,7 @@ impl Scan {
         let positions: HashMap<ColumnId, usize> =
             self.columns.iter().map(|(column, _)| *column).zip(0..).collect();
         let filter = (!self.predicates.is_empty()).then(|| build_conjunction(self.predicates.clone()));
-        let fields = self.columns.iter().map(|&(_, index)| self.table.get_schema().field(index));
-        let columns = fields
-            .map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() });
+        let columns = self.columns.iter().map(|&(_, index)| self.table.get_scan_column(index));
         ScanSpec {
             table_name: self.table_name.clone(),
             has_position_column: false,
@@ -300,6 +305,7 @@ impl Operator {
             Self::ReadShared { columns, .. } => list_firsts(columns),
             Self::Map(definitions) => list_firsts(definitions),
             Self::Expand { definitions, .. } => list_firsts(definitions),
+            Self::Unnest { elements, position, .. } => [list_firsts(elements), vec![*position]].concat(),
             Self::Union(columns) => list_firsts(columns),
             Self::Join { kind: JoinKind::Mark(mark), .. } => vec![*mark],
             Self::Aggregate { aggregates, .. } => list_firsts(aggregates),
@@ -331,6 +337,7 @@ impl Operator {
     /// Returns the columns that this operator reads.
     pub fn collect_references(&self) -> ColumnSet {
         match self {
+            Self::Unnest { elements, .. } => elements.iter().map(|(_, array)| *array).collect(),
             Self::Union(columns) => columns.iter().flat_map(|(_, sources)| sources).copied().collect(),
             Self::Aggregate { keys, aggregates } => {
                 keys.iter().copied().chain(aggregates.iter().filter_map(|(_, call)| call.column)).collect()
@@ -370,6 +377,11 @@ impl Operator {
                 rename(column);
                 exprs.iter_mut().for_each(rewrite);
             }),
+            Self::Unnest { elements, position, .. } => elements
+                .iter_mut()
+                .flat_map(|(element, array)| [element, array])
+                .chain([position])
+                .for_each(rename),
             Self::Union(columns) => columns.iter_mut().for_each(|(column, sources)| {
                 sources.iter_mut().chain([column]).for_each(rename);
             }),

@@ -54,6 +54,7 @@ define_error_kinds! {
     InvalidBucket = "2201G",
     InvalidArgument = "22023",
     InvalidEscape = "22025",
+    ArraySubscript = "2202E",
     InvalidText = "22P02",
     InvalidBinary = "22P03",
     InvalidCopyFormat = "22P04",
@@ -95,6 +96,7 @@ define_error_kinds! {
     AmbiguousAlias = "42P09",
     InvalidColumnReference = "42P10",
     InvalidTableDefinition = "42P16",
+    IndeterminateType = "42P18",
     Windowing = "42P20",
     /// Admission refused the query.
     InsufficientResources = "53000",

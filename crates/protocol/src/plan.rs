@@ -162,6 +162,11 @@ pub enum NodeKind {
         /// Indexes of `expressions`.
         projections: Vec<Vec<u32>>,
     },
+    /// Emits each input row once for each position in the longest of its arrays, in order.
+    Unnest {
+        input: Box<Node>,
+        spec: UnnestSpec,
+    },
     /// Applies within one partition, and keeps the input's order.
     Limit {
         input: Box<Node>,
@@ -215,6 +220,7 @@ impl Node {
             NodeKind::Filter { .. } => "Filter",
             NodeKind::Project { .. } => "Project",
             NodeKind::Expand { .. } => "Expand",
+            NodeKind::Unnest { .. } => "Unnest",
             NodeKind::Limit { .. } => "Limit",
             NodeKind::Union(_) => "Union",
             NodeKind::Join { .. } => "Join",
@@ -265,6 +271,7 @@ impl Node {
             | NodeKind::AssignBuckets { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
+            | NodeKind::Unnest { input, .. }
             | NodeKind::Limit { input, .. }
             | NodeKind::Aggregate { input, .. }
             | NodeKind::Window { input, .. }
@@ -290,6 +297,7 @@ impl Node {
             | NodeKind::AssignBuckets { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
+            | NodeKind::Unnest { input, .. }
             | NodeKind::Limit { input, .. }
             | NodeKind::Aggregate { input, .. }
             | NodeKind::Window { input, .. }
@@ -300,6 +308,15 @@ impl Node {
             NodeKind::Join { build, probe, .. } => vec![build, probe],
         }
     }
+}
+
+/// The output has `kept_columns`, an element or NULL for each of `array_columns`, and the position from 1 as an `Int64`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnnestSpec {
+    pub kept_columns: Vec<usize>,
+    pub array_columns: Vec<usize>,
+    /// Whether a row without elements is emitted once, with a NULL position.
+    pub is_outer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,9 +89,10 @@ pub struct BlockChecksums {
 
 impl RowGroup {
     pub fn list_chunks(&self) -> impl Iterator<Item = &ColumnChunk> {
-        self.columns.iter().filter_map(|source| match source {
-            ColumnSource::Chunk(chunk) => Some(chunk),
-            ColumnSource::Constant(_) | ColumnSource::Sequence { .. } => None,
+        self.columns.iter().flat_map(|source| match source {
+            ColumnSource::Chunk(chunk) => std::slice::from_ref(chunk),
+            ColumnSource::Nested { chunks, .. } => chunks,
+            ColumnSource::Constant(_) | ColumnSource::Sequence { .. } => &[],
         })
     }
 }
@@ -106,6 +107,45 @@ pub enum ColumnSource {
         start: i64,
         step: i64,
     },
+    /// An array, a struct or a map, with a chunk for each of its leaves.
+    Nested {
+        layout: Arc<NestedLayout>,
+        chunks: Vec<ColumnChunk>,
+    },
+}
+
+/// How the values of a nested column are assembled from the leaves of one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NestedLayout {
+    pub root: NestedNode,
+    pub leaves: Vec<NestedLeaf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NestedLeaf {
+    pub column: ScanColumn,
+    /// The type of the values, if the file stores them as text.
+    pub parsed_type: Option<DataType>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NestedNode {
+    /// A field that the file lacks.
+    Null,
+    /// An index into [`NestedLayout::leaves`].
+    Leaf(usize),
+    /// A leaf that only shows where a struct is NULL, because the file has none of the table's fields.
+    /// The level is that of the innermost list around the struct.
+    Ignored { leaf: usize, repetition_level: u8 },
+    Group {
+        /// Those of all `parts`. There is at least one.
+        leaves: Range<usize>,
+        /// The lowest at which the group is not NULL.
+        definition_level: u8,
+        /// It is set for a list, whose only part repeats.
+        repetition_level: Option<u8>,
+        parts: Vec<NestedNode>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +153,8 @@ pub struct ColumnChunk {
     pub format: ColumnFormat,
     pub codec: Codec,
     pub byte_range: Range<u64>,
+    /// It includes NULLs and empty lists.
+    pub value_count: u64,
     pub sizes: ChunkSizes,
     pub guarantees: ChunkGuarantees,
 }
@@ -144,8 +186,21 @@ pub struct ColumnFormat {
     pub physical_type: PhysicalType,
     /// The meaning of the stored values, which a scan converts to [`ScanColumn::data_type`].
     pub stored_type: DataType,
-    pub is_nullable: bool,
+    /// Those of a value that is not NULL, and of one that continues the innermost list.
+    pub max_levels: Levels,
     pub calendar: Calendar,
+}
+
+impl ColumnFormat {
+    pub fn is_nullable(&self) -> bool {
+        self.max_levels.definition > 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levels {
+    pub definition: u8,
+    pub repetition: u8,
 }
 
 /// How a writer counted the days of old dates and timestamps.

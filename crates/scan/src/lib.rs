@@ -11,6 +11,7 @@ mod monotonic;
 pub mod prune;
 mod range_index;
 mod read;
+mod schema;
 mod summary;
 mod table_storage;
 mod temporal;
@@ -24,6 +25,7 @@ pub use range_index::RangeIndex;
 pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
+pub use schema::{Group, GroupKind};
 pub use summary::{
     ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, VARIABLE_SCALE_PREFIX, summarize_file,
 };

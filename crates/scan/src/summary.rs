@@ -7,15 +7,16 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_protocol::expr::{Scalar, build_numeric_type, build_scaled_numeric_type};
 use plimsoll_protocol::scan::{
-    BlockChecksums, ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, NUMERIC_PROPERTY_PREFIX,
-    PhysicalType,
+    BlockChecksums, ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, Levels,
+    NUMERIC_PROPERTY_PREFIX, PhysicalType,
 };
 use plimsoll_protocol::{Result, bail, error};
 
 use crate::duration::list_duration_units;
-use crate::metadata::{ChunkMetadata, FileMetadata, SchemaElement, Statistics};
+use crate::metadata::{ChunkMetadata, FileMetadata, Statistics};
 use crate::prune::{bound_prefix, compare_scalars};
 use crate::range_index::{RangeIndex, list_range_indexes};
+use crate::schema::{Group, Subtree};
 use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
 use crate::writer::{Statistic, Writer};
@@ -66,6 +67,8 @@ pub struct FileColumn {
     /// Whether its type or trusted statistics show that it has no value. Writers give such a column an arbitrary type.
     pub is_all_null: bool,
     pub stated_values: StatedValues,
+    /// It is set for an array, a struct or a map, whose `storage` is that of one leaf but for its type.
+    pub group: Option<Box<Group>>,
 }
 
 /// What a file's statistics say of a whole column, whether or not its writer's are trusted to bound the values.
@@ -112,6 +115,7 @@ pub struct RowGroupSummary {
 pub struct ChunkSummary {
     pub codec: Codec,
     pub byte_range: std::ops::Range<u64>,
+    pub value_count: u64,
     pub null_count: Option<u64>,
     /// Bounds on the values other than NULL and NaN, in the column's engine type. They may not be attained.
     pub bounds: Option<(Scalar, Scalar)>,
@@ -139,6 +143,7 @@ impl ChunkSummary {
             format: ColumnFormat { stored_type: stored_type.clone(), ..*format },
             codec: self.codec,
             byte_range: self.byte_range.clone(),
+            value_count: self.value_count,
             sizes: self.sizes,
             guarantees: ChunkGuarantees {
                 has_correct_bounds: self.bounds.is_some() && !matches!(stored_type, DataType::Duration(_)),
@@ -158,7 +163,8 @@ pub fn summarize_file(
 ) -> Result<Footer> {
     let metadata =
         &FileMetadata::parse(footer_bytes).ok_or_else(|| error!(DataCorrupted, "the footer is invalid"))?;
-    let Some((fields, leaf_count)) = list_fields(&metadata.schema) else {
+    let Some((fields, leaf_count)) = Subtree::from_schema(&metadata.schema).and_then(Subtree::list_children)
+    else {
         bail!(DataCorrupted, "the footer's schema is not a tree")
     };
     let row_groups = metadata
@@ -173,13 +179,13 @@ pub fn summarize_file(
     let numeric_types =
         HashMap::<_, _>::from_iter(metadata.properties.iter().filter_map(parse_numeric_property));
     let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
-    for (element, leaf) in fields {
-        let format = match row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]))
-        {
-            Some(description) => Err(description.into()),
-            None => describe_column(element, &writer),
-        };
-        let format = format.map(|format| match numeric_types.get(element.name) {
+    let mut describe_leaf = |Subtree { element, first_leaf: leaf, .. }, levels, is_flat: bool| {
+        let format = describe_column(element, levels, &writer).and_then(|format| {
+            let description =
+                row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]));
+            description.map_or(Ok(format), |description| Err(description.into()))
+        });
+        let format = format.map(|format| match numeric_types.get(element.name).filter(|_| is_flat) {
             Some(numeric_type)
                 if (format.physical_type, &format.stored_type)
                     == (PhysicalType::ByteArray, &DataType::Utf8View) =>
@@ -189,7 +195,7 @@ pub fn summarize_file(
             _ => format,
         });
         let is_integer = format.as_ref().is_ok_and(|format| format.stored_type == DataType::Int64);
-        let duration_unit = duration_units.get(element.name).copied().filter(|_| is_integer);
+        let duration_unit = duration_units.get(element.name).copied().filter(|_| is_integer && is_flat);
         let stated_values = format.as_ref().ok().and_then(|format| {
             let order = metadata.column_orders.get(leaf).copied().or(Some(TYPE_DEFINED_ORDER));
             let chunks =
@@ -197,27 +203,38 @@ pub fn summarize_file(
             chunks.reduce(StatedValues::merge)
         });
         let storage = format.map(|format| {
-            leaves.push((leaf, format.clone(), element.name));
+            leaves.push((leaf, format.clone(), element.name, is_flat));
             (leaves.len() - 1, format)
         });
-        columns.push(FileColumn {
+        FileColumn {
             name: element.name.to_owned(),
             field_id: element.field_id,
             storage,
             duration_unit,
             is_all_null: false,
             stated_values: stated_values.unwrap_or(StatedValues::Unknown),
-        });
+            group: None,
+        }
+    };
+    for field in fields {
+        columns.push(field.describe_column(Levels::default(), 0, &mut |leaf, levels| {
+            describe_leaf(leaf, levels, field.is_flat())
+        }));
     }
     let (mut summaries, mut total_row_count) = (Vec::with_capacity(metadata.row_groups.len()), 0u64);
     for (row_count, stored_chunks) in row_groups {
         let mut chunks = Vec::with_capacity(leaves.len());
-        for (leaf, format, name) in &leaves {
+        for (leaf, format, name, is_flat) in &leaves {
             let (chunk, order) = (&stored_chunks[*leaf], metadata.column_orders.get(*leaf).copied());
             match summarize_chunk(chunk, format, &writer, order) {
-                Some(summary)
-                    if summary.byte_range.end <= data_end && chunk.value_count == Some(row_count) =>
+                Some(mut summary)
+                    if summary.byte_range.end <= data_end
+                        && (summary.value_count == row_count || format.max_levels.repetition > 0) =>
                 {
+                    // Writers disagree on whether the NULLs of a leaf's ancestors count.
+                    summary
+                        .null_count
+                        .take_if(|count| !is_flat && format.is_nullable() && *count != summary.value_count);
                     chunks.push(summary)
                 }
                 _ => bail!(DataCorrupted, "the footer is inconsistent for column \"{name}\""),
@@ -226,20 +243,25 @@ pub fn summarize_file(
         summaries.push(RowGroupSummary { first_row_position: total_row_count, row_count, chunks });
         total_row_count = total_row_count.saturating_add(row_count);
     }
-    for column in &mut columns {
-        column.is_all_null = column.storage.as_ref().is_ok_and(|(index, format)| {
-            format.stored_type.is_null()
-                || summaries
-                    .iter()
-                    .all(|row_group| row_group.chunks[*index].null_count == Some(row_group.row_count))
-        });
-    }
+    mark_null_columns(&mut columns, &summaries);
     if writer.may_understate_chunk_sizes() {
         extend_chunks(&mut summaries, data_end);
     }
     let variable_scales = metadata.properties.iter().filter_map(parse_variable_scale).collect();
     let range_indexes = list_range_indexes(metadata, &columns, total_row_count).into();
     Ok(Footer { version, columns, row_groups: summaries, checksums: None, variable_scales, range_indexes })
+}
+
+fn mark_null_columns(columns: &mut [FileColumn], row_groups: &[RowGroupSummary]) {
+    for column in columns {
+        if let Some(group) = &mut column.group {
+            mark_null_columns(&mut group.parts, row_groups);
+        } else if let Ok((index, format)) = &column.storage {
+            let mut chunks = row_groups.iter().map(|row_group| &row_group.chunks[*index]);
+            column.is_all_null = format.stored_type.is_null()
+                || chunks.all(|chunk| chunk.null_count == Some(chunk.value_count));
+        }
+    }
 }
 
 /// Makes room in each chunk for an uncounted dictionary page header, up to the start of the next chunk.
@@ -265,25 +287,6 @@ fn parse_numeric_property<'a>(&(key, value): &(&'a [u8], &[u8])) -> Option<(&'a 
 fn parse_variable_scale(&(key, value): &(&[u8], &[u8])) -> Option<(String, String)> {
     let name = str::from_utf8(key).ok()?.strip_prefix(VARIABLE_SCALE_PREFIX)?;
     Some((name.into(), str::from_utf8(value).ok()?.into()))
-}
-
-/// A top-level column, and the index of its first leaf.
-type Field<'a> = (&'a SchemaElement<'a>, usize);
-
-/// Also returns the number of leaves.
-fn list_fields<'a>(schema: &'a [SchemaElement]) -> Option<(Vec<Field<'a>>, usize)> {
-    let (root, mut elements) = schema.split_first()?;
-    let (mut fields, mut leaf_count) = (Vec::new(), 0);
-    for _ in 0..root.child_count {
-        fields.push((elements.first()?, leaf_count));
-        let mut pending_count = 1u64;
-        while pending_count > 0 {
-            let element = elements.split_off_first()?;
-            pending_count = (pending_count - 1).checked_add(element.child_count.try_into().ok()?)?;
-            leaf_count += usize::from(element.child_count == 0 && element.physical_type.is_some());
-        }
-    }
-    elements.is_empty().then_some((fields, leaf_count))
 }
 
 fn describe_unreadable_chunk(chunk: &ChunkMetadata) -> Option<&'static str> {
@@ -312,7 +315,8 @@ fn summarize_chunk(
     let mut summary = ChunkSummary {
         codec: convert_codec(chunk.codec?),
         byte_range: start..start + chunk.compressed_bytes?,
-        null_count: match format.is_nullable {
+        value_count: chunk.value_count?,
+        null_count: match format.is_nullable() {
             true => {
                 statistics.null_count.filter(|&count| is_plausible(count) && is_correct(Statistic::NullCount))
             }

@@ -4,12 +4,14 @@ use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::neq;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
 use arrow::util::display::array_value_to_string;
-use plimsoll_expr::{convert_from_numerics, convert_to_numerics, get_scalar, get_type_name, is_exact_number};
+use plimsoll_expr::{
+    SqlType, convert_from_numerics, convert_to_numerics, get_scalar, get_type_name, is_exact_number,
+};
 pub use plimsoll_expr::{get_engine_type, get_exact_digits};
 use plimsoll_protocol::expr::{
-    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_nested_type, is_numeric_type,
 };
-use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
+use plimsoll_protocol::scan::{ColumnFormat, Levels, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
 use crate::cast::cast_array;
@@ -17,14 +19,13 @@ use crate::metadata::SchemaElement;
 use crate::prune::compare_scalars;
 use crate::writer::Writer;
 
-/// Describes a top-level column, or returns the name of its unsupported type.
-pub(crate) fn describe_column(element: &SchemaElement, writer: &Writer) -> Result<ColumnFormat, String> {
-    const OPTIONAL: i64 = 1;
-    const REPEATED: i64 = 2;
+/// Describes a leaf, or returns the name of its unsupported type.
+pub(crate) fn describe_column(
+    element: &SchemaElement,
+    max_levels: Levels,
+    writer: &Writer,
+) -> Result<ColumnFormat, String> {
     let physical_type = match (element.physical_type, u32::try_from(element.type_length)) {
-        _ if element.child_count > 0 || element.repetition == REPEATED => {
-            return Err("list, map or struct".into());
-        }
         (None, _) => return Err("empty struct".into()),
         (Some(0), _) => PhysicalType::Boolean,
         (Some(1), _) => PhysicalType::Int32,
@@ -40,7 +41,7 @@ pub(crate) fn describe_column(element: &SchemaElement, writer: &Writer) -> Resul
     let stored_type = (annotation.apply_to(physical_type))
         .ok_or_else(|| format!("{annotation:?} stored as {physical_type:?}"))?;
     let calendar = writer.get_calendar(physical_type, &stored_type);
-    Ok(ColumnFormat { physical_type, stored_type, is_nullable: element.repetition == OPTIONAL, calendar })
+    Ok(ColumnFormat { physical_type, stored_type, max_levels, calendar })
 }
 
 /// A column's logical type or, failing that, its converted type.
@@ -146,7 +147,39 @@ impl Annotation {
 /// Returns the type of a column that some files store as `left` and others as `right`. pandas stores integers as
 /// floats in the files that have a NULL, so an integer that no float holds fails only the scans that read it.
 pub fn merge_types(left: &DataType, right: &DataType) -> Option<DataType> {
+    if is_nested_type(left) && is_nested_type(right) && left != right {
+        return merge_nested_types(&SqlType::from_arrow(left).ok()?, &SqlType::from_arrow(right).ok()?);
+    }
     widen_types(left, right).or_else(|| may_round(left, right).then_some(DataType::Float64))
+}
+
+/// Like columns, fields correspond by name, in any letter case unless a struct has both spellings.
+fn merge_nested_types(left: &SqlType, right: &SqlType) -> Option<DataType> {
+    let merge_parts = |(left, right): (&SqlType, &SqlType)| {
+        SqlType::from_arrow(&merge_types(&left.get_physical_type(), &right.get_physical_type())?).ok()
+    };
+    let (SqlType::Struct(left_fields), SqlType::Struct(right_fields)) = (left, right) else {
+        return Some(
+            left.replace_parts(left.pair_parts(right)?.map(merge_parts).collect::<Option<_>>()?)
+                .get_physical_type(),
+        );
+    };
+    let mut fields = left_fields.to_vec();
+    for (name, field_type) in right_fields.iter() {
+        let is_other_spelling = |other: &String| {
+            other.to_lowercase() == name.to_lowercase() && right_fields.iter().all(|field| field.0 != *other)
+        };
+        let index = left_fields.iter().position(|field| field.0 == *name);
+        match index.or_else(|| left_fields.iter().position(|field| is_other_spelling(&field.0))) {
+            // A field whose files disagree keeps the first type, so that only the queries that use it fail.
+            Some(index) => {
+                fields[index].1 =
+                    merge_parts((&fields[index].1, field_type)).unwrap_or(fields[index].1.clone())
+            }
+            None => fields.push((name.clone(), field_type.clone())),
+        }
+    }
+    Some(SqlType::Struct(fields.into()).get_physical_type())
 }
 
 /// Returns whether a cast between two engine types may round, since exactly one of them is a float.

@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_budget::{PlanningBudget, check_budget};
-use plimsoll_pgformat::{Parameter, Type};
+use plimsoll_pgformat::{Kind, Parameter, Type};
 use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -405,25 +405,11 @@ impl<'a> Binder<'a> {
         }
         let value = text.clone().map_or(Value::Null, Value::SingleQuotedString);
         let data_type = match *value_type {
-            Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
             Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR if text.is_none() => DataType::Text,
             Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
                 return Ok(Expr::value(value));
             }
-            Type::BOOL => DataType::Boolean,
-            Type::INT2 => DataType::SmallInt(None),
-            Type::INT4 => DataType::Integer(None),
-            Type::INT8 | Type::OID => DataType::BigInt(None),
-            Type::FLOAT4 => DataType::Real,
-            Type::FLOAT8 => DataType::DoublePrecision,
-            Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
-            Type::DATE => DataType::Date,
-            Type::TIME => DataType::Time(None, TimezoneInfo::None),
-            Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
-            Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
-            Type::INTERVAL => DataType::Interval { fields: None, precision: None },
-            Type::BYTEA => DataType::Bytea,
-            _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
+            _ => convert_parameter_type(value_type)?,
         };
         Ok(build_cast(Expr::value(value), data_type))
     }
@@ -432,6 +418,30 @@ impl<'a> Binder<'a> {
 pub fn get_parameter(parameters: &[Parameter], number: usize) -> Result<&Parameter> {
     let parameter = number.checked_sub(1).and_then(|index| parameters.get(index));
     parameter.ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
+}
+
+fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
+    Ok(match *value_type {
+        _ if let Kind::Array(element_type) = value_type.kind() => DataType::Array(
+            ArrayElemTypeDef::SquareBracket(convert_parameter_type(element_type)?.into(), None),
+        ),
+        Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
+        Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR => DataType::Text,
+        Type::BOOL => DataType::Boolean,
+        Type::INT2 => DataType::SmallInt(None),
+        Type::INT4 => DataType::Integer(None),
+        Type::INT8 | Type::OID => DataType::BigInt(None),
+        Type::FLOAT4 => DataType::Real,
+        Type::FLOAT8 => DataType::DoublePrecision,
+        Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
+        Type::DATE => DataType::Date,
+        Type::TIME => DataType::Time(None, TimezoneInfo::None),
+        Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
+        Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
+        Type::INTERVAL => DataType::Interval { fields: None, precision: None },
+        Type::BYTEA => DataType::Bytea,
+        _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
+    })
 }
 
 pub fn get_parameter_number(expr: &Expr) -> Option<usize> {

@@ -357,7 +357,7 @@ impl<'a> Resolver<'a> {
                 return Ok(Some(TableReference::partial(schema_name, name.name)));
             }
             None => match self.get_namespace().await?.find_relation(&name).await? {
-                None if !self.state.table_functions().contains_key(&name.name) => {
+                None if !plimsoll_planner::is_table_function(&self.state, &name.name) => {
                     return Err(name.build_missing_error());
                 }
                 key => key,
@@ -437,7 +437,7 @@ impl<'a> Resolver<'a> {
 
     /// A relation may have the name of a table function. The search for one would wait for a hung `--data`.
     async fn is_table_function(&self, name: &str, statement: &Statement) -> Result<bool> {
-        if !self.state.table_functions().contains_key(name) {
+        if !plimsoll_planner::is_table_function(&self.state, name) {
             return Ok(false);
         }
         let namespace = self.get_namespace().await?;

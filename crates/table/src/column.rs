@@ -1,10 +1,11 @@
 //! A table's columns, and where each is in a file.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
-use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
+use plimsoll_protocol::expr::{Scalar, get_type_tag};
+use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, PhysicalType};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::types::{advise_declaration, format_type, is_convertible, is_exact_declaration};
 use plimsoll_scan::{FileColumn, Footer, RangeIndex};
@@ -50,6 +51,8 @@ pub struct TableColumn {
     pub data_type: DataType,
     /// What the files' writer recorded about the scale of a computed `numeric`. The planner interprets it.
     pub variable_scale: Option<String>,
+    /// A struct's fields, an array's elements, or a map's keys and values. If it is empty, files identify fields by their names.
+    pub parts: Vec<TableColumn>,
     pub(crate) type_source: TypeSource,
     /// Its index in each file's [`crate::FileStatistics`].
     pub statistics_index: Option<usize>,
@@ -84,6 +87,8 @@ pub(crate) enum Placement<'a> {
     Constant(Scalar),
     /// The index of its chunk, and its format.
     Stored(usize, ColumnFormat),
+    /// With the same for each leaf.
+    Nested(Arc<NestedLayout>, Vec<(usize, ColumnFormat)>),
     Range(&'a RangeIndex),
 }
 
@@ -95,6 +100,10 @@ pub struct NameUsage {
     /// Those of `names` that a subquery's own tables lack.
     pub outer_names: HashSet<String>,
     pub has_natural_join: bool,
+}
+
+fn describe_type(data_type: &DataType) -> String {
+    get_type_tag(data_type).map_or_else(|| data_type.to_string(), Into::into)
 }
 
 pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
@@ -139,6 +148,7 @@ impl TableColumn {
             other_names: list_sql_names(name).into_iter().filter(|other_name| other_name != name).collect(),
             data_type,
             variable_scale: None,
+            parts: Vec::new(),
             type_source: TypeSource::Declaration,
             statistics_index: None,
             duration_unit: None,
@@ -177,21 +187,30 @@ impl TableColumn {
     }
 
     pub(crate) fn find_stored_column<'a>(&self, footer: &'a Footer) -> Result<Option<&'a FileColumn>> {
+        self.find_among(&footer.columns, footer.list_column_names())
+    }
+
+    /// `names` include those of `columns`.
+    pub(crate) fn find_among<'a>(
+        &self,
+        columns: &'a [FileColumn],
+        mut names: impl Iterator<Item = &'a str>,
+    ) -> Result<Option<&'a FileColumn>> {
         let name = match &self.id {
             FieldId::Name(name) | FieldId::ExactName(name) => name,
             FieldId::Number { id, mapped_names, .. } => {
-                let has_ids = footer.columns.iter().any(|stored| stored.field_id.is_some());
+                let has_ids = columns.iter().any(|stored| stored.field_id.is_some());
                 return match mapped_names {
-                    _ if has_ids => Ok(footer.columns.iter().find(|stored| stored.field_id == Some(*id))),
-                    Some(names) => Ok(footer.columns.iter().find(|stored| names.contains(&stored.name))),
+                    _ if has_ids => Ok(columns.iter().find(|stored| stored.field_id == Some(*id))),
+                    Some(names) => Ok(columns.iter().find(|stored| names.contains(&stored.name))),
                     None => {
                         bail!(Unsupported, "the file has no field ids, and the table has no name mapping")
                     }
                 };
             }
         };
-        let has_exact_name = footer.list_column_names().any(|stored_name| stored_name == name);
-        let mut matches = footer.columns.iter().filter(|stored| {
+        let has_exact_name = names.any(|stored_name| stored_name == name);
+        let mut matches = columns.iter().filter(|stored| {
             if has_exact_name { stored.name == *name } else { self.id.matches_name(&stored.name) }
         });
         match (matches.next(), matches.next()) {
@@ -222,11 +241,14 @@ impl TableColumn {
         }
     }
 
-    fn locate_chunk(&self, stored: &FileColumn) -> Result<Placement<'static>> {
+    pub(crate) fn locate_chunk(&self, stored: &FileColumn) -> Result<Placement<'static>> {
         let Self { name, data_type, .. } = self;
         let (index, mut format) = (stored.storage.clone()).map_err(|type_name| {
             error!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}")
         })?;
+        if let Some(placement) = self.locate_leaves(stored)? {
+            return Ok(placement);
+        }
         match stored.duration_unit {
             Some(unit) if *data_type == INTERVAL => format.stored_type = DataType::Duration(unit),
             Some(unit) if !stored.is_all_null && self.duration_unit.is_some_and(|other| other != unit) => {
@@ -260,8 +282,9 @@ impl TableColumn {
         }
         bail!(
             TypeMismatch,
-            "column \"{name}\" has type {} in this file, but {data_type} in the table",
-            format.stored_type
+            "column \"{name}\" has type {} in this file, but {} in the table",
+            describe_type(&format.stored_type),
+            describe_type(data_type)
         )
     }
 

@@ -57,14 +57,22 @@ impl quick_cache::Weighter<ContentId, Arc<Footer>> for FooterWeighter {
             Scalar::Binary(bytes) => ALLOCATION_BYTES + bytes.len(),
             _ => 0,
         };
-        let columns = footer.columns.iter().map(|column| {
+        let mut unvisited = Vec::from_iter(&footer.columns);
+        let columns = std::iter::from_fn(|| {
+            let column = unvisited.pop()?;
+            let group_bytes = column.group.as_ref().map_or(0, |group| {
+                unvisited.extend(&group.parts);
+                size_of_val(&**group)
+                    + 4 * ALLOCATION_BYTES
+                    + column.storage.as_ref().map_or(0, |(_, format)| format.stored_type.size())
+            });
             let value_bytes = match &column.stated_values {
                 StatedValues::Constant(value) => {
                     ALLOCATION_BYTES + size_of::<Scalar>() + get_bound_bytes(value)
                 }
                 _ => 0,
             };
-            size_of::<FileColumn>() + ALLOCATION_BYTES + column.name.len() + value_bytes
+            Some(size_of::<FileColumn>() + ALLOCATION_BYTES + column.name.len() + value_bytes + group_bytes)
         });
         let chunks = footer.row_groups.iter().flat_map(|row_group| &row_group.chunks).map(|chunk| {
             let bound_bytes =

@@ -20,6 +20,7 @@ mod file;
 mod footer;
 mod lake;
 mod managed;
+mod nested;
 mod partition;
 mod record;
 mod row_sample;

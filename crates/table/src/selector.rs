@@ -15,12 +15,13 @@ use plimsoll_storage::name_file;
 use crate::column::{PartitionRole, Placement, TableColumn, TableDefinition};
 use crate::deletion::count_deleted_rows;
 use crate::file::{File, Origin};
+use crate::nested::FieldColumn;
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
 use crate::snapshot::TableSnapshot;
 use crate::splits::{attach_deleted_rows, divide_row_group};
 use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
 use plimsoll_scan::types::get_engine_type;
-use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
+use plimsoll_scan::{ChunkSummary, Conjunct, FileColumn, Footer, RowGroupSummary};
 
 pub struct Selector {
     spec: ScanSpec,
@@ -30,7 +31,8 @@ pub struct Selector {
     runtime_predicate: Option<Expr>,
     filter_columns: BTreeSet<usize>,
     definition: Arc<TableDefinition>,
-    /// The index in `definition` of each of the scan's columns.
+    field_columns: Vec<FieldColumn>,
+    /// The index of each of the scan's columns in those of `definition`, which `field_columns` follow.
     column_indexes: Vec<usize>,
     /// The conjunct that last excluded a partition or a row group, or `usize::MAX`.
     last_failed_index: AtomicUsize,
@@ -53,12 +55,13 @@ pub enum SelectedColumn<'a> {
     Constant(Scalar),
     Stored { format: ColumnFormat, chunk: &'a ChunkSummary, domain: Domain },
     Sequence { start: i64, step: i64, domain: Domain },
+    Nested { source: ColumnSource, mean_length: f64 },
 }
 
 impl SelectedColumn<'_> {
     pub fn get_bounds(&self) -> Option<(&Scalar, &Scalar)> {
         match self {
-            Self::Constant(Scalar::Null) => None,
+            Self::Constant(Scalar::Null) | Self::Nested { .. } => None,
             Self::Constant(value) => Some((value, value)),
             Self::Stored { domain, .. } | Self::Sequence { domain, .. } => match &domain.values {
                 ValueSet::Between(min, max) => Some((min, max)),
@@ -69,6 +72,7 @@ impl SelectedColumn<'_> {
 
     fn into_domain(self) -> Domain {
         let mut domain = match self {
+            Self::Nested { .. } => return Domain::UNKNOWN,
             Self::Constant(value) => return Domain::from_constant(&value),
             Self::Stored { domain, .. } | Self::Sequence { domain, .. } => domain,
         };
@@ -93,8 +97,12 @@ impl Selector {
             .iter()
             .for_each(|expr| expr.visit_columns(&mut |index| _ = filter_columns.insert(index)));
         let types = spec.columns.iter().map(|column| column.data_type.clone()).collect();
+        let has_fields = spec.columns.iter().any(|column| column.name.contains('.'));
+        let field_columns = if has_fields { definition.list_field_columns() } else { Vec::new() };
+        let field_names =
+            field_columns.iter().map(|field| &field.column.name).zip(definition.columns.len()..);
         let indexes_by_name: HashMap<_, _> =
-            definition.columns.iter().map(|column| &column.name).zip(0..).collect();
+            field_names.chain(definition.columns.iter().map(|column| &column.name).zip(0..)).collect();
         let find_index = |ScanColumn { name, .. }: &ScanColumn| {
             indexes_by_name
                 .get(name)
@@ -109,13 +117,38 @@ impl Selector {
             runtime_predicate,
             filter_columns,
             definition,
+            field_columns,
             column_indexes,
             last_failed_index: usize::MAX.into(),
         })
     }
 
     fn get_column(&self, index: usize) -> &TableColumn {
-        &self.definition.columns[self.column_indexes[index]]
+        let table_index = self.column_indexes[index];
+        self.get_field_column(table_index)
+            .map_or_else(|| &self.definition.columns[table_index], |field| &field.column)
+    }
+
+    fn get_field_column(&self, table_index: usize) -> Option<&FieldColumn> {
+        self.field_columns.get(table_index.checked_sub(self.definition.columns.len())?)
+    }
+
+    /// Returns whether the scan has each of the definition's columns, and so may stand for `*`.
+    pub fn reads_all_columns(&self) -> bool {
+        let column_count = self.definition.columns.len();
+        self.column_indexes.iter().filter(|&&index| index < column_count).count() == column_count
+    }
+
+    fn find_stored_column<'a>(
+        &self,
+        table_index: usize,
+        footer: &'a Footer,
+    ) -> Result<Option<&'a FileColumn>> {
+        let Some(field) = self.get_field_column(table_index) else {
+            return self.definition.columns[table_index].find_stored_column(footer);
+        };
+        self.find_stored_column(field.parent_index, footer)?
+            .map_or(Ok(None), |parent| field.column.find_stored_field(parent))
     }
 
     /// Returns whether the values of `partition` allow a matching row. An invalid value allows any, so that it fails
@@ -155,7 +188,11 @@ impl Selector {
 
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
-        let stored = column.find_stored_column(footer)?;
+        let stored = self.find_stored_column(self.column_indexes[index], footer)?;
+        if self.get_field_column(self.column_indexes[index]).is_some() {
+            return stored
+                .map_or(Ok(Placement::Constant(Scalar::Null)), |stored| column.locate_chunk(stored));
+        }
         if let Some(text) = find_partition_text(&file.partition, column)? {
             let has_partition_value = match stored {
                 None => true,
@@ -255,6 +292,7 @@ impl Selector {
         let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
             _ if !self.is_column_needed(row_group, index) => ColumnSource::Constant(Scalar::Null),
             SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
+            SelectedColumn::Nested { source, .. } => source.clone(),
             &SelectedColumn::Sequence { start, step, .. } => ColumnSource::Sequence { start, step },
             SelectedColumn::Stored { format, chunk, .. } => {
                 ColumnSource::Chunk(chunk.describe_chunk(format, &self.types[index]))
@@ -297,6 +335,18 @@ fn select_column<'a>(
     let (chunk, format) = match placement {
         Placement::Constant(value) => return SelectedColumn::Constant(value.clone()),
         Placement::Stored(index, format) => (&row_group.chunks[*index], format),
+        Placement::Nested(layout, leaves) => {
+            let (mut chunks, mut total_bytes) = (Vec::with_capacity(leaves.len()), 0.0);
+            for ((index, format), leaf) in leaves.iter().zip(&layout.leaves) {
+                let (chunk, data_type) = (&row_group.chunks[*index], &leaf.column.data_type);
+                let value_bytes =
+                    data_type.primitive_width().map_or(chunk.mean_length.into(), |width| width as f64);
+                total_bytes += chunk.value_count as f64 * (value_bytes + 2.0);
+                chunks.push(chunk.describe_chunk(format, data_type));
+            }
+            let source = ColumnSource::Nested { layout: layout.clone(), chunks };
+            return SelectedColumn::Nested { source, mean_length: total_bytes / row_group.row_count as f64 };
+        }
         Placement::Range(index) => {
             let [start, last] =
                 [0, row_group.row_count - 1].map(|row| index.get_value(row_group.first_row_position + row));

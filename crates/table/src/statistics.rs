@@ -51,6 +51,7 @@ pub fn combine_chunks(chunks: &[SampledChunk]) -> ColumnStatistics {
         let length = match chunk.column {
             SelectedColumn::Constant(Scalar::Text(text)) => text.len() as f64,
             SelectedColumn::Constant(_) | SelectedColumn::Sequence { .. } => 0.0,
+            SelectedColumn::Nested { mean_length, .. } => *mean_length,
             SelectedColumn::Stored { chunk, .. } => chunk.mean_length.into(),
         };
         length * (chunk.row_count - count_nulls(chunk))
@@ -85,7 +86,7 @@ fn list_ranges(chunks: &[SampledChunk], row_count: f64) -> Vec<(f64, f64)> {
 fn count_nulls(sample: &SampledChunk) -> f64 {
     match sample.column {
         SelectedColumn::Constant(Scalar::Null) => sample.row_count,
-        SelectedColumn::Constant(_) | SelectedColumn::Sequence { .. } => 0.0,
+        SelectedColumn::Constant(_) | SelectedColumn::Sequence { .. } | SelectedColumn::Nested { .. } => 0.0,
         SelectedColumn::Stored { chunk, .. } => (chunk.null_count.unwrap_or(0) as f64).min(sample.row_count),
     }
 }
@@ -103,7 +104,7 @@ fn estimate_distinct_count(chunks: &[SampledChunk], bounds: Option<(&Scalar, &Sc
             SelectedColumn::Stored { chunk, .. } => {
                 (sample.row_count - count_nulls(sample), chunk.distinct_count)
             }
-            SelectedColumn::Sequence { .. } => (sample.row_count, None),
+            SelectedColumn::Sequence { .. } | SelectedColumn::Nested { .. } => (sample.row_count, None),
         };
         let distinct_count = distinct_count.map_or(value_count, f64::from).min(value_count);
         let pool = estimate_pool_size(distinct_count, value_count);

@@ -4,7 +4,7 @@
 //! of the partitions that they select. Every estimate and every attempt then uses that snapshot.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::SchemaRef;
@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
+use plimsoll_protocol::scan::{RowGroup, ScanColumn, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::OnceCell;
 
@@ -20,6 +20,7 @@ use crate::column::{NameUsage, TableDefinition};
 use crate::estimate::{self, ScanEstimate};
 use crate::file::load_footers;
 use crate::lake::{AntiJoin, Revision, open_any_format};
+use crate::nested::FieldColumn;
 use crate::partition::Partition;
 use crate::row_sample;
 use crate::selector::Selector;
@@ -31,6 +32,7 @@ use crate::{Declaration, MetadataStorage};
 pub struct Table {
     pub(crate) source: Arc<dyn TableSource>,
     schema: SchemaRef,
+    field_columns: OnceLock<Vec<FieldColumn>>,
     variable_scales: BTreeMap<String, String>,
     frozen: OnceCell<FrozenFiles>,
     pub(crate) name_usage: Mutex<NameUsage>,
@@ -78,6 +80,7 @@ impl Table {
             .filter_map(|column| Some((column.name.clone(), column.variable_scale.clone()?)));
         Arc::new(Self {
             schema: definition.build_schema().into(),
+            field_columns: OnceLock::new(),
             variable_scales: variable_scales.collect(),
             frozen: OnceCell::new_with(snapshot.map(|snapshot| FrozenFiles {
                 snapshot,
@@ -107,6 +110,34 @@ impl Table {
     /// Returns the names and types of the definition's columns.
     pub fn get_schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Counts the columns of the schema, and the fields of its structs.
+    pub fn count_scan_columns(&self) -> usize {
+        self.schema.fields().len() + self.list_field_columns().len()
+    }
+
+    /// `index` is that of a column in the schema, or a result of [`Self::find_field_column`].
+    pub fn get_scan_column(&self, index: usize) -> ScanColumn {
+        let columns = &self.get_definition().columns;
+        let column =
+            columns.get(index).unwrap_or_else(|| &self.list_field_columns()[index - columns.len()].column);
+        ScanColumn { name: column.name.clone(), data_type: column.data_type.clone() }
+    }
+
+    /// Returns the index of a column that reads only one field of the struct at `parent_index`.
+    pub fn find_field_column(&self, parent_index: usize, field_index: usize) -> Option<usize> {
+        let fields = self.list_field_columns();
+        let index = fields
+            .binary_search_by_key(&(parent_index, field_index), |field| {
+                (field.parent_index, field.field_index)
+            })
+            .ok()?;
+        fields[index].has_unique_name.then_some(self.schema.fields().len() + index)
+    }
+
+    fn list_field_columns(&self) -> &[FieldColumn] {
+        self.field_columns.get_or_init(|| self.get_definition().list_field_columns())
     }
 
     /// Returns the variable scales of the columns that `COPY` computed, by name.
@@ -222,8 +253,7 @@ impl Table {
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let (selector, snapshot) = self.prepare_scan(&spec, runtime_predicate).await?;
         let snapshot = selector.prune_files(&snapshot);
-        // A query that reads every known column may have asked for `*`.
-        let reads_all_columns = spec.columns.len() == self.schema.fields().len();
+        let reads_all_columns = selector.reads_all_columns();
         let row_groups =
             load_footers(self.source.get_storage(), snapshot.iterate_files()).map(move |loaded| {
                 let (file, footer) = loaded?;

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType::{self, *};
 use plimsoll_protocol::expr::{
-    ColumnReference, Expr, Function, Scalar, build_numeric_type, get_static_scale,
+    ColumnReference, Expr, Function, Scalar, build_numeric_type, get_static_scale, is_nested_type,
 };
 use plimsoll_protocol::{Result, bail, error};
 
@@ -53,6 +53,14 @@ impl Binder<'_> {
         let source = get_engine_type(source)?;
         if !source.is_null() && &source != target {
             drop(cast::build_kernel(&source, target)?);
+        }
+        if !source.is_null() && (is_nested_type(&source) || is_nested_type(target)) {
+            let field_order = Expr::Literal(Scalar::Integer(self.date_input.field_order as i128), Int32);
+            return Ok(build_named_call(
+                "cast nested",
+                vec![expr, build_text_literal(self.time_zone), field_order],
+                target.clone(),
+            ));
         }
         let expr = match (&source, target) {
             (Utf8View, Date32 | Timestamp(..)) => self.reorder_date(expr),

@@ -6,6 +6,7 @@
 
 mod conversion;
 mod date_input;
+mod nested;
 mod operators;
 
 use arrow::datatypes::DataType;
@@ -48,7 +49,10 @@ fn resolve_alias(name: &str) -> &str {
 /// Lists the names by which SQL can call functions.
 pub fn list_function_names() -> Vec<&'static str> {
     let aliases = ALIASES.iter().map(|(alias, _)| *alias);
-    list_public_names().chain(aliases).chain(COMPOSED_NAMES.iter().copied()).collect()
+    list_public_names()
+        .chain(aliases)
+        .chain(COMPOSED_NAMES.iter().chain(nested::NESTED_NAMES).copied())
+        .collect()
 }
 
 /// Builds typed expressions over columns of `input_types`.
@@ -100,6 +104,7 @@ impl Binder<'_> {
     pub fn bind_call<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let name = resolve_alias(name);
         match (name, arguments.len()) {
+            _ if self.is_nested_call(name, &arguments) => self.bind_nested_call(name, arguments),
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),
             ("|/", 1) => self.bind_overload("sqrt", self.convert_numerics_to_floats(arguments)?),

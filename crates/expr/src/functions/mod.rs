@@ -10,6 +10,7 @@ pub(crate) mod fields;
 mod format_1_scale;
 pub(crate) mod like;
 mod math;
+mod nested;
 mod number_template;
 mod numeric;
 mod object_id;
@@ -62,6 +63,8 @@ pub(crate) enum Type {
     Interval,
     /// A parameter of any tagged type.
     Tagged,
+    /// The tagged type that has this descriptor.
+    Described(&'static str),
     /// A first parameter that SQL does not show: the binder passes the name of the session's time zone.
     SessionZone,
     /// As a parameter, any type. As a result, the type of the first argument.
@@ -226,6 +229,7 @@ impl Type {
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
+            Self::Described(descriptor) => plimsoll_protocol::expr::build_tagged_type(descriptor.into()),
             Self::Tagged | Self::FirstArgument | Self::WidestArgument => argument_type.clone(),
         }
     }
@@ -279,6 +283,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         format_1_scale::OVERLOADS,
         like::OVERLOADS,
         math::OVERLOADS,
+        nested::OVERLOADS,
         number_template::OVERLOADS,
         numeric::OVERLOADS,
         numeric::PRIVATE_OVERLOADS,
@@ -298,6 +303,7 @@ pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
             exact_aggregate::OVERLOADS,
             format_1_scale::OVERLOADS,
             buckets::OVERLOADS,
+            nested::OVERLOADS,
             object_id::OVERLOADS,
             numeric::PRIVATE_OVERLOADS,
         ];

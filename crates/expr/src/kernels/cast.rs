@@ -7,7 +7,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{ArrowNativeType, TimeUnit};
 use num_traits::{AsPrimitive, Bounded};
-use plimsoll_protocol::expr::{get_static_scale, is_numeric_type, is_tagged_type};
+use plimsoll_protocol::expr::{get_static_scale, is_nested_type, is_numeric_type, is_tagged_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::arithmetic::{check_float, divide_in_floats};
@@ -36,6 +36,9 @@ pub(crate) fn build_kernel(source: &DataType, target: &DataType) -> Result<(Kern
     }
     if &engine_source == target {
         return Ok((Box::new(convert_representation), source.clone()));
+    }
+    if is_nested_type(source) || is_nested_type(target) {
+        return crate::nested::cast::build_kernel(&engine_source, target, &crate::Binder::new(&[], "UTC"));
     }
     if is_numeric_type(target) && is_exact_number(&engine_source) {
         return Ok((Box::new(cast_to_numeric), convert_integer_to_decimal(&engine_source)));

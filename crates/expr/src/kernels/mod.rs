@@ -15,12 +15,12 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail, error};
 
-use crate::functions;
 use crate::operand::Kernel;
 use crate::types::{get_common_type, get_engine_type};
+use crate::{Binder, DateInput, FieldOrder, functions};
 
 /// How to evaluate one call.
 pub(crate) struct Plan<'a> {
@@ -44,6 +44,23 @@ pub(crate) fn plan_call<'a>(
 ) -> Result<Plan<'a>> {
     let types: Vec<_> = arguments.iter().map(|argument| argument.get_type(input_types)).collect();
     match (function, arguments) {
+        (
+            Function::Named(name),
+            [_, Expr::Literal(Scalar::Text(time_zone), _), Expr::Literal(Scalar::Integer(order), _)],
+        ) if name == "cast nested" => {
+            let field_order = [FieldOrder::DayFirst, FieldOrder::YearFirst]
+                .into_iter()
+                .find(|&other| other as i128 == *order)
+                .unwrap_or_default();
+            let session = Binder {
+                input_types,
+                time_zone,
+                date_input: DateInput { field_order, ..DateInput::default() },
+            };
+            let (kernel, source_type) =
+                crate::nested::cast::build_kernel(&get_engine_type(&types[0])?, data_type, &session)?;
+            Ok(Plan::new(kernel, arguments, [source_type]))
+        }
         (Function::Named(name), _) => {
             let types = types.iter().map(get_engine_type).collect::<Result<Vec<_>>>()?;
             functions::plan_call(name, arguments, &types)

@@ -1,34 +1,51 @@
 //! One-dimensional arrays from text, such as `{a,"b c",NULL}`.
 
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Error, Result, error};
 
 use super::text::quote_input;
 
-const SPACES: [char; 6] = [' ', '\t', '\n', '\x0b', '\x0c', '\r'];
+pub(crate) const SPACES: [char; 6] = [' ', '\t', '\n', '\x0b', '\x0c', '\r'];
 
 /// Returns the text of each element, or `None` for NULL.
 pub fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
-    let build_error = || error!(InvalidText, "malformed array literal: {}", quote_input(text));
-    let body = text.trim_matches(SPACES).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let mut rest = body.ok_or_else(build_error)?.trim_start_matches(SPACES);
-    if rest.starts_with('{') {
-        return Err(error!(Unsupported, "arrays of several dimensions are not supported"));
+    let (mut input, mut elements) = (text.trim_matches(SPACES), Vec::new());
+    let result = read_array(&mut input, &mut |input| match input.starts_with('{') {
+        true => Err(Some(error!(Unsupported, "arrays of several dimensions are not supported here"))),
+        false => read_element(input).map(|element| elements.push(element)).ok_or(None),
+    });
+    match result {
+        Ok(()) if input.is_empty() => Ok(elements),
+        Err(Some(error)) if elements.is_empty() => Err(error),
+        _ => Err(error!(InvalidText, "malformed array literal: {}", quote_input(text))),
     }
-    let mut elements = Vec::new();
-    while !rest.is_empty() {
-        let (element, tail) = parse_element(rest).ok_or_else(build_error)?;
-        elements.push(element);
-        rest = match tail
-            .trim_start_matches(SPACES)
-            .strip_prefix(',')
-            .map(|next| next.trim_start_matches(SPACES))
-        {
-            Some(next) if !next.is_empty() => next,
-            None if tail.trim_matches(SPACES).is_empty() => "",
-            _ => return Err(build_error()),
-        };
+}
+
+/// The error is `None` if the syntax is invalid.
+pub(crate) type ParseResult = Result<(), Option<Error>>;
+
+/// Skips the braces and commas of the array at the start of `input`. `read_part` must skip each element.
+pub(crate) fn read_array(
+    input: &mut &str,
+    read_part: &mut dyn FnMut(&mut &str) -> ParseResult,
+) -> ParseResult {
+    let skip_delimiter = |input: &mut &str, delimiter| {
+        let rest = input.trim_start_matches(SPACES).strip_prefix::<char>(delimiter);
+        rest.map(|rest| *input = rest.trim_start_matches(SPACES)).ok_or(None)
+    };
+    skip_delimiter(input, '{')?;
+    if !input.starts_with('}') {
+        read_part(input)?;
+        while skip_delimiter(input, ',').is_ok() {
+            read_part(input)?;
+        }
     }
-    Ok(elements)
+    skip_delimiter(input, '}')
+}
+
+pub(crate) fn read_element(input: &mut &str) -> Option<Option<String>> {
+    let element;
+    (element, *input) = parse_element(input)?;
+    Some(element)
 }
 
 /// Returns the array element at the start of `text`, and what follows it.
@@ -47,11 +64,11 @@ fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
 /// Trailing spaces do not count, and `NULL` is no value, unless they have an escape.
 fn parse_unquoted_element(text: &str) -> Option<(Option<String>, &str)> {
     let (mut value, mut characters, mut escaped_length) = (String::new(), text.chars(), 0);
-    while !characters.as_str().starts_with(',')
+    while !characters.as_str().starts_with([',', '}'])
         && let Some(character) = characters.next()
     {
         match character {
-            '{' | '}' | '"' => return None,
+            '{' | '"' => return None,
             '\\' => {
                 value.push(characters.next()?);
                 escaped_length = value.len();

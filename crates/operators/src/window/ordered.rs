@@ -195,7 +195,7 @@ impl Concatenator {
                 if *length > MAX_ROW_BYTES {
                     bail!(
                         LimitExceeded,
-                        "the result of string_agg exceeds the row limit of {MAX_ROW_BYTES} bytes"
+                        "the result of string_agg or array_agg exceeds the row limit of {MAX_ROW_BYTES} bytes"
                     );
                 }
                 if !visit(part, *length) {

@@ -23,7 +23,8 @@ use super::window::Window;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{
-    build_bigint, build_boolean, build_cast, build_conditional, build_null, build_predicate, rename_columns,
+    build_bigint, build_boolean, build_cast, build_conditional, build_named_call, build_null,
+    build_predicate, rename_columns,
 };
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation, SortKey,
@@ -184,6 +185,7 @@ impl Binder<'_> {
             let input_order =
                 if call.order_by.is_empty() && !call.distinct { &calls.input_order[..] } else { &[] };
             let (function, order) = match name {
+                "array_agg" => self.bind_array_aggregate(call, input_order, scope, input)?,
                 "nth_value" => self.bind_array_element(call, input_order, scope, input)?,
                 _ => self.bind_ordered_aggregate(name, call, input_order, scope, input)?,
             };
@@ -193,7 +195,14 @@ impl Binder<'_> {
             calls
                 .window_results
                 .push((output, Aggregate { function: AggregateFunction::Min, column: Some(column) }));
-            return Ok(build_cast(Expr::Column(output), result_type, &self.types));
+            return Ok(match name {
+                "array_agg" => build_named_call(
+                    "collect_fragments",
+                    [Expr::Column(output), build_boolean(call.distinct)],
+                    result_type.clone(),
+                ),
+                _ => build_cast(Expr::Column(output), result_type, &self.types),
+            });
         }
         let mut arguments =
             self.bind_aggregate_arguments(name, &call.args, call.filter.as_deref(), scope, input)?;

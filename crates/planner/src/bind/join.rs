@@ -7,6 +7,7 @@ use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::subquery::{has_subquery, is_single_row};
+use super::unnest::try_expand_laterally;
 use super::window::add_row_number;
 use super::{Binder, Bound, Scope};
 use crate::expression::build_predicate;
@@ -94,7 +95,9 @@ impl Binder<'_> {
         if is_lateral && conditions.is_empty() && is_single_row(&right) {
             self.join_single_row(&mut left, right)?;
         } else if is_lateral {
-            self.join_subquery(&mut left, kind, right, conditions)?;
+            if !try_expand_laterally(&mut left, kind, &mut right, &conditions) {
+                self.join_subquery(&mut left, kind, right, conditions)?;
+            }
         } else {
             left.add_join(kind, right, conditions);
         }

@@ -14,6 +14,7 @@ mod ordered;
 mod protection;
 mod regression;
 mod subquery;
+mod unnest;
 mod window;
 
 use std::collections::{HashMap, HashSet};
@@ -135,6 +136,9 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
+            LogicalPlan::Projection(projection) if !unnest::list_expanded_arrays(projection).is_empty() => {
+                self.bind_unnest(projection)
+            }
             LogicalPlan::Projection(projection) => {
                 let (mut bound, scope) = self.bind_input(&projection.input)?;
                 let exprs = self.bind_exprs(&projection.expr, &scope, &mut bound.relation)?;

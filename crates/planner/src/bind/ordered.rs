@@ -10,14 +10,18 @@ use plimsoll_protocol::{Result, bail};
 
 use super::expression::build_sort_keys;
 use super::{Binder, Scope};
-use crate::expression::{build_boolean, build_cast, build_conditional};
+use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call};
 use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{Expr, Frame, FrameBound, OrderedAggregate, Relation, SortKey, WindowFunction};
+use crate::scalar::build_logical_call;
 use crate::simplify::simplify_expr;
 use crate::sql::is_volatile;
 
 pub fn is_ordered_aggregate(name: &str) -> bool {
-    matches!(name, "median" | "mode" | "nth_value" | "percentile_cont" | "percentile_disc" | "string_agg")
+    matches!(
+        name,
+        "array_agg" | "median" | "mode" | "nth_value" | "percentile_cont" | "percentile_disc" | "string_agg"
+    )
 }
 
 impl Binder<'_> {
@@ -58,6 +62,45 @@ impl Binder<'_> {
         }
         let frame = Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };
         Ok((WindowFunction::NthValue { column, index: *number as u64 - 1, frame }, order))
+    }
+
+    /// Returns a concatenation of the values' fragments, from which `collect_fragments` builds the array.
+    pub(super) fn bind_array_aggregate(
+        &mut self,
+        call: &AggregateFunctionParams,
+        input_order: &[SortKey],
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<(WindowFunction, Vec<SortKey>)> {
+        if call.distinct && call.order_by.iter().any(|key| key.expr != call.args[0]) {
+            bail!(
+                InvalidColumnReference,
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+            );
+        }
+        let filter = call
+            .filter
+            .as_deref()
+            .map(|filter| self.bind_aggregate_filter(filter, scope, input))
+            .transpose()?;
+        let singleton = build_logical_call("build array", call.args[..1].to_vec());
+        let singleton =
+            self.bind_filtered_arguments("array_agg", &[singleton], filter.clone(), scope, input)?;
+        let column = self
+            .types
+            .compute_column(input, build_named_call("encode_fragment", singleton, DataType::BinaryView));
+        let delimiter_column = self.types.compute_column(input, Expr::Literal(Scalar::Null, DataType::Null));
+        let mut order =
+            [input_order, &self.bind_filtered_order(call, filter.as_ref(), scope, input)?].concat();
+        order.push(SortKey { column, is_descending: false, nulls_first: false });
+        Ok((
+            WindowFunction::Ordered(OrderedAggregate::StringAgg {
+                column,
+                delimiter_column,
+                is_distinct: call.distinct,
+            }),
+            order,
+        ))
     }
 
     /// Returns the aggregate, and the order in which it needs the rows.

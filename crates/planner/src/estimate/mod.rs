@@ -230,6 +230,13 @@ impl Estimator {
                 }
                 input_row_count * *copy_count as f64
             }
+            Operator::Unnest { elements, position, .. } => {
+                const TYPICAL_LENGTH: f64 = 5.0;
+                let columns = Vec::from_iter(elements.iter().map(|(element, _)| *element));
+                self.define_unknown_columns(&columns, types, input_row_count * TYPICAL_LENGTH);
+                self.define_unknown_columns(&[*position], types, TYPICAL_LENGTH);
+                input_row_count * TYPICAL_LENGTH
+            }
             Operator::Union(columns) => {
                 for (column, sources) in columns {
                     self.define_alternatives(

@@ -103,7 +103,7 @@ impl Shape {
     }
 
     fn get_column(&self, side: usize, index: usize) -> ColumnId {
-        ColumnId::from_index(side * self.0[0].table.get_schema().fields().len() + index)
+        ColumnId::from_index(side * self.0[0].table.count_scan_columns() + index)
     }
 }
 
@@ -123,8 +123,9 @@ pub(super) fn find_entry<K: PartialEq, V: Default>(entries: &mut Vec<(K, V)>, ke
 impl Pass {
     fn new(shape: &Shape, runtime: &Handle) -> Self {
         let mut types = ColumnTypes::default();
-        for field in shape.0.iter().flat_map(|side| side.table.get_schema().fields()) {
-            types.add_column(field.data_type().clone());
+        for table in shape.0.iter().map(|side| &side.table) {
+            (0..table.count_scan_columns())
+                .for_each(|index| _ = types.add_column(table.get_scan_column(index).data_type));
         }
         let masks = [(); 2].map(|()| Mask { column: types.add_column(DataType::Int64), bits: Vec::new() });
         Self {

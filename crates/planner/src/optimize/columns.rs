@@ -62,7 +62,7 @@ pub(super) fn prune_relation(
             outputs.is_empty()
         }
         Operator::Filter(predicates) => predicates.is_empty(),
-        Operator::Join { .. } | Operator::Limit { .. } => false,
+        Operator::Join { .. } | Operator::Unnest { .. } | Operator::Limit { .. } => false,
     };
     if is_redundant {
         relation.remove_operator();

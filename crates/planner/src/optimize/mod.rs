@@ -5,6 +5,7 @@ mod columns;
 mod common_exprs;
 mod constants;
 mod eager_aggregation;
+mod fields;
 mod join_graph;
 mod join_order;
 mod narrowing;
@@ -26,6 +27,7 @@ use crate::table::{check_name_usage, freeze_tables, observe_listing};
 /// Pushes predicates into the scans of `query`, and fixes their files. Returns the used columns of each shared relation.
 pub fn prepare_scans(state: &SessionState, query: &mut Query, runtime: &Handle) -> Result<Vec<ColumnSet>> {
     runtime.block_on(check_name_usage(query))?;
+    fields::push_field_accesses(query);
     columns::prune_columns(query);
     sharing::inline_shared_relations(query, true);
     predicates::push_predicates(query);

@@ -94,7 +94,7 @@ impl Pusher<'_> {
                 predicates.clear();
             }
             Operator::Join { .. } => self.push_into_join(relation, &mut predicates),
-            Operator::Expand { .. } => {
+            Operator::Expand { .. } | Operator::Unnest { .. } => {
                 let passing = self.take_predicates(&mut predicates, &inputs[0].collect_columns());
                 self.push(&mut inputs[0], passing);
             }

@@ -18,6 +18,9 @@ use crate::sql::{MAX_NESTING, clone_unchecked_expr};
 /// The operator between a pattern and its escape character, if that is not a literal.
 pub(super) const ESCAPE_OPERATOR: &str = "ESCAPE";
 
+/// The function that stands for `(record).*`.
+pub const ALL_FIELDS: &str = ".*";
+
 /// The parser backtracks, which takes exponential time on some nested input. The dialect therefore limits
 /// its steps, and lacks `supports_named_fn_args_with_expr_name`, which parses each argument twice.
 #[derive(Debug)]
@@ -115,7 +118,10 @@ impl SqlDialect {
             _ => {}
         }
         self.is_delegating.set(true);
-        parser.parse_prefix()
+        let operand = parser.parse_prefix()?;
+        let is_expanded =
+            matches!(operand, Expr::Nested(_)) && parser.consume_tokens(&[Token::Period, Token::Mul]);
+        Ok(if is_expanded { build_call(ALL_FIELDS, [operand]) } else { operand })
     }
 
     /// Returns `None` if the parser's own rules apply to the operator after `left`.

@@ -25,6 +25,8 @@ use super::wrap_error;
 pub const RANGE_OFFSETS: &str = "range offsets";
 /// The same for a ROWS or GROUPS frame.
 pub const COUNT_OFFSETS: &str = "count offsets";
+/// Stands for each element of its argument in turn. A projection of it becomes an operator.
+pub const ARRAY_ELEMENT: &str = "array element";
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
@@ -50,6 +52,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "simple case",
     "statement now",
     "variable",
+    ARRAY_ELEMENT,
     COUNT_OFFSETS,
     PARAMETER,
     RANGE_OFFSETS,
@@ -100,12 +103,19 @@ impl SqlFunction {
             }
             (PARAMETER, _) => Ok(Expr::Literal(Scalar::Null, DataType::Null)),
             (RANGE_OFFSETS | COUNT_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
+            (ARRAY_ELEMENT, [array])
+                if let Some(element_type) =
+                    SqlType::from_arrow(&array.get_type(input_types))?.get_element_type() =>
+            {
+                Ok(Expr::Literal(Scalar::Null, element_type.get_physical_type()))
+            }
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
             ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
                 let target = type_name
                     .parse()
                     .map_err(|_| error!(UndefinedObject, "type {type_name} does not exist"))?;
-                binder.cast(arguments.remove(0), &get_engine_type(&target)?)
+                let target = binder.resolve_cast_target(&arguments[0], get_engine_type(&target)?)?;
+                binder.cast(arguments.remove(0), &target)
             }
             ("simple case", [operand, branches @ ..]) => {
                 // Binding copies `operand` for each WHEN.

@@ -1,4 +1,4 @@
-//! Comparisons of rows and with arrays. The engine has neither type, so they expand to scalar comparisons.
+//! Comparisons of row constructors and with array literals. They expand to scalar comparisons, by which scans can prune.
 
 use std::ops::ControlFlow;
 
@@ -46,12 +46,7 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
                     return Ok(connect_all(&mut terms, if is_any { &And } else { &Or }));
                 }
                 // PostgreSQL compares such rows as records, in which NULL is a value.
-                _ if matches!(**left, Expr::Tuple(_)) => {
-                    bail!(
-                        Unsupported,
-                        "comparing a row with the elements of an array is not supported: use IN"
-                    )
-                }
+                _ if matches!(**left, Expr::Tuple(_)) => return Ok(expr),
                 (Eq, true) | (NotEq, false) => {
                     return Ok(build_in(left, &array_elements, compare_op == &NotEq));
                 }
@@ -136,11 +131,15 @@ fn check_row_lengths(left: &[Expr], right: &[Expr]) -> Result<()> {
     Ok(())
 }
 
-/// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
+/// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`, if it has one dimension.
 pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
     Ok(match remove_parentheses(expr) {
-        Expr::Array(array) => Some(array.elem.clone()),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => {
+            Some(array.elem.clone())
+        }
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
+            if text.split('{').nth(1).is_none_or(|first| !first.trim_ascii().is_empty()) =>
+        {
             let elements = plimsoll_expr::parse_array(text)?;
             Some(elements.iter().map(|text| text.as_deref().map_or_else(build_null, build_text)).collect())
         }

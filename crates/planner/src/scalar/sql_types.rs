@@ -22,11 +22,8 @@ pub(super) fn build_named_cast(expr: Expr, type_name: &str) -> Expr {
 }
 
 pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
-    if let SqlType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)) = &sql_type
-        && let Some(elements) = list_array_elements(&expr)?
-    {
-        let elements = elements.into_iter().map(|element| build_cast(element, (**element_type).clone()));
-        return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
+    if let SqlType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)) = sql_type {
+        return build_array_cast(expr, *element_type);
     }
     check_padded_cast(&expr, &sql_type)?;
     if let SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) = sql_type {
@@ -56,6 +53,53 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         }
         _ => cast(expr),
     })
+}
+
+fn build_array_cast(expr: Expr, element_type: SqlType) -> Result<Expr> {
+    use plimsoll_expr::SqlType as EngineType;
+    if let SqlType::Array(_) = element_type {
+        return build_cast(expr, element_type);
+    }
+    let expr = match list_array_elements(&expr)? {
+        Some(elements) if elements.is_empty() => build_text("{}"),
+        Some(elements) => {
+            let elements = elements.into_iter().map(|element| build_cast(element, element_type.clone()));
+            return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
+        }
+        None => expr,
+    };
+    let target = match element_type {
+        SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) => match digits {
+            ExactNumberInfo::None => Some(EngineType::Numeric { scale: None }),
+            ExactNumberInfo::Precision(precision @ 1..=38) => {
+                Some(EngineType::Decimal { precision: precision as u8, scale: 0 })
+            }
+            ExactNumberInfo::PrecisionAndScale(precision @ 1..=38, scale @ 0..)
+                if scale <= precision as i64 =>
+            {
+                Some(EngineType::Decimal { precision: precision as u8, scale: scale as i8 })
+            }
+            _ => None,
+        },
+        SqlType::Varchar(Some(_))
+        | SqlType::CharacterVarying(Some(_))
+        | SqlType::Char(_)
+        | SqlType::Character(_)
+        | SqlType::Timestamp(Some(..6), _)
+        | SqlType::Time(Some(..6), _)
+            if expr != build_text("{}") =>
+        {
+            None
+        }
+        _ => Some(EngineType::from_arrow(&plimsoll_expr::get_engine_type(&convert_type(&element_type)?)?)?),
+    };
+    let Some(target) = target else {
+        bail!(
+            Unsupported,
+            "a cast to {element_type}[] is supported only for ARRAY[...] or a literal: omit the length or precision"
+        )
+    };
+    Ok(build_named_cast(expr, &EngineType::Array(target.into()).get_physical_type().to_string()))
 }
 
 fn build_numeric_cast(expr: Expr, digits: ExactNumberInfo) -> Result<Expr> {

@@ -179,7 +179,7 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             build_call(name, operand.map(|operand| *operand).into_iter().chain(branches).chain([otherwise]))
         }
         Expr::Function(function) => rewrite_function(function)?,
-        Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain),
+        Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain)?,
         other => rewrite_string_syntax(other),
     })
 }
@@ -364,6 +364,8 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
             start if start.len() == 1 => build_call("age", [build_now("Date32")].into_iter().chain(start)),
             arguments => build_call("age", arguments),
         },
+        // DataFusion has a rule for this name.
+        "map" => build_call("map_from_arrays", list_values()?),
         "row" => Expr::Tuple(list_values()?),
         "make_interval" => build_call("make_interval", order_interval_arguments(function.args)?),
         _ => {
@@ -438,8 +440,8 @@ fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {
     Ok(ordered.into_iter().map(|value| value.unwrap_or_else(|| build_number(0))).collect())
 }
 
-/// There is no array type, but `(regexp_match(text, pattern))[n]` needs none.
-fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Expr {
+/// `(regexp_match(text, pattern))[n]` needs no array.
+fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Result<Expr> {
     if let (Expr::Function(function), [AccessExpr::Subscript(Subscript::Index { index })]) =
         (remove_parentheses(&root), &access_chain[..])
         && get_function_name(&function.name).is_some_and(|name| name == "regexp_match")
@@ -448,12 +450,12 @@ fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Expr {
     {
         let flags = flags.first().cloned().unwrap_or(build_text(""));
         let group = build_call("nullif", [index.clone(), build_number(0)]);
-        return build_call(
+        return Ok(build_call(
             "regexp_substr",
             [text.clone(), pattern.clone(), build_number(1), build_number(1), flags, group],
-        );
+        ));
     }
-    Expr::CompoundFieldAccess { root: Box::new(root), access_chain }
+    super::nested_syntax::rewrite_access_chain(root, access_chain)
 }
 
 pub(super) fn remove_parentheses(expr: &Expr) -> &Expr {

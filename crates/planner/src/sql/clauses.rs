@@ -173,7 +173,7 @@ fn check_alias(ast::TableAlias { explicit: _, name: _, columns, at }: &ast::Tabl
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
     let alias = match factor {
         TableFactor::Table {
-            name: _,
+            name,
             alias,
             args,
             with_hints,
@@ -186,7 +186,7 @@ pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
         } => {
             refuse_clauses([
                 ("TABLESAMPLE", sample.is_some()),
-                ("WITH ORDINALITY", *with_ordinality),
+                ("WITH ORDINALITY", *with_ordinality && super::unnest::find_set_function(name).is_none()),
                 ("a table hint", !with_hints.is_empty() || !index_hints.is_empty()),
                 ("a table version", version.is_some()),
                 ("PARTITION in FROM", !partitions.is_empty()),
@@ -199,8 +199,14 @@ pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
             refuse_clauses([("TABLESAMPLE", sample.is_some())])?;
             alias
         }
-        TableFactor::UNNEST { alias, array_exprs: _, with_offset, with_offset_alias: _, with_ordinality } => {
-            refuse_clauses([("WITH OFFSET", *with_offset), ("WITH ORDINALITY", *with_ordinality)])?;
+        TableFactor::UNNEST {
+            alias,
+            array_exprs: _,
+            with_offset,
+            with_offset_alias: _,
+            with_ordinality: _,
+        } => {
+            refuse_clauses([("WITH OFFSET", *with_offset)])?;
             alias
         }
         TableFactor::NestedJoin { table_with_joins: _, alias } => alias,

@@ -8,18 +8,19 @@ use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
 use super::from::convert_name;
 use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
-    NamedValue, add_definition, build_qualifier, find_output, format_case_hint, get_depth, is_volatile,
-    list_references, reads_definition,
+    NamedValue, add_definition, build_qualifier, find_column, find_output, format_case_hint, get_depth,
+    is_volatile, list_references, reads_definition,
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
+use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
-use crate::scalar::{type_in_list, unify_default, wrap_error};
+use crate::scalar::{ARRAY_ELEMENT, convert_nested_syntax, type_in_list, unify_default, wrap_error};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -64,6 +65,9 @@ impl Planner<'_> {
                 }
                 Expr::Alias(alias) => *alias.expr,
                 Expr::ScalarFunction(mut call) if is_redundant_cast(&call) => call.args.swap_remove(0),
+                Expr::ScalarFunction(ref call) if call.name() == ARRAY_ELEMENT => {
+                    self.add_set_call(expr).map_err(wrap_error)?
+                }
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
@@ -84,6 +88,7 @@ impl Planner<'_> {
 
     /// An aggregate belongs to the innermost query whose columns it reads.
     pub fn add_aggregate(&mut self, call: Expr) -> Result<Expr> {
+        self.refuse_set_calls(&call, "an aggregate function")?;
         let depth =
             list_references(&call).into_iter().filter_map(get_depth).max().unwrap_or(self.get_depth());
         let level = &mut self.levels[depth];
@@ -97,6 +102,7 @@ impl Planner<'_> {
     }
 
     fn add_window(&mut self, mut call: Expr) -> Result<Expr> {
+        self.refuse_set_calls(&call, "a window function")?;
         if let Expr::WindowFunction(window) = &mut call
             && let (name @ ("lag" | "lead"), [value, _, default]) =
                 (window.fun.name(), &mut window.params.args[..])
@@ -126,6 +132,31 @@ impl Planner<'_> {
         bail!(UndefinedTable, "no FROM clause that is visible here has a table \"{name}\"")
     }
 
+    /// Resolves a column with any qualifiers, followed by any fields. The longest qualifier takes precedence.
+    pub fn resolve_path(&self, parts: &[ast::Ident]) -> Result<Expr> {
+        let resolve_column =
+            |index: usize| self.resolve_qualified_name(&parts[..index], &normalize_name(&parts[index]));
+        resolve_column(parts.len() - 1).or_else(|mut first_error| {
+            for index in (0..parts.len() - 1).rev() {
+                match resolve_column(index) {
+                    Ok(record) if list_fields(&record).is_some() => {
+                        return Ok(parts[index + 1..]
+                            .iter()
+                            .fold(record, |record, name| build_field_access(record, &normalize_name(name))));
+                    }
+                    Err(error)
+                        if error.kind == ErrorKind::AmbiguousColumn
+                            || index > 0 && error.kind == ErrorKind::UndefinedColumn =>
+                    {
+                        first_error = error
+                    }
+                    _ => {}
+                }
+            }
+            Err(first_error)
+        })
+    }
+
     fn resolve_qualified_name(&self, qualifier: &[ast::Ident], name: &str) -> Result<Expr> {
         if qualifier.is_empty() {
             return self.resolve_name(name);
@@ -150,6 +181,11 @@ impl Planner<'_> {
                     self.outer_names.borrow_mut().insert(name.into());
                 }
                 return Ok(value.clone());
+            }
+        }
+        for level in self.levels.iter().rev() {
+            if let Some(row) = find_column(level.scopes.iter().flat_map(|scope| &scope.whole_rows), name)? {
+                return Ok(row.clone());
             }
         }
         // An output name inside an expression is an extension, so it never hides a column.
@@ -204,6 +240,8 @@ struct LeafExtractor<'a, 'b> {
 impl LeafExtractor<'_, '_> {
     fn extract_leaf(&mut self, expr: &mut ast::Expr) -> Result<()> {
         plimsoll_budget::check_budget();
+        convert_nested_syntax(expr);
+        convert_set_call(expr);
         let leaf = match expr {
             ast::Expr::BinaryOp { op: ast::BinaryOperator::And, .. } => return Ok(()),
             ast::Expr::BinaryOp { .. } | ast::Expr::Function(_) => {
@@ -211,9 +249,7 @@ impl LeafExtractor<'_, '_> {
                 return Ok(());
             }
             ast::Expr::Identifier(name) => self.planner.resolve_name(&normalize_name(name))?,
-            ast::Expr::CompoundIdentifier(parts) if let [qualifier @ .., name] = &parts[..] => {
-                self.planner.resolve_qualified_name(qualifier, &normalize_name(name))?
-            }
+            ast::Expr::CompoundIdentifier(parts) => self.planner.resolve_path(parts)?,
             _ => match self.planner.plan_subquery_expr(expr)? {
                 Some(subquery) => subquery,
                 None => return Ok(()),
@@ -238,6 +274,6 @@ impl VisitorMut for LeafExtractor<'_, '_> {
     }
 
     fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<Error> {
-        ControlFlow::Break(error!(Unsupported, "ARRAY of a subquery is not supported"))
+        ControlFlow::Break(error!(Unsupported, "a subquery is not supported here"))
     }
 }

@@ -32,7 +32,7 @@ pub struct FromItem {
 
 impl FromItem {
     /// Returns one relation, whose name is that of `alias`, or else `name`.
-    fn new(
+    pub fn new(
         plan: LogicalPlan,
         mut columns: Vec<NamedValue>,
         mut name: Option<TableReference>,
@@ -43,7 +43,7 @@ impl FromItem {
             name = Some(TableReference::bare(normalize_name(&alias.name)));
         }
         let relations = Vec::from_iter(name.map(|name| (name, columns.clone())));
-        Ok(Self { plan, scope: Scope { columns, relations } })
+        Ok(Self { plan, scope: Scope { columns, relations, whole_rows: vec![] } })
     }
 }
 
@@ -126,6 +126,9 @@ impl Planner<'_> {
     }
 
     fn plan_factor(&mut self, factor: TableFactor) -> Result<FromItem> {
+        if let Some(item) = self.plan_set_function(&factor)? {
+            return Ok(item);
+        }
         let (relation, name, alias) = match factor {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.plan_joins(*table_with_joins);
@@ -148,7 +151,6 @@ impl Planner<'_> {
                 self.get_level().scopes.extend(hidden_scopes);
                 (relation, None, alias)
             }
-            TableFactor::UNNEST { .. } => bail!(Unsupported, "unnest is supported only of one ARRAY[...]"),
             _ => bail!(Unsupported, "{factor} is not supported in FROM"),
         };
         let (plan, columns) = self.add_relation(relation)?;

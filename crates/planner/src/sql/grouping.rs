@@ -216,6 +216,10 @@ impl Planner<'_> {
 }
 
 impl Grouping {
+    pub fn reads_definition(&self, definition: &Definition) -> bool {
+        self.keys.iter().any(|(_, key)| reads_definition(&key.value, std::slice::from_ref(definition)))
+    }
+
     /// Returns the first target among the keys that equal `value`.
     fn find_key<'k>(keys: &'k Keys, value: &Expr) -> Option<&'k Definition> {
         keys.iter().filter(|key| key.1.value == *value).min_by_key(|key| key.0).map(|key| &key.1)

@@ -20,6 +20,7 @@ mod spellings;
 mod subqueries;
 mod syntax;
 mod targets;
+mod unnest;
 mod windows;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile, is_volatile_plan};
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
+pub use unnest::is_table_function;
 
 use crate::projection::build_projection;
 use crate::scalar::SqlDialect;

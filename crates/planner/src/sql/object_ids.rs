@@ -258,7 +258,7 @@ impl Planner<'_> {
         let field = Field::new(CONVERSION_OPERAND, get_type(&operand)?.get_physical_type(), true);
         let reference = Expr::OuterReferenceColumn(field.into(), Column::from_name(CONVERSION_OPERAND));
         let columns = vec![NamedValue { name: CONVERSION_OPERAND.into(), value: reference.clone() }];
-        self.get_level().scopes.push(Scope { columns, relations: vec![] });
+        self.get_level().scopes.push(Scope { columns, ..Scope::default() });
         let result = self.plan_expr(body)?;
         self.get_level().scopes.pop();
         Ok(ScalarUDF::from(ConversionCall).call(vec![operand, finish(result, reference)]))

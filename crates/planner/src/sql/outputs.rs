@@ -46,6 +46,14 @@ pub fn derive_name(expr: &Expr) -> Option<String> {
         Expr::Identifier(name) => return Some(normalize_name(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(normalize_name),
         Expr::Function(function) => return function.name.0.last()?.as_ident().map(normalize_name),
+        Expr::CompoundFieldAccess { access_chain, .. }
+            if let Some(ast::AccessExpr::Dot(field)) =
+                access_chain.iter().rfind(|access| matches!(access, ast::AccessExpr::Dot(_))) =>
+        {
+            return derive_name(field);
+        }
+        Expr::Array(_) => "array",
+        Expr::Tuple(_) => "row",
         Expr::Nested(inner)
         | Expr::Collate { expr: inner, .. }
         | Expr::Cast { expr: inner, .. }
@@ -76,7 +84,7 @@ pub fn derive_name(expr: &Expr) -> Option<String> {
 
 pub fn derive_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
-    match text.trim_start_matches("pg_catalog.").split('(').next().unwrap_or_default() {
+    match text.trim_start_matches("pg_catalog.").split(['(', '[']).next().unwrap_or_default() {
         "smallint" => "int2",
         "int" | "integer" => "int4",
         "bigint" => "int8",

@@ -70,6 +70,8 @@ pub struct Level {
     pub key_forms: Option<KeyForms>,
     pub aggregates: Vec<Definition>,
     pub windows: Vec<Definition>,
+    /// The calls of set-returning functions outside FROM.
+    pub set_calls: Vec<Definition>,
     pub outer_references: Vec<Expr>,
     relation_count: usize,
 }
@@ -323,7 +325,7 @@ impl<'a> Planner<'a> {
             return Ok(rows);
         }
         let (plan, columns) = self.add_relation(rows)?;
-        self.get_level().scopes = vec![Scope { columns: columns.clone(), relations: vec![] }];
+        self.get_level().scopes = vec![Scope { columns: columns.clone(), ..Scope::default() }];
         self.get_level().outputs = columns;
         let targets = self.plan_targets(sort_keys, None)?;
         self.apply_targets(plan, targets)

@@ -23,6 +23,8 @@ pub struct Scope {
     /// The columns of `*`, which are also those that an unqualified name can mean.
     pub columns: Vec<NamedValue>,
     pub relations: Vec<(TableReference, Vec<NamedValue>)>,
+    /// The relations whose names are values too.
+    pub whole_rows: Vec<NamedValue>,
 }
 
 impl Scope {
@@ -34,6 +36,7 @@ impl Scope {
         }
         self.columns.extend(other.columns);
         self.relations.extend(other.relations);
+        self.whole_rows.extend(other.whole_rows);
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::{LogicalPlan, Window};
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Result, bail, error};
 
 use super::from::{FromItem, convert_name};
 use super::key_forms::KeyForms;
@@ -12,7 +12,10 @@ use super::key_identity::has_grouping_sets;
 use super::limits::{check_lookup_cost, check_output_count};
 use super::query::{NamedPlan, Planner};
 use super::scope::{NamedValue, count_references, reads_definition};
+use super::syntax::quote_name;
+use super::unnest::list_fields;
 use crate::convert_error;
+use crate::scalar::{ALL_FIELDS, list_arguments};
 
 impl Planner<'_> {
     pub fn plan_select(
@@ -43,9 +46,18 @@ impl Planner<'_> {
         let mut targets = self.plan_targets(sort_keys, select.distinct)?;
         let grouping = self.plan_grouping(select.group_by, &mut targets.values, having.is_some())?;
         let mut windows = std::mem::take(&mut self.get_level().windows);
+        having
+            .iter()
+            .chain(&qualify)
+            .try_for_each(|condition| self.refuse_set_calls(condition, "HAVING or QUALIFY"))?;
+        let mut set_calls = std::mem::take(&mut self.get_level().set_calls);
 
         if let Some(grouping) = grouping {
-            let calls = windows.iter_mut().map(|window| &mut window.value);
+            let key_calls = Vec::from_iter(set_calls.extract_if(.., |call| grouping.reads_definition(call)));
+            if !key_calls.is_empty() {
+                plan = self.expand_arrays(plan, &key_calls)?.0;
+            }
+            let calls = windows.iter_mut().chain(&mut set_calls).map(|call| &mut call.value);
             for expr in calls.chain(&mut having).chain(&mut qualify) {
                 grouping.replace_keys(expr, self.get_level())?;
             }
@@ -63,6 +75,11 @@ impl Planner<'_> {
         if let Some(condition) = qualify {
             plan = self.add_filter(plan, condition)?;
         }
+        if !set_calls.is_empty() {
+            let position;
+            (plan, position) = self.expand_arrays(plan, &set_calls)?;
+            targets.break_ties(position);
+        }
         self.apply_targets(plan, targets)
     }
 
@@ -70,6 +87,13 @@ impl Planner<'_> {
     fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
         let is_plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
         let (value, name) = match item {
+            SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), .. }
+                if call.name == vec![quote_name(ALL_FIELDS)].into()
+                    && let Some([record]) = list_arguments(&call).as_deref() =>
+            {
+                return list_fields(&self.plan_expr(record.clone())?)
+                    .ok_or_else(|| error!(WrongObjectType, "the value before .* is not a struct"));
+            }
             SelectItem::ExprWithAlias { expr, alias } => {
                 (self.plan_expr(expr)?, super::normalize_name(&alias))
             }
@@ -81,7 +105,11 @@ impl Planner<'_> {
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
                 if is_plain(&options) =>
             {
-                return Ok(self.resolve_relation(&convert_name(name)?)?.to_vec());
+                let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident().cloned()));
+                let columns = convert_name(name).and_then(|name| Ok(self.resolve_relation(&name)?.to_vec()));
+                return columns.or_else(|error| {
+                    self.resolve_path(&parts).ok().as_ref().and_then(list_fields).ok_or(error)
+                });
             }
             _ => bail!(Unsupported, "{item} is not supported in a SELECT list"),
         };

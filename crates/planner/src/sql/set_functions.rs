@@ -1,4 +1,4 @@
-//! The uses of `generate_series` and `unnest` whose rows are known when planning.
+//! The uses of `generate_series` whose rows are known when planning.
 
 use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor, VisitMut};
 use plimsoll_protocol::{Result, bail};
@@ -7,7 +7,6 @@ use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visi
 use crate::scalar::list_arguments;
 
 const SERIES_NAME: &str = "generate_series";
-const FUNCTION_NAMES: [&str; 2] = [SERIES_NAME, "unnest"];
 
 /// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
 pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
@@ -19,7 +18,7 @@ pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
             if let Expr::Function(function @ ast::Function { args: FunctionArguments::List(_), .. }) = expr
                 && let Some(name) =
                     function.name.0.last().and_then(|part| part.as_ident()).map(normalize_name)
-                && FUNCTION_NAMES.contains(&name.as_str())
+                && name == SERIES_NAME
                 && let (None, Some(arguments)) = (&call, list_arguments(function))
             {
                 *expr = Expr::Identifier(quote_name(&name));
@@ -33,21 +32,6 @@ pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
     Ok(())
 }
 
-/// Turns `unnest(ARRAY[a, b])` into `(VALUES (a), (b))`.
-pub fn rewrite_unnest(factor: &mut TableFactor) -> Result<()> {
-    let TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality: false, .. } = factor
-    else {
-        return Ok(());
-    };
-    let lateral = has_expr(array_exprs, is_variable);
-    let [Expr::Array(ast::Array { elem: elements, .. })] = &array_exprs[..] else { return Ok(()) };
-    let template = format!("VALUES ({})", format_placeholders(elements.len(), "), ("));
-    let subquery = fill_template(&template, |parser| parser.parse_query(), elements)?;
-    name_only_column(alias, "unnest");
-    *factor = TableFactor::Derived { lateral, subquery, alias: alias.take(), sample: None };
-    Ok(())
-}
-
 /// A function in FROM is lateral with or without the keyword, but the parser gives it another form.
 pub fn convert_lateral_call(factor: &mut TableFactor) -> Result<()> {
     let TableFactor::Function { name, args, with_ordinality: false, alias, .. } = factor else {
@@ -56,10 +40,10 @@ pub fn convert_lateral_call(factor: &mut TableFactor) -> Result<()> {
     let get_expr = |argument: &ast::FunctionArg| get_positional_argument(argument).cloned();
     let name = name.to_string().to_ascii_lowercase();
     let Some(arguments) = args.iter().map(get_expr).collect::<Option<Vec<_>>>() else { return Ok(()) };
-    if FUNCTION_NAMES.contains(&name.as_str()) {
+    if name == SERIES_NAME {
         let call_alias = alias.take();
         *factor = build_call_relation(&name, &arguments)?.relation;
-        if let TableFactor::Table { alias, .. } | TableFactor::UNNEST { alias, .. } = factor {
+        if let TableFactor::Table { alias, .. } = factor {
             *alias = call_alias;
         }
     }
@@ -71,7 +55,7 @@ fn build_call_relation(name: &str, arguments: &[Expr]) -> Result<ast::TableWithJ
     fill_template(&template, |parser| parser.parse_table_and_joins(), arguments)
 }
 
-fn get_positional_argument(argument: &ast::FunctionArg) -> Option<&Expr> {
+pub fn get_positional_argument(argument: &ast::FunctionArg) -> Option<&Expr> {
     match argument {
         ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,

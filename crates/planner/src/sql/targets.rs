@@ -23,6 +23,16 @@ pub struct Targets {
     distinct: Option<DistinctKeys>,
 }
 
+impl Targets {
+    /// Makes `value` the last key of ORDER BY, if the query has one.
+    pub fn break_ties(&mut self, value: Expr) {
+        if !self.order.is_empty() && self.distinct.is_none() {
+            self.order.push(build_target_column(self.values.len()).sort(true, false));
+            self.values.push(value);
+        }
+    }
+}
+
 enum DistinctKeys {
     Outputs,
     On(Vec<Expr>),

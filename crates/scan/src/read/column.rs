@@ -215,7 +215,7 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         }
         let (min, max) = convert_integer_bounds(format, min.into(), max.into());
         let has_no_null = guarantees.has_correct_null_counts && header.null_count == Some(0);
-        Domain { may_be_null: format.is_nullable && !has_no_null, values: ValueSet::Between(min, max) }
+        Domain { may_be_null: format.is_nullable() && !has_no_null, values: ValueSet::Between(min, max) }
             .convert(&stored_type, &self.column.data_type)
     }
 }

@@ -16,7 +16,7 @@ use super::header::{PageHeader, encoding, page_type};
 use super::input::Input;
 use super::mask::Mask;
 use super::page::{ChunkContext, Page, PageReader, create_truncation_error};
-use super::rle::{LevelDecoder, RleDecoder};
+use super::rle::{LevelDecoder, RleDecoder, get_level_width};
 use super::scratch::{Charge, ScratchBuffer};
 use super::selection::{Selection, ValueSelection, is_sparse};
 use super::transcode::Transcoder;
@@ -44,6 +44,8 @@ pub struct ChunkDecoder<'a, 'b> {
     level_bytes: ScratchBuffer<'a>,
     unread_levels: std::ops::Range<usize>,
     levels: LevelDecoder,
+    /// It is set for a leaf of a nested column, in which each pair of levels counts as a row.
+    leaf_levels: Option<Box<LeafLevels>>,
     encoding: PageEncoding,
     indexes: RleDecoder,
     peeked_indexes: Vec<u32>,
@@ -53,6 +55,13 @@ pub struct ChunkDecoder<'a, 'b> {
     offsets: Vec<u32>,
     validity: Option<Mask>,
     value_count: usize,
+}
+
+#[derive(Default)]
+struct LeafLevels {
+    definitions: RleDecoder,
+    repetitions: RleDecoder,
+    unread_repetitions: std::ops::Range<usize>,
 }
 
 enum PageEncoding {
@@ -94,6 +103,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             level_bytes: context.scratch.create_buffer(),
             unread_levels: 0..0,
             levels: LevelDecoder::default(),
+            leaf_levels: None,
             encoding: PageEncoding::Unopened,
             indexes: RleDecoder::default(),
             peeked_indexes: Vec::new(),
@@ -103,6 +113,17 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             validity: None,
             value_count: 0,
         }
+    }
+
+    /// Makes [`Self::get_levels`] available. Each segment must then be decoded whole.
+    pub fn keep_levels(&mut self) {
+        self.leaf_levels = Some(Box::default());
+    }
+
+    /// Returns the definition levels and the repetition levels of the last segment. A level whose maximum is 0 has none.
+    pub fn get_levels(&self) -> [&[u32]; 2] {
+        let levels = self.leaf_levels.as_ref().expect("keep_levels was called");
+        [levels.definitions.get_values(), levels.repetitions.get_values()]
     }
 
     /// Moves the start of the segment forward.
@@ -325,9 +346,14 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         if self.has_indexes() {
             self.load_dictionary()?;
         }
-        self.unread_levels = 0..self.pages.load(self.page, &mut self.level_bytes)?;
+        self.unread_levels = self.pages.load(self.page, &mut self.level_bytes)?;
         self.encoding = PageEncoding::Unopened;
         self.levels = LevelDecoder::default();
+        if let Some(levels) = &mut self.leaf_levels {
+            levels.definitions.start_page(get_level_width(self.chunk.format.max_levels.definition))?;
+            levels.repetitions.start_page(get_level_width(self.chunk.format.max_levels.repetition))?;
+            levels.unread_repetitions = 0..self.unread_levels.start;
+        }
         Ok(())
     }
 
@@ -385,11 +411,25 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
 
     /// Returns `None` if no row is NULL.
     fn decode_validity(&mut self, row_count: usize) -> Result<Option<Mask>> {
-        if !self.chunk.format.is_nullable {
+        if !self.chunk.format.is_nullable() {
             return Ok(None);
         }
         let mut input = &self.level_bytes[self.unread_levels.clone()];
-        let validity = self.levels.decode(&mut input, row_count)?;
+        let max_levels = self.chunk.format.max_levels;
+        let validity = match &mut self.leaf_levels {
+            None => self.levels.decode(&mut input, row_count, max_levels.definition)?,
+            Some(levels) => {
+                if max_levels.repetition > 0 {
+                    let mut input = &self.level_bytes[levels.unread_repetitions.clone()];
+                    levels.repetitions.decode(&mut input, row_count)?;
+                    levels.unread_repetitions.start = levels.unread_repetitions.end - input.len();
+                }
+                levels.definitions.decode(&mut input, row_count)?;
+                Mask::test_values(levels.definitions.get_values(), |level| {
+                    level == u32::from(max_levels.definition)
+                })
+            }
+        };
         self.unread_levels.start = self.unread_levels.end - input.len();
         Ok((validity.count_set() < row_count).then_some(validity))
     }

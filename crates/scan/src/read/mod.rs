@@ -3,6 +3,7 @@
 //! ```text
 //! column_groups  spills a row group that is too wide, a few columns at a time
 //! row_group      filters segments and assembles batches (live_rows)
+//! nested         assembles arrays, structs and maps from their leaves
 //! column         evaluates predicates on dictionaries, and copies selected rows (selection, compress, values, convert, temporal)
 //! decoder        expands levels and indexes, and locates values (rle, transcode)
 //! page           walks page headers, and decompresses (header, codec, snappy)
@@ -23,6 +24,7 @@ mod header;
 mod input;
 mod live_rows;
 mod mask;
+mod nested;
 mod page;
 mod prefetch;
 mod read_ahead;
@@ -183,6 +185,7 @@ impl Scanner {
             + column_bytes
             + string_bytes
             + block_bytes
+            + nested::estimate_assembly_bytes(row_group)
     }
 
     fn estimate_from_metadata(&self, split: &Split) -> usize {

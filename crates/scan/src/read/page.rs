@@ -114,9 +114,9 @@ impl<'a, 'b> PageReader<'a, 'b> {
         Ok(page)
     }
 
-    /// Makes the page's values available to [`Self::fetch`]. Copies the definition levels of a nullable data
-    /// page into `levels`, and returns their length.
-    pub fn load(&mut self, page: Page, levels: &mut ScratchBuffer) -> Result<usize> {
+    /// Makes the page's values available to [`Self::fetch`]. Copies a data page's repetition levels and then its definition
+    /// levels into `levels`, and returns the range of the latter.
+    pub fn load(&mut self, page: Page, levels: &mut ScratchBuffer) -> Result<Range<usize>> {
         let header = page.header;
         (self.loaded, self.stream, self.window, self.pending_bytes) = (page, None, 0..0, 0);
         let values = page.body_offset + page.get_level_bytes() as u64..page.get_end_offset();
@@ -128,21 +128,25 @@ impl<'a, 'b> PageReader<'a, 'b> {
         if self.stream.is_some() {
             self.verify_streamed_checksum()?;
             self.pending_bytes = page.get_value_bytes();
-            let definitions = levels.allocate(header.definition_bytes)?;
-            self.context.input.read_at(values.start - definitions.len() as u64, definitions)?;
+            self.context.input.read_at(page.body_offset, levels.allocate(page.get_level_bytes())?)?;
         } else {
             self.load_whole(levels)?;
         }
-        if header.page_type != page_type::DATA || !self.chunk.format.is_nullable {
-            return Ok(header.definition_bytes);
+        if header.page_type != page_type::DATA || !self.chunk.format.is_nullable() {
+            return Ok(header.repetition_bytes..page.get_level_bytes());
         }
         if header.level_encoding != encoding::RLE {
             bail!(Unsupported, "definition levels in the deprecated BIT_PACKED encoding are not supported");
         }
-        let length = self.read_length()?;
-        let definitions = self.read_exact(length)?;
-        levels.allocate(length)?.copy_from_slice(definitions);
-        Ok(length)
+        let mut range = 0..0;
+        for _ in 0..=self.chunk.format.max_levels.repetition.min(1) {
+            range = range.end..range.end + self.read_length()?;
+            let bytes = self.read_exact(range.len())?;
+            let buffer =
+                if range.start == 0 { levels.allocate(range.end)? } else { levels.extend_to(range.end)? };
+            buffer[range.clone()].copy_from_slice(bytes);
+        }
+        Ok(range)
     }
 
     fn get_codec(&self) -> Codec {
@@ -152,7 +156,7 @@ impl<'a, 'b> PageReader<'a, 'b> {
 
     fn load_whole(&mut self, levels: &mut ScratchBuffer) -> Result<()> {
         let (page, codec) = (self.loaded, self.get_codec());
-        let PageHeader { compressed_bytes, uncompressed_bytes, repetition_bytes, .. } = page.header;
+        let PageHeader { compressed_bytes, uncompressed_bytes, .. } = page.header;
         let (level_bytes, value_bytes) = (page.get_level_bytes(), page.get_value_bytes());
         let is_in_place =
             matches!(codec, Codec::Uncompressed | Codec::Snappy) && compressed_bytes >= uncompressed_bytes;
@@ -170,9 +174,7 @@ impl<'a, 'b> PageReader<'a, 'b> {
             self.next_header = PageHeader::parse(tail);
         }
         verify_checksum(&page, || Ok(crc32fast::hash(body)))?;
-        levels
-            .allocate(level_bytes - repetition_bytes)?
-            .copy_from_slice(&body[repetition_bytes..level_bytes]);
+        levels.allocate(level_bytes)?.copy_from_slice(&body[..level_bytes]);
 
         if is_in_place {
             let mut elements = &body[level_bytes..];

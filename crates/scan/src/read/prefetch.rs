@@ -242,11 +242,12 @@ mod tests {
                 format: ColumnFormat {
                     physical_type: PhysicalType::Int64,
                     stored_type: DataType::Int64,
-                    is_nullable: false,
+                    max_levels: Default::default(),
                     calendar: Default::default(),
                 },
                 codec: Codec::Uncompressed,
                 byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
+                value_count: 0,
                 sizes: Default::default(),
                 guarantees: Default::default(),
             })

@@ -179,36 +179,70 @@ impl Run {
     }
 }
 
-/// Decodes definition levels, which have one bit each, straight into a mask.
+/// Decodes definition levels straight into a mask of those that are at the maximum.
 #[derive(Clone, Default)]
 pub struct LevelDecoder {
     run: Run,
-    /// The bits of a packed run's first byte that were decoded.
-    bit_offset: usize,
+    /// The levels of a packed run's first group that were decoded.
+    group_offset: usize,
 }
 
 impl LevelDecoder {
-    pub fn decode(&mut self, input: &mut &[u8], count: usize) -> Result<Mask> {
+    pub fn decode(&mut self, input: &mut &[u8], count: usize, max_level: u8) -> Result<Mask> {
+        let bit_width = get_level_width(max_level).into();
         let mut mask = Mask::with_capacity(count);
         while mask.get_length() < count {
-            self.run.refill(input, 1)?;
+            self.run.refill(input, bit_width)?;
             let missing_count = count - mask.get_length();
             match &mut self.run {
                 Run::Repeated { value, count } => {
-                    mask.push_repeated(*value != 0, missing_count.min(*count));
+                    mask.push_repeated(*value >= max_level.into(), missing_count.min(*count));
                     *count = count.saturating_sub(missing_count);
                 }
                 Run::Packed { group_count } => {
-                    let end = (self.bit_offset + missing_count).min(group_count.saturating_mul(GROUP_SIZE));
-                    if end > input.len() * 8 {
+                    let end = (self.group_offset + missing_count).min(group_count.saturating_mul(GROUP_SIZE));
+                    if end * bit_width > input.len() * 8 {
                         return Err(create_truncation_error());
                     }
-                    mask.push_bits(input, self.bit_offset..end);
-                    (*input, *group_count, self.bit_offset) =
-                        (&input[end / 8..], *group_count - end / 8, end % 8);
+                    match bit_width {
+                        1 => mask.push_bits(input, self.group_offset..end),
+                        _ => compare_levels(input, self.group_offset..end, max_level, &mut mask),
+                    }
+                    (*input, *group_count, self.group_offset) =
+                        (&input[end / 8 * bit_width..], *group_count - end / 8, end % 8);
                 }
             }
         }
         Ok(mask)
+    }
+}
+
+pub fn get_level_width(max_level: u8) -> u8 {
+    (u8::BITS - max_level.leading_zeros()) as u8
+}
+
+/// Appends whether each of the packed `levels` equals `max_level`. They start in the first group of `input`.
+fn compare_levels(input: &[u8], levels: std::ops::Range<usize>, max_level: u8, mask: &mut Mask) {
+    const STEP_COUNT: usize = 512;
+    let bit_width = usize::from(get_level_width(max_level));
+    for start in (0..levels.end).step_by(STEP_COUNT) {
+        let (bytes, count) = (&input[start / GROUP_SIZE * bit_width..], STEP_COUNT.min(levels.end - start));
+        let mut matches = [0u8; STEP_COUNT / GROUP_SIZE];
+        match bytes.first_chunk::<{ STEP_COUNT / 4 }>().filter(|_| bit_width == 2) {
+            Some(groups) => {
+                for (output, &group) in matches.iter_mut().zip(groups.as_chunks().0) {
+                    let differences = u16::from_le_bytes(group) ^ (0x5555 * u16::from(max_level));
+                    let bits = !(differences | differences >> 1) & 0x5555;
+                    let bits = (bits | bits >> 1) & 0x3333;
+                    let bits = (bits | bits >> 2) & 0x0f0f;
+                    *output = (bits | bits >> 4) as u8;
+                }
+            }
+            None => (0..count).for_each(|index| {
+                matches[index / 8] |=
+                    u8::from(read_bits(bytes, index * bit_width, bit_width) as u8 == max_level) << (index % 8)
+            }),
+        }
+        mask.push_bits(&matches, levels.start.saturating_sub(start)..count);
     }
 }

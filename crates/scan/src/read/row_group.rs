@@ -18,6 +18,7 @@ use super::column::{ColumnReader, DictionaryFilter};
 use super::convert::get_formatted_bytes;
 use super::live_rows::LiveRows;
 use super::mask::Mask;
+use super::nested::NestedReader;
 use super::page::ChunkContext;
 use super::runtime_filters::KEY_FILTER_BYTES;
 use super::scratch::Charge;
@@ -44,6 +45,7 @@ enum Column<'a, 'b> {
     Constant(ArrayRef),
     Stored(Box<ColumnReader<'a, 'b>>),
     Sequence(SequenceReader<'b>),
+    Nested(Box<NestedReader<'a, 'b>>),
 }
 
 struct ConjunctState<'b> {
@@ -87,7 +89,7 @@ pub fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usiz
         ColumnSource::Chunk(chunk) => {
             Values::new(&chunk.format).get_width().max(get_decoded_width(&column.data_type))
         }
-        ColumnSource::Constant(_) => get_decoded_width(&column.data_type),
+        ColumnSource::Constant(_) | ColumnSource::Nested { .. } => get_decoded_width(&column.data_type),
         ColumnSource::Sequence { .. } => size_of::<i64>().max(get_decoded_width(&column.data_type)),
     };
     columns.iter().zip(&row_group.columns).map(get_width).sum()
@@ -128,6 +130,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         let open_column = |(index, column): (usize, &'b ScanColumn)| match &row_group.columns[index] {
             ColumnSource::Constant(value) => {
                 build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)
+            }
+            ColumnSource::Nested { layout, chunks } => {
+                Ok(Column::Nested(NestedReader::new(context, row_group, column, layout, chunks)?.into()))
             }
             &ColumnSource::Sequence { start, step } => {
                 Ok(Column::Sequence(SequenceReader::new(column, start, step)))
@@ -175,6 +180,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             let (mut row_count, mut row_bytes, mut data_bytes) =
                 ((self.end_row - self.row) as usize, self.fixed_row_bytes, 0);
             for column in &mut self.columns {
+                if let Column::Nested(reader) = column {
+                    data_bytes += reader.get_output_data_bytes();
+                }
                 let Column::Stored(reader) = column else { continue };
                 row_count = row_count.min(access_column(reader, |reader| reader.decoder.seek_page())?);
                 row_bytes += reader.get_mean_data_bytes();
@@ -192,8 +200,13 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             }
             row_count = row_count.min(capacity - output_count);
             for column in &mut self.columns {
-                let Column::Stored(reader) = column else { continue };
-                row_count = access_column(reader, |reader| reader.decoder.limit_segment(row_count))?;
+                row_count = match column {
+                    Column::Stored(reader) => {
+                        access_column(reader, |reader| reader.decoder.limit_segment(row_count))?
+                    }
+                    Column::Nested(reader) => reader.limit_segment(row_count)?,
+                    Column::Constant(_) | Column::Sequence(_) => row_count,
+                };
             }
             let mut selection = self.filter_segment(row_count)?;
             if self.tests_keys {
@@ -208,6 +221,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                     Column::Stored(reader) => {
                         access_column(reader, |reader| reader.append_rows(row_count, &selection, capacity))?
                     }
+                    Column::Nested(reader) => reader.append_rows(&selection)?,
                     Column::Sequence(reader) => reader.append_rows(self.row, &selection),
                 }
             }
@@ -248,8 +262,10 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     fn advance(&mut self, row_count: usize) {
         self.row += row_count as u64;
         for column in &mut self.columns {
-            if let Column::Stored(reader) = column {
-                reader.decoder.advance(row_count);
+            match column {
+                Column::Stored(reader) => reader.decoder.advance(row_count),
+                Column::Nested(reader) => reader.advance(row_count),
+                Column::Constant(_) | Column::Sequence(_) => {}
             }
         }
     }
@@ -259,6 +275,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         for &index in &self.scanner.distinct_output {
             arrays[index] = Some(match &mut self.columns[index] {
                 Column::Constant(value) => repeat_value(value, row_count)?,
+                Column::Nested(reader) => reader.take_output()?,
                 Column::Sequence(reader) => reader.take_output()?,
                 Column::Stored(reader) => {
                     access_column(reader, |reader| reader.take_output(self.scanner.is_for_filter))?
@@ -354,6 +371,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     fn read_column(&mut self, index: usize, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
         match &mut self.columns[index] {
             Column::Constant(value) => repeat_value(value, selection.get_count()),
+            Column::Nested(reader) => reader.read_rows(selection),
             Column::Sequence(reader) => reader.read_rows(self.row, selection),
             Column::Stored(reader) => access_column(reader, |reader| reader.read_rows(row_count, selection)),
         }

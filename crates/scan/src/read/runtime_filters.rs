@@ -106,6 +106,7 @@ impl RuntimeFilters {
             ColumnSource::Chunk(chunk) => {
                 chunk.guarantees.has_ordinary_times || TemporalFormat::new(&chunk.format).is_none()
             }
+            ColumnSource::Nested { .. } => false,
             ColumnSource::Constant(_) | ColumnSource::Sequence { .. } => true,
         };
         !self.key_filters.is_empty()

@@ -1,9 +1,8 @@
 -- PostgreSQL's catalog, as far as clients read it, in terms of the schema `system`.
 -- A table here is always empty. A function is a macro over its arguments $1, $2, ...
--- Columns that are arrays in PostgreSQL are NULL text.
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, nspname, nspowner, NULL::text AS nspacl
+SELECT oid, nspname, nspowner, NULL::text[] AS nspacl
 FROM (
     SELECT schema_id, name, owner_id FROM system.schemas
     UNION ALL VALUES (11, 'pg_catalog', 10), (13000, 'information_schema', 10)
@@ -12,7 +11,7 @@ FROM (
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace,
-    'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text AS datacl;
+    'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl;
 
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
@@ -40,8 +39,8 @@ SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS relt
     CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence,
     CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
-    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text AS relacl,
-    NULL::text AS reloptions, NULL::text AS relpartbound
+    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
+    NULL::text[] AS reloptions, NULL::text AS relpartbound
 FROM (SELECT * FROM system.relations UNION ALL SELECT * FROM system.builtin_relations) AS relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
@@ -49,8 +48,8 @@ SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS atts
     ordinal_position::smallint AS attnum, 0 AS attndims, type_modifier AS atttypmod, typstorage AS attstorage,
     '' AS attcompression, is_not_null AS attnotnull, default_expression IS NOT NULL AS atthasdef,
     '' AS attidentity, '' AS attgenerated,
-    false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text AS attacl,
-    NULL::text AS attoptions, NULL::text AS attfdwoptions
+    false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text[] AS attacl,
+    NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions
 FROM (SELECT * FROM system.columns UNION ALL SELECT * FROM system.builtin_columns) AS columns
 JOIN pg_catalog.pg_type ON oid = type_id;
 
@@ -61,16 +60,23 @@ WITH scalars (oid, name, length, category, array_oid) AS (
         (25, 'text', -1, 'S', 1009), (26, 'oid', 4, 'N', 1028), (700, 'float4', 4, 'N', 1021),
         (701, 'float8', 8, 'N', 1022), (1043, 'varchar', -1, 'S', 1015), (1082, 'date', 4, 'D', 1182),
         (1083, 'time', 8, 'D', 1183), (1114, 'timestamp', 8, 'D', 1115), (1184, 'timestamptz', 8, 'D', 1185),
-        (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231)
+        (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231), (114, 'json', -1, 'U', 199),
+        (3802, 'jsonb', -1, 'U', 3807), (2249, 'record', -1, 'P', 2287)
+), types AS (
+    SELECT type.* FROM scalars, unnest(
+        ARRAY[oid, array_oid], ARRAY[name, '_' || name], ARRAY[length, -1], ARRAY[category, 'A'], ARRAY[array_oid, 0],
+        ARRAY[0, oid]
+    ) AS type (oid, name, length, category, array_oid, element_oid)
 )
 SELECT oid, name AS typname, 11 AS typnamespace, 10 AS typowner, length::smallint AS typlen, 'b' AS typtype,
-    category AS typcategory, true AS typisdefined, ',' AS typdelim, 0 AS typrelid, 0 AS typelem,
-    array_oid AS typarray, name || 'in' AS typinput,
-    CASE WHEN name IN ('date', 'time', 'timestamp', 'timestamptz', 'interval', 'numeric') THEN name || '_'
+    category AS typcategory, true AS typisdefined, ',' AS typdelim, 0 AS typrelid, element_oid AS typelem,
+    array_oid AS typarray, CASE category WHEN 'A' THEN 'array_' ELSE name END || 'in' AS typinput,
+    CASE WHEN category = 'A' THEN 'array_'
+        WHEN category IN ('D', 'T', 'P') OR name IN ('numeric', 'json', 'jsonb') THEN name || '_'
         ELSE name END || 'recv' AS typreceive,
     name || 'send' AS typsend, CASE WHEN length < 0 THEN 'x' ELSE 'p' END AS typstorage, false AS typnotnull,
     0 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0 AS typcollation, NULL::text AS typdefault
-FROM scalars;
+FROM types;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, owner AS tableowner, NULL::text AS tablespace,
@@ -140,7 +146,7 @@ CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name,
     c.name AS column_name, ordinal_position, default_expression AS column_default,
     CASE WHEN is_not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
-    format_type(type_id, -1) AS data_type,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(type_id, -1) END AS data_type,
     CASE typname WHEN 'varchar' THEN type_modifier - 4 END AS character_maximum_length,
     NULL::int AS character_octet_length,
     CASE typname WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
@@ -209,6 +215,12 @@ CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 
     WHEN 1043 THEN 'character varying' || CASE WHEN $2::int > 4 THEN '(' || ($2::int - 4)::text || ')' ELSE '' END
     WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
     WHEN 1042 THEN 'character' WHEN 1184 THEN 'timestamp with time zone' WHEN 1186 THEN 'interval'
+    WHEN 114 THEN 'json' WHEN 3802 THEN 'jsonb' WHEN 2249 THEN 'record' WHEN 199 THEN 'json[]' WHEN 3807 THEN 'jsonb[]'
+    WHEN 2287 THEN 'record[]' WHEN 1000 THEN 'boolean[]' WHEN 1001 THEN 'bytea[]' WHEN 1003 THEN 'name[]'
+    WHEN 1016 THEN 'bigint[]' WHEN 1005 THEN 'smallint[]' WHEN 1007 THEN 'integer[]' WHEN 1009 THEN 'text[]'
+    WHEN 1028 THEN 'oid[]' WHEN 1021 THEN 'real[]' WHEN 1022 THEN 'double precision[]' WHEN 1015 THEN 'character varying[]'
+    WHEN 1182 THEN 'date[]' WHEN 1183 THEN 'time without time zone[]' WHEN 1115 THEN 'timestamp without time zone[]'
+    WHEN 1185 THEN 'timestamp with time zone[]' WHEN 1187 THEN 'interval[]' WHEN 1231 THEN 'numeric[]'
     WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
         THEN '(' || (($2::int - 4) / 65536)::text || ',' || (($2::int - 4) % 65536)::text || ')' ELSE '' END
 END;
@@ -263,7 +275,6 @@ CREATE FUNCTION "$find_schema" RETURN (
 CREATE FUNCTION to_regclass RETURN "$find_relation"($1)::regclass;
 CREATE FUNCTION to_regtype RETURN "$find_type"($1)::regtype;
 CREATE FUNCTION to_regnamespace RETURN "$find_schema"($1)::regnamespace;
-CREATE FUNCTION array_to_string RETURN $1::text;
 -- $2 is half of the unit.
 CREATE FUNCTION "$format_size" RETURN (($1::bigint / $2 + CASE WHEN $1::bigint < 0 THEN -1 ELSE 1 END) / 2)::text || $3;
 CREATE FUNCTION pg_size_pretty RETURN CASE

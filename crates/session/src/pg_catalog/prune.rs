@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Select,
-    SelectItem, SetExpr, TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
+    self, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator, Select, SelectItem, SetExpr,
+    TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
 };
 use plimsoll_planner::normalize_name;
 
@@ -114,17 +114,11 @@ impl VisitorMut for Pruner {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         let is_set_operand = self.set_operands.remove(&std::ptr::from_ref(expr));
-        let is_empty = match expr {
-            _ if is_set_operand => false,
-            Expr::Subquery(query) => is_empty_body(&query.body),
-            // An empty array is NULL, as are the catalog's.
-            Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. }) => {
-                is_empty_body(&query.body)
+        match expr {
+            Expr::Subquery(query) if !is_set_operand && is_empty_body(&query.body) => {
+                *expr = Expr::value(Value::Null)
             }
-            _ => false,
-        };
-        if is_empty {
-            *expr = Expr::value(Value::Null);
+            _ => {}
         }
         ControlFlow::Continue(())
     }

@@ -22,6 +22,7 @@ use plimsoll_operators::pipeline::{Operator, Source};
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Limit, Values};
+use plimsoll_operators::unnest::Unnest;
 use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
@@ -258,6 +259,7 @@ impl<'a> StageRunner<'a> {
                     let create = || Expand::new(expressions, projections, &input.types);
                     run_streaming(self.share_across_ranges(run, create)?).await
                 }
+                NodeKind::Unnest { spec, .. } => run_streaming(Arc::new(Unnest::new(spec, types))).await,
                 NodeKind::Limit { offset, count, .. } => {
                     if *count != Some(0) {
                         ignore_closed_output(run_streaming(Arc::new(Limit::new(*offset, *count))).await)?;

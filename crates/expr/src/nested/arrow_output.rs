@@ -1,0 +1,107 @@
+//! Nested values as Arrow's own lists, structs and maps.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayData, ArrayRef, make_array};
+use arrow::buffer::{Buffer, NullBuffer};
+use arrow::datatypes::{DataType, Field};
+use plimsoll_page::unwrap_tagged_array;
+use plimsoll_protocol::Result;
+
+use super::{TextFormatter, Value, decode_values};
+use crate::{SqlType, Zone};
+
+/// Returns a type without views, in which a per-value `numeric` and JSON are text.
+pub fn get_arrow_type(sql_type: &SqlType) -> DataType {
+    let build_field = |name: &str, sql_type| Field::new(name, get_arrow_type(sql_type), true);
+    match sql_type {
+        SqlType::Array(element_type) => DataType::List(build_field("element", element_type).into()),
+        SqlType::Struct(fields) => {
+            DataType::Struct(fields.iter().map(|(name, field_type)| build_field(name, field_type)).collect())
+        }
+        SqlType::Map(types) => {
+            let fields =
+                vec![build_field("key", &types[0]).with_nullable(false), build_field("value", &types[1])];
+            DataType::Map(Arc::new(Field::new_struct("key_value", fields, false)), false)
+        }
+        SqlType::Bytes => DataType::Binary,
+        SqlType::Text | SqlType::Varchar | SqlType::Numeric { .. } | SqlType::Json | SqlType::Jsonb => {
+            DataType::Utf8
+        }
+        _ => sql_type.get_physical_type(),
+    }
+}
+
+fn convert_to_arrow<'a>(
+    iterate_values: &dyn Fn() -> Box<dyn Iterator<Item = Value<'a>> + 'a>,
+    sql_type: &SqlType,
+    arrow_type: &DataType,
+) -> Result<ArrayRef> {
+    let nulls = NullBuffer::from_iter(iterate_values().map(|value| !value.is_null()));
+    let mut offsets = Vec::with_capacity(if arrow_type.is_primitive() { 1 } else { nulls.len() + 1 });
+    offsets.push(0i32);
+    let builder = ArrayData::builder(arrow_type.clone()).len(nulls.len()).nulls(Some(nulls));
+    let builder = match (sql_type, arrow_type) {
+        (SqlType::Struct(fields), DataType::Struct(arrow_fields)) => {
+            let convert_field = |(position, field): (usize, &Arc<Field>)| {
+                let index =
+                    position + fields[position..].iter().take_while(|(name, _)| name != field.name()).count();
+                let get_field = move |value: Value<'a>| value.iterate_parts().nth(index).unwrap_or_default();
+                Ok(convert_to_arrow(
+                    &|| Box::new(iterate_values().map(get_field)),
+                    &fields[index].1,
+                    field.data_type(),
+                )?
+                .to_data())
+            };
+            builder.child_data(arrow_fields.iter().enumerate().map(convert_field).collect::<Result<_>>()?)
+        }
+        (_, DataType::List(field) | DataType::Map(field, _))
+            if let Some(element_type) = sql_type.get_element_type() =>
+        {
+            for value in iterate_values() {
+                offsets.push(offsets[offsets.len() - 1] + value.iterate_parts().count() as i32);
+            }
+            let elements = convert_to_arrow(
+                &|| Box::new(iterate_values().flat_map(Value::iterate_parts)),
+                &element_type,
+                field.data_type(),
+            )?;
+            builder.add_buffer(offsets.into()).add_child_data(elements.to_data())
+        }
+        (_, DataType::Utf8 | DataType::Binary) => {
+            let mut data = Vec::new();
+            let mut formatter =
+                TextFormatter { output: &mut data, time_zone: Zone::UTC, max_bytes: i32::MAX as usize };
+            for value in iterate_values() {
+                match arrow_type {
+                    _ if value.is_null() => {}
+                    DataType::Utf8 => formatter.write_text(value, sql_type)?,
+                    _ => formatter.output.extend_from_slice(&value.get_bytes()),
+                }
+                offsets.push(formatter.output.len() as i32);
+            }
+            builder.add_buffer(offsets.into()).add_buffer(Buffer::from_vec(data))
+        }
+        _ => {
+            const CHUNK_LENGTH: usize = 4096;
+            let (mut values, mut chunks) = (iterate_values(), Vec::<ArrayRef>::new());
+            while chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
+                chunks.push(decode_values(&Vec::from_iter(values.by_ref().take(CHUNK_LENGTH)), arrow_type)?);
+            }
+            return crate::operand::concatenate_arrays(chunks);
+        }
+    };
+    Ok(make_array(builder.build()?))
+}
+
+/// `arrow_type` is the result of [`get_arrow_type`], in which any leaf may be `Utf8` instead, and a struct may have only one of its fields.
+pub fn convert_array_to_arrow(array: &dyn Array, arrow_type: &DataType) -> Result<ArrayRef> {
+    let values = unwrap_tagged_array(array);
+    let sql_type = SqlType::from_arrow(array.data_type())?;
+    convert_to_arrow(
+        &|| Box::new(values.iter().map(|bytes| bytes.map(Value::from_bytes).unwrap_or_default())),
+        &sql_type,
+        arrow_type,
+    )
+}

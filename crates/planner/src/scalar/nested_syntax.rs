@@ -1,0 +1,89 @@
+//! Turns the syntax of arrays and structs into function calls.
+
+use datafusion::sql::sqlparser::ast::{AccessExpr, DuplicateTreatment, Expr, FunctionArguments, Subscript};
+use plimsoll_protocol::{Result, bail};
+
+use super::syntax::{build_call, build_null, build_text, get_function_name, remove_parentheses};
+use crate::sql::{build_number, normalize_name};
+
+/// Converts an array, a row or a comparison with an array that no earlier rewrite has expanded.
+pub fn convert_nested_syntax(expr: &mut Expr) {
+    let name = if matches!(expr, Expr::AllOp { .. }) { "all elements" } else { "any element" };
+    *expr = match std::mem::replace(expr, build_null()) {
+        Expr::Array(array) => build_call("build array", array.elem),
+        Expr::Tuple(fields) => build_call(
+            "build row",
+            (1..).zip(fields).flat_map(|(number, field)| [build_text(format!("f{number}")), field]),
+        ),
+        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }
+            if !matches!(*right, Expr::Subquery(_)) =>
+        {
+            build_call(name, [*left, *right, build_text(compare_op.to_string())])
+        }
+        other => other,
+    }
+}
+
+pub(super) fn rewrite_access_chain(mut value: Expr, access_chain: Vec<AccessExpr>) -> Result<Expr> {
+    let mut accesses = access_chain.into_iter().peekable();
+    while let Some(access) = accesses.next() {
+        value = match (value, access) {
+            // Name resolution tells a table's column from a struct's field.
+            (Expr::Identifier(first), AccessExpr::Dot(Expr::Identifier(name))) => {
+                Expr::CompoundIdentifier(vec![first, name])
+            }
+            (Expr::CompoundIdentifier(parts), AccessExpr::Dot(Expr::Identifier(name))) => {
+                Expr::CompoundIdentifier([parts, vec![name]].concat())
+            }
+            (record, AccessExpr::Dot(Expr::Identifier(name))) => {
+                build_call("get field", [record, build_text(normalize_name(&name))])
+            }
+            (_, AccessExpr::Dot(other)) => {
+                bail!(Syntax, "{other} is not the name of a field; put it in double quotes")
+            }
+            (array, AccessExpr::Subscript(first)) => {
+                let mut subscripts = vec![first];
+                while let Some(AccessExpr::Subscript(next)) =
+                    accesses.next_if(|next| matches!(next, AccessExpr::Subscript(_)))
+                {
+                    subscripts.push(next);
+                }
+                apply_subscripts(array, subscripts)?
+            }
+        };
+    }
+    Ok(value)
+}
+
+/// Beside a slice, `[n]` means `[1:n]`.
+fn apply_subscripts(mut array: Expr, subscripts: Vec<Subscript>) -> Result<Expr> {
+    let (has_slice, mut bounds) =
+        (subscripts.iter().any(|subscript| matches!(subscript, Subscript::Slice { .. })), Vec::new());
+    for subscript in subscripts {
+        match subscript {
+            Subscript::Slice { stride: Some(_), .. } => bail!(Syntax, "a slice has no step"),
+            Subscript::Slice { lower_bound, upper_bound, .. } => bounds.extend([
+                lower_bound.unwrap_or(build_number(1)),
+                upper_bound.unwrap_or(build_number(i32::MAX)),
+            ]),
+            Subscript::Index { index } if has_slice => bounds.extend([build_number(1), index]),
+            Subscript::Index { ref index } if is_aggregated_element(&array, index) => {
+                array = Expr::CompoundFieldAccess {
+                    root: Box::new(array),
+                    access_chain: vec![AccessExpr::Subscript(subscript)],
+                }
+            }
+            Subscript::Index { index } => array = build_call("subscript of", [array, index]),
+        }
+    }
+    Ok(if has_slice { build_call("slice array", [array].into_iter().chain(bounds)) } else { array })
+}
+
+/// DataFusion turns `(array_agg(...))[n]` into an aggregate `nth_value`, whose group can have any size.
+fn is_aggregated_element(array: &Expr, index: &Expr) -> bool {
+    matches!(remove_parentheses(array), Expr::Function(function)
+        if get_function_name(&function.name).is_some_and(|name| name == "array_agg")
+            && function.over.is_none()
+            && matches!(&function.args, FunctionArguments::List(list) if list.duplicate_treatment != Some(DuplicateTreatment::Distinct))
+            && matches!(index.to_string().parse(), Ok(1..=i32::MAX)))
+}

@@ -1,0 +1,209 @@
+//! The parts of a table's nested columns, and where they are in a file.
+//!
+//! A scan can read a struct's field, at any depth, as a *field column* whose name is its path, such as `address.city`.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use plimsoll_expr::SqlType;
+use plimsoll_protocol::expr::{Scalar, is_nested_type, is_tagged_type};
+use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, NestedLeaf, NestedNode, ScanColumn};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_scan::{FileColumn, Group, GroupKind};
+
+use crate::column::{FieldId, INTERVAL, Placement, TableColumn, TableDefinition, TypeSource, is_same_name};
+
+pub(crate) struct FieldColumn {
+    /// Its `name` is its path.
+    pub column: TableColumn,
+    /// The index of its struct in the table's columns, which its field columns follow.
+    pub parent_index: usize,
+    pub field_index: usize,
+    /// Whether no other column has its name, so that a scan can ask for it.
+    pub has_unique_name: bool,
+}
+
+impl TableDefinition {
+    pub(crate) fn list_field_columns(&self) -> Vec<FieldColumn> {
+        let (mut fields, mut parent_index) = (Vec::<FieldColumn>::new(), 0);
+        while let Some(parent) = self
+            .columns
+            .get(parent_index)
+            .or_else(|| Some(&fields.get(parent_index - self.columns.len())?.column))
+        {
+            if let Ok(SqlType::Struct(_)) = SqlType::from_arrow(&parent.data_type) {
+                let build_field = |(field_index, part): (usize, &TableColumn)| {
+                    let column =
+                        TableColumn { name: format!("{}.{}", parent.name, part.name), ..part.clone() };
+                    FieldColumn { column, parent_index, field_index, has_unique_name: false }
+                };
+                let parts = Vec::from_iter(parent.list_parts().iter().enumerate().map(build_field));
+                fields.extend(parts);
+            }
+            parent_index += 1;
+        }
+        let mut name_counts = HashMap::<_, usize>::new();
+        for column in
+            self.columns.iter().filter(|_| !fields.is_empty()).chain(fields.iter().map(|field| &field.column))
+        {
+            *name_counts.entry(column.name.clone()).or_default() += 1;
+        }
+        fields.iter_mut().for_each(|field| field.has_unique_name = name_counts[&field.column.name] == 1);
+        fields
+    }
+}
+
+/// The leaves of a [`NestedLayout`], and the index and format of each one's chunk.
+type Leaves = (Vec<NestedLeaf>, Vec<(usize, ColumnFormat)>);
+
+impl TableColumn {
+    /// Returns [`Self::parts`] or, if there are none, parts that files identify by their names.
+    fn list_parts(&self) -> Cow<'_, [Self]> {
+        let (true, Ok(sql_type)) = (self.parts.is_empty(), SqlType::from_arrow(&self.data_type)) else {
+            return Cow::from(&self.parts);
+        };
+        let fields = if let SqlType::Struct(fields) = &sql_type { &fields[..] } else { &[] };
+        let build_part = |(index, part_type): (usize, &SqlType)| {
+            let name = fields.get(index).map_or(&self.name, |field| &field.0);
+            let has_other_spelling =
+                fields.iter().any(|(other, _)| other != name && is_same_name(other, name));
+            let id = if has_other_spelling {
+                FieldId::ExactName(name.clone())
+            } else {
+                FieldId::Name(name.clone())
+            };
+            Self { type_source: self.type_source, ..Self::new(id, name, part_type.get_physical_type()) }
+                .resolve_parts()
+        };
+        sql_type.list_parts().into_iter().enumerate().map(build_part).collect()
+    }
+
+    /// Sets [`Self::parts`], which would otherwise be derived for each file.
+    pub(crate) fn resolve_parts(self) -> Self {
+        Self { parts: self.list_parts().into_owned(), ..self }
+    }
+
+    /// Returns this field in `parent`, which is its struct in one file.
+    pub(crate) fn find_stored_field<'a>(&self, parent: &'a FileColumn) -> Result<Option<&'a FileColumn>> {
+        match parent.group.as_deref() {
+            Some(group) if group.kind == GroupKind::Struct => self.find_in_struct(group),
+            _ if parent.is_all_null => Ok(None),
+            _ if let Err(type_name) = &parent.storage => {
+                bail!(Unsupported, "column \"{}\" has an unsupported type: {type_name}", parent.name)
+            }
+            _ => bail!(TypeMismatch, "\"{}\" is a struct in the table, but not in this file", parent.name),
+        }
+    }
+
+    fn find_in_struct<'a>(&self, group: &'a Group) -> Result<Option<&'a FileColumn>> {
+        match (self.find_among(&group.parts, group.parts.iter().map(|part| part.name.as_str()))?, &self.id) {
+            (None, FieldId::Number { default_value, .. }) if *default_value != Scalar::Null => {
+                bail!(Unsupported, "the default value of nested field \"{}\" is not supported", self.name)
+            }
+            (stored, _) => Ok(stored),
+        }
+    }
+
+    /// Returns `None` unless `stored` is a nested column of the same kind as this one.
+    pub(crate) fn locate_leaves(&self, stored: &FileColumn) -> Result<Option<Placement<'static>>> {
+        let Some(group) = self.match_group(stored) else { return Ok(None) };
+        let mut leaves = Leaves::default();
+        let root = self
+            .build_group(group, &mut leaves)
+            .map_err(|error| error.with_context(format_args!("in column \"{}\"", self.name)))?;
+        Ok(Some(Placement::Nested(NestedLayout { root, leaves: leaves.0 }.into(), leaves.1)))
+    }
+
+    fn match_group<'a>(&self, stored: &'a FileColumn) -> Option<&'a Group> {
+        stored.group.as_deref().filter(|group| {
+            matches!(
+                (group.kind, SqlType::from_arrow(&self.data_type)),
+                (GroupKind::Array, Ok(SqlType::Array(_)))
+                    | (GroupKind::Struct, Ok(SqlType::Struct(_)))
+                    | (GroupKind::Map, Ok(SqlType::Map(_)))
+            )
+        })
+    }
+
+    fn build_group(&self, group: &Group, leaves: &mut Leaves) -> Result<NestedNode> {
+        let (first_leaf, mut parts, mut found_count) = (leaves.0.len(), Vec::new(), 0);
+        for (index, part) in self.list_parts().iter().enumerate() {
+            let stored = if group.kind == GroupKind::Struct {
+                part.find_in_struct(group)?
+            } else {
+                group.parts.get(index)
+            };
+            found_count += usize::from(stored.is_some());
+            parts.push(stored.map_or(Ok(NestedNode::Null), |stored| part.build_node(stored, leaves))?);
+        }
+        if self.type_source == TypeSource::Files && found_count < group.parts.len() {
+            bail!(
+                TypeMismatch,
+                "\"{}\" has a field that the sampled files lack: select the fields that the query needs",
+                self.name
+            );
+        }
+        let repetition_level = group.levels.repetition + u8::from(group.kind != GroupKind::Struct);
+        if leaves.0.len() == first_leaf {
+            let (index, format) = group
+                .parts
+                .iter()
+                .flat_map(|part| &part.storage)
+                .next()
+                .expect("a readable group has a readable leaf");
+            let format = ColumnFormat { stored_type: DataType::Null, ..*format };
+            parts.push(NestedNode::Ignored {
+                leaf: self.add_leaf(DataType::Null, None, (*index, format), leaves),
+                repetition_level,
+            });
+        }
+        let (leaves, definition_level) = (first_leaf..leaves.0.len(), group.levels.definition);
+        if group.kind == GroupKind::Map {
+            parts = vec![NestedNode::Group {
+                leaves: leaves.clone(),
+                definition_level,
+                repetition_level: None,
+                parts,
+            }];
+        }
+        let repetition_level = (group.kind != GroupKind::Struct).then_some(repetition_level);
+        Ok(NestedNode::Group { leaves, definition_level, repetition_level, parts })
+    }
+
+    fn build_node(&self, stored: &FileColumn, leaves: &mut Leaves) -> Result<NestedNode> {
+        // Parquet has no type for some of these, so a nested column stores them as text.
+        let is_parsed =
+            self.data_type == INTERVAL || is_tagged_type(&self.data_type) && !is_nested_type(&self.data_type);
+        Ok(NestedNode::Leaf(match &stored.storage {
+            Ok(_) if let Some(group) = self.match_group(stored) => return self.build_group(group, leaves),
+            Ok(chunk)
+                if is_parsed
+                    && self.type_source == TypeSource::Declaration
+                    && chunk.1.stored_type == DataType::Utf8View =>
+            {
+                self.add_leaf(DataType::Utf8View, Some(self.data_type.clone()), chunk.clone(), leaves)
+            }
+            _ => match self.locate_chunk(stored)? {
+                Placement::Stored(index, format) => {
+                    self.add_leaf(self.data_type.clone(), None, (index, format), leaves)
+                }
+                _ => return Ok(NestedNode::Null),
+            },
+        }))
+    }
+
+    fn add_leaf(
+        &self,
+        data_type: DataType,
+        parsed_type: Option<DataType>,
+        chunk: (usize, ColumnFormat),
+        leaves: &mut Leaves,
+    ) -> usize {
+        leaves.extend([(
+            NestedLeaf { column: ScanColumn { name: self.name.clone(), data_type }, parsed_type },
+            chunk,
+        )]);
+        leaves.0.len() - 1
+    }
+}

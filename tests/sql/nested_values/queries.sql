@@ -1,0 +1,36 @@
+SELECT id, x FROM t, unnest(numbers) x ORDER BY 1, 2
+SELECT id, u.* FROM t CROSS JOIN LATERAL unnest(tags) WITH ORDINALITY AS u (tag, position) ORDER BY id, position
+SELECT id, u.* FROM t LEFT JOIN unnest(items) WITH ORDINALITY u ON true ORDER BY id, ordinality
+SELECT id, x FROM t LEFT JOIN LATERAL unnest(numbers) x ON x > n ORDER BY 1, 2
+SELECT id, x FROM t JOIN unnest(numbers) x ON x > n WHERE id > 5 ORDER BY 1, 2
+SELECT id, u.* FROM t, unnest(numbers, tags, items) WITH ORDINALITY u ORDER BY id, ordinality
+SELECT id, i::text, (i).sku FROM t, unnest(items) i WHERE i.quantity > 0 ORDER BY 1, 2
+SELECT i.sku, sum(i.quantity) FROM t, unnest(items) i GROUP BY i.sku ORDER BY 1
+SELECT x, y, count(*) FROM t, unnest(numbers) x, unnest(others || x) y GROUP BY 1, 2 ORDER BY 1, 2
+SELECT id, y FROM t LEFT JOIN LATERAL (SELECT coalesce(x, 7) AS y FROM unnest(numbers) x) s ON true ORDER BY 1, 2
+SELECT id, y FROM t, LATERAL (SELECT 6 / x AS y FROM unnest(numbers) x WHERE x <> 0) s ORDER BY 1, 2
+SELECT a.id, b.word FROM t a, unnest(a.numbers) x JOIN t b ON b.id = x ORDER BY 1, 2
+SELECT id, unnest(tags) FROM t ORDER BY id
+SELECT id, unnest(numbers) + 1, unnest(tags), (unnest(items)).sku FROM t ORDER BY id DESC LIMIT 50
+SELECT DISTINCT unnest(tags) FROM t ORDER BY 1
+SELECT unnest(tags) AS tag, count(*) FROM t GROUP BY tag ORDER BY 1
+SELECT n, unnest(array_agg(id ORDER BY id)), count(*) FROM t GROUP BY n ORDER BY 1, 2
+SELECT unnest(numbers), row_number() OVER (ORDER BY id) FROM t ORDER BY 2, 1
+SELECT unnest(ARRAY[3, 1, 2]), unnest(ARRAY['a'])
+SELECT * FROM unnest(ARRAY[[3, 1], [2, NULL]]) WITH ORDINALITY
+SELECT * FROM unnest(NULL::int[])
+SELECT * FROM string_to_table('b,,a', ',', '') WITH ORDINALITY
+SELECT n, array_agg(word ORDER BY id DESC), array_agg(DISTINCT word), array_agg(DISTINCT word ORDER BY word DESC) FROM t GROUP BY n ORDER BY n
+SELECT array_agg(6 / n ORDER BY id) FILTER (WHERE n <> 0), array_agg(n) FILTER (WHERE false), array_agg(item ORDER BY id)::text FROM t
+SELECT n, array_agg(id / 3.0 ORDER BY id), (array_agg(id ORDER BY id))[2], (array_agg(id ORDER BY id))[2:n] FROM t GROUP BY ROLLUP (n) ORDER BY 1, 2
+SELECT cardinality(array_agg(DISTINCT CASE WHEN id > 9 THEN n * 1.0 ELSE n * 1.00 END)) FROM t
+SELECT numbers, count(*), min(tags), max(others), count(DISTINCT tags) FROM t GROUP BY numbers ORDER BY numbers DESC
+SELECT (item).sku, count(*) FROM t GROUP BY item ORDER BY item, 2
+SELECT count(*) FROM t GROUP BY floats ORDER BY floats
+SELECT id FROM t ORDER BY items, floats DESC, tags NULLS FIRST, id
+SELECT a.id, b.id, b.tags, (b.item).sku FROM t a LEFT JOIN t b ON a.floats = b.floats AND a.id < b.id ORDER BY 1, 2
+SELECT count(*) FROM t a JOIN t b USING (item)
+SELECT id FROM t WHERE numbers IN (SELECT others FROM t) ORDER BY 1
+SELECT numbers FROM t UNION SELECT ARRAY[n::bigint] FROM t EXCEPT SELECT others FROM t ORDER BY 1
+SELECT lag(tags) OVER (ORDER BY id), rank() OVER (PARTITION BY numbers[:1] ORDER BY tags), max(numbers) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t ORDER BY id
+SELECT * FROM (VALUES (ARRAY[1.5]), (ARRAY[2.25, 3]), (NULL), ('{4.0}')) v ORDER BY 1
