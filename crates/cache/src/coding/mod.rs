@@ -21,6 +21,7 @@ use plimsoll_page::{
 };
 use plimsoll_protocol::Result;
 
+pub use self::bits::get_bit_width;
 use self::bits::{collect_bits, decode_row_set, encode_row_set};
 use self::integers::{decode_integers, encode_integers};
 use crate::cache_error;

@@ -25,8 +25,7 @@ use plimsoll_protocol::{Result, bail};
 
 use self::file_writer::{FileWriter, StripeBuilder};
 use self::order::{
-    SORT_BYTES_PER_ROW, SortKey, compute_sort_keys, get_section_numbers, get_system_column, sort_rows,
-    split_at_aligned_sections,
+    SORT_BYTES_PER_ROW, SortKeys, get_section_numbers, get_system_column, split_at_aligned_sections,
 };
 use crate::format::{SECTION_NUMBER_COUNT, Section, SystemColumn};
 use crate::{PartitionCache, cache_error};
@@ -177,10 +176,10 @@ impl CacheWriter {
         partitions: Range<usize>,
         output: &mut dyn Output,
     ) -> Result<Arc<PartitionedPages>> {
-        let (mut min, mut max) = (SortKey::MAX, 0);
+        let (mut min, mut max) = (u128::MAX, 0);
         for chunk in partitions.clone().flat_map(|partition| pages.read_chunks(partition)) {
             chunk?.decode(&self.types, |batch| {
-                for key in compute_sort_keys(&batch, &self.spec.keys) {
+                for key in SortKeys::new(&batch, &self.spec.keys).iterate_keys() {
                     (min, max) = (min.min(key), max.max(key));
                 }
                 output.yield_cpu()
@@ -193,8 +192,8 @@ impl CacheWriter {
         let children = PartitionedPages::new(&self.context, 1 << RECURSION_BITS);
         for partition in partitions {
             pages.drain_batches(partition, &self.types, |batch| {
-                let keys = compute_sort_keys(&batch, &self.spec.keys);
-                let targets = Vec::from_iter(keys.iter().map(|key| ((key - min) >> shift) as u32));
+                let keys = SortKeys::new(&batch, &self.spec.keys);
+                let targets = Vec::from_iter(keys.iterate_keys().map(|key| ((key - min) >> shift) as u32));
                 children.append_partitioned(&batch, &Partitioning::new(&targets, 1 << RECURSION_BITS))?;
                 output.yield_cpu()
             })?;
@@ -203,7 +202,7 @@ impl CacheWriter {
     }
 
     fn write_sorted_rows(&self, batch: &Batch, builder: &mut StripeBuilder) -> Result<()> {
-        let rows = sort_rows(compute_sort_keys(batch, &self.spec.keys));
+        let rows = SortKeys::new(batch, &self.spec.keys).sort_rows();
         let (sections, mut parts) = (get_section_numbers(batch), Vec::new());
         let max_row_count =
             (MAX_BATCH_BYTES * rows.len() / batch.get_decoded_bytes()).clamp(1, MAX_BATCH_ROWS);

@@ -1,25 +1,32 @@
 //! The order of a holding's rows, and the boundaries of its blocks.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{Int32Type, Int64Type};
 use plimsoll_page::{Batch, hash_rows, remix, vectorize};
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
-use plimsoll_protocol::cache::piece::{MAX_FILE_ROW_COUNT, MAX_SEGMENT_FILE_COUNT};
+use plimsoll_protocol::cache::piece::MAX_FILE_ROW_COUNT;
 
+use crate::coding::get_bit_width;
 use crate::format::{SECTION_NUMBER_COUNT, SYSTEM_COLUMN_COUNT, SystemColumn};
 
-const HASH_BITS: u32 = 40;
+const SECTION_BITS: u32 = SECTION_NUMBER_COUNT.ilog2();
 const POSITION_BITS: u32 = MAX_FILE_ROW_COUNT.ilog2();
-const SOURCE_BITS: u32 = MAX_SEGMENT_FILE_COUNT.ilog2() + POSITION_BITS;
-const ROW_BITS: u32 = u128::BITS - SECTION_NUMBER_COUNT.ilog2() - HASH_BITS - SOURCE_BITS;
-/// The most memory that [`sort_rows`] takes for each row.
-pub const SORT_BYTES_PER_ROW: usize = 2 * size_of::<SortKey>() + 2 * size_of::<u32>();
+/// The most memory that the keys and their sort take for each row.
+pub const SORT_BYTES_PER_ROW: usize = 2 * size_of::<u64>() + 4 * size_of::<u32>();
 
-/// From the top: the section number, the bits of the remixed hash that follow the bucket's, the file index, the position,
-/// and [`ROW_BITS`] zeros. No two rows of a segment have the same one.
-pub type SortKey = u128;
+/// A row is compared with this many on each side.
+const WINDOW: usize = 16;
+/// The parts of a *hint*, from the top: the rank of the row's bin, the next bits of its hash, and the top ones of its source.
+const RANK_BITS: u32 = WINDOW.ilog2() + 2;
+const HINT_HASH_BITS: u32 = 8;
+const HINT_SOURCE_BITS: u32 = u32::BITS - RANK_BITS - HINT_HASH_BITS;
+/// A bin's cursor has its rank too, then this flag unless the bin exceeds the window, and then an index.
+const SMALL_BIN_FLAG: u32 = 1 << (u32::BITS - RANK_BITS - 1);
+const INDEX_MASK: u32 = SMALL_BIN_FLAG - 1;
+const RANK_MASK: u32 = !(SMALL_BIN_FLAG | INDEX_MASK);
 
 pub fn get_system_column(batch: &Batch, column: SystemColumn) -> &arrow::array::ArrayRef {
     &batch.columns[batch.columns.len() - SYSTEM_COLUMN_COUNT + column as usize]
@@ -29,45 +36,144 @@ pub fn get_section_numbers(batch: &Batch) -> &[i32] {
     get_system_column(batch, SystemColumn::SectionNumber).as_primitive::<Int32Type>().values()
 }
 
-/// `batch` has the stored columns, of which `key_columns` are hashed.
-pub fn compute_sort_keys(batch: &Batch, key_columns: &[usize]) -> Vec<SortKey> {
-    let hashes = hash_rows(key_columns.iter().map(|&column| &batch.columns[column]), batch.row_count);
-    let files = get_system_column(batch, SystemColumn::FileIndex).as_primitive::<Int32Type>().values();
-    let positions = get_system_column(batch, SystemColumn::Position).as_primitive::<Int64Type>().values();
-    let rows = get_section_numbers(batch).iter().zip(&hashes).zip(files.iter().zip(positions.iter()));
-    Vec::from_iter(rows.map(|((&section, &hash), (&file, &position))| {
-        let high = (section as u64) << HASH_BITS | remix(hash) << BUCKET_COUNT.ilog2() >> (64 - HASH_BITS);
-        let low = (file as u64) << POSITION_BITS | position as u64;
-        (u128::from(high) << SOURCE_BITS | u128::from(low)) << ROW_BITS
-    }))
+/// By row. No two rows of a segment have the same key.
+pub struct SortKeys {
+    /// The section number, and the bits of the remixed hash that follow the bucket's.
+    hashes: Vec<u64>,
+    /// The file index and the position.
+    sources: Vec<u64>,
 }
 
-/// Returns the indexes of the rows in ascending order of their `keys`, which are not empty.
-pub fn sort_rows(keys: Vec<SortKey>) -> Vec<u32> {
-    assert!(keys.len() <= 1 << ROW_BITS, "{} rows are too many to sort at once", keys.len());
-    // Hashes are uniform, so one counting sort leaves little more than the rows of one key in each bin.
-    let get_prefix = |key: &SortKey| (key >> 64) as u64;
-    let (min, max) = vectorize!(
-        keys.iter().map(get_prefix).fold((u64::MAX, 0), |(min, max), key| (key.min(min), key.max(max)))
-    );
-    let shift = (u64::BITS - (max - min).leading_zeros()).saturating_sub(keys.len().ilog2() + 1);
-    let get_bin = move |key: &SortKey| ((get_prefix(key) - min) >> shift) as usize;
-    let mut cursors = vec![0u32; ((max - min) >> shift) as usize + 1];
-    keys.iter().for_each(|key| cursors[get_bin(key)] += 1);
-    cursors.iter_mut().fold(0, |total, cursor| total + std::mem::replace(cursor, total));
-    let mut sorted_keys = vec![0; keys.len()];
-    for (row, key) in keys.into_iter().enumerate() {
-        let cursor = &mut cursors[get_bin(&key)];
-        sorted_keys[*cursor as usize] = key | row as SortKey;
-        *cursor += 1;
+impl SortKeys {
+    /// `batch` has the stored columns, of which `key_columns` are hashed.
+    pub fn new(batch: &Batch, key_columns: &[usize]) -> Self {
+        let mut hashes = hash_rows(key_columns.iter().map(|&column| &batch.columns[column]), batch.row_count);
+        let sections = get_section_numbers(batch);
+        vectorize!(hashes.iter_mut().zip(sections).for_each(|(hash, &section)| {
+            *hash = (section as u64) << (64 - SECTION_BITS)
+                | remix(*hash) << BUCKET_COUNT.ilog2() >> SECTION_BITS;
+        }));
+        let files = get_system_column(batch, SystemColumn::FileIndex).as_primitive::<Int32Type>().values();
+        let positions = get_system_column(batch, SystemColumn::Position).as_primitive::<Int64Type>().values();
+        let (rows, mut sources) = (files.iter().zip(positions.iter()), Vec::new());
+        vectorize!(
+            sources.extend(rows.map(|(&file, &position)| (file as u64) << POSITION_BITS | position as u64))
+        );
+        Self { hashes, sources }
     }
-    cursors.into_iter().fold(0, |start, end| {
-        if end > start + 1 {
-            sorted_keys[start as usize..end as usize].sort_unstable();
+
+    pub fn iterate_keys(&self) -> impl Iterator<Item = u128> {
+        (0..self.hashes.len() as u32).map(|row| self.get_key(row))
+    }
+
+    #[inline(always)]
+    fn get_key(&self, row: u32) -> u128 {
+        u128::from(self.hashes[row as usize]) << 64 | u128::from(self.sources[row as usize])
+    }
+
+    /// Returns the indexes of the rows, of which there is at least one, in ascending order of their keys.
+    ///
+    /// Hashes are uniform, so a counting sort leaves little more than the rows of one key in each *bin*. Comparing those
+    /// would mispredict a branch for each row. So they are ordered by 32-bit hints without branches, and only the bins that
+    /// are then still out of order are sorted.
+    pub fn sort_rows(&self) -> Vec<u32> {
+        let (rows, hints, cursors) = self.distribute_rows();
+        let (mut rows, mut start) = (order_by_hints(&{ rows }, &{ hints }), 0);
+        while let Some(offset) = self.find_inversion(&rows[start..]) {
+            let get_end = |cursor: &u32| (cursor & INDEX_MASK) as usize;
+            let bin = cursors.partition_point(|cursor| get_end(cursor) <= start + offset);
+            start = get_end(&cursors[bin]);
+            rows[cursors[..bin].last().map_or(0, get_end)..start]
+                .sort_unstable_by_key(|&row| self.get_key(row));
         }
-        end
-    });
-    sorted_keys.iter().map(|&key| key as u32 & ((1 << ROW_BITS) - 1)).collect()
+        rows
+    }
+
+    fn find_inversion(&self, rows: &[u32]) -> Option<usize> {
+        let mut previous = 0;
+        rows.iter().map(|&row| self.get_key(row)).position(|key| std::mem::replace(&mut previous, key) > key)
+    }
+
+    /// Returns the rows in the order of their bins, their hints between those of two further bins, and the cursor at the
+    /// end of each bin.
+    fn distribute_rows(&self) -> (Vec<u32>, Vec<u32>, Vec<u32>) {
+        let row_count = self.hashes.len();
+        assert!(row_count <= INDEX_MASK as usize, "{row_count} rows are too many to sort at once");
+        let (min_hash, max_hash) = compute_bounds(&self.hashes, u64::MAX);
+        let shift = get_bit_width(max_hash - min_hash).saturating_sub(row_count.ilog2().max(1));
+        let get_bin = move |hash: u64| ((hash - min_hash) >> shift) as usize;
+        let mut cursors = vec![0u32; get_bin(max_hash) + 1];
+        self.hashes.iter().for_each(|&hash| cursors[get_bin(hash)] += 1);
+        let end = cursors.iter_mut().fold(0u32, |next, cursor| {
+            let count = *cursor;
+            *cursor = next | if count as usize <= WINDOW + 1 { SMALL_BIN_FLAG } else { 0 };
+            next.wrapping_add(count + (u32::from(count > 0) << (u32::BITS - RANK_BITS)))
+        });
+        let (mut rows, mut hints) = (vec![0; row_count], vec![end & RANK_MASK; row_count + 2 * WINDOW]);
+        hints[..WINDOW].fill(RANK_MASK);
+        for (row, (&hash, hint)) in self.hashes.iter().zip(self.compute_hints(min_hash, shift)).enumerate() {
+            let cursor = &mut cursors[get_bin(hash)];
+            let index = (*cursor & INDEX_MASK) as usize;
+            // Equal hints keep a large bin in its order.
+            hints[WINDOW + index] = *cursor & RANK_MASK | select_unpredictable(*cursor & SMALL_BIN_FLAG != 0, hint, 0);
+            rows[index] = row as u32;
+            *cursor += 1;
+        }
+        (rows, hints, cursors)
+    }
+
+    /// Returns each row's hint without the rank. A bin has the hashes that differ in `shift` bits of their offset.
+    fn compute_hints(&self, min_hash: u64, shift: u32) -> Vec<u32> {
+        let position_mask = MAX_FILE_ROW_COUNT - 1;
+        let position_bits = get_bit_width(compute_bounds(&self.sources, position_mask).1);
+        let compact_source =
+            move |source: u64| source >> POSITION_BITS << position_bits | source & position_mask;
+        let [min_source, max_source] =
+            <[_; 2]>::from(compute_bounds(&self.sources, u64::MAX)).map(compact_source);
+        let source_shift = get_bit_width(max_source - min_source).saturating_sub(HINT_SOURCE_BITS);
+        let compute_hint = move |(&hash, &source): (&u64, &u64)| {
+            let hash_bits =
+                ((hash - min_hash) >> shift.saturating_sub(HINT_HASH_BITS)) % (1 << HINT_HASH_BITS);
+            (hash_bits << HINT_SOURCE_BITS | (compact_source(source) - min_source) >> source_shift) as u32
+        };
+        let mut hints = Vec::new();
+        vectorize!(hints.extend(self.hashes.iter().zip(&self.sources).map(compute_hint)));
+        hints
+    }
+}
+
+/// Returns the least and the greatest of the bits of `mask` in `words`.
+fn compute_bounds(words: &[u64], mask: u64) -> (u64, u64) {
+    vectorize!(
+        words
+            .iter()
+            .map(move |word| word & mask)
+            .fold((u64::MAX, 0), |(min, max), word| (word.min(min), word.max(max)))
+    )
+}
+
+/// Sorts `rows` stably by the wrapping differences of their `hints`, of which none that are out of order are more than
+/// [`WINDOW`] apart. `hints` has that many more at each end.
+fn order_by_hints(rows: &[u32], hints: &[u32]) -> Vec<u32> {
+    const CHUNK_ROW_COUNT: usize = 1024;
+    let mut sorted_rows = vec![0; rows.len()];
+    vectorize! {
+        for (start, rows) in (0usize..).step_by(CHUNK_ROW_COUNT).zip(rows.chunks(CHUNK_ROW_COUNT)) {
+            let get_hints = |offset: usize| hints[start + offset..][..rows.len()].iter();
+            let mut moves = [0i32; CHUNK_ROW_COUNT];
+            for distance in 1..=WINDOW {
+                let others = get_hints(WINDOW - distance).zip(get_hints(WINDOW + distance));
+                for ((offset, &hint), (&earlier, &later)) in moves.iter_mut().zip(get_hints(WINDOW)).zip(others) {
+                    // Each shift gives -1 for a pair that is out of order.
+                    *offset += (hint.wrapping_sub(earlier) as i32 >> 31) - (later.wrapping_sub(hint) as i32 >> 31);
+                }
+            }
+            for ((index, &row), &offset) in (start..).zip(rows).zip(&moves) {
+                sorted_rows[index.wrapping_add_signed(offset as isize)] = row;
+            }
+        }
+    }
+    sorted_rows
 }
 
 /// Appends parts of `items` to `parts`, each of which `fits` or has only one section number. They are divided at multiples
