@@ -52,11 +52,12 @@ impl Section {
     }
 }
 
-/// The columns that a file stores after those of the table.
+/// The columns that follow those of the table.
 #[derive(Clone, Copy)]
 pub enum SystemColumn {
     SectionNumber,
     FileIndex,
+    /// It orders the rows, but is not stored.
     Position,
 }
 

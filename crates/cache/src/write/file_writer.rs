@@ -1,6 +1,7 @@
 //! Writes sorted blocks to a holding's file, and publishes it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,6 @@ use plimsoll_page::{Batch, Pages};
 use plimsoll_protocol::Result;
 
 use super::FillSpec;
-use super::order::get_section_numbers;
 use crate::disk::PendingAccess;
 use crate::file::{CacheFile, compute_buffer_cost};
 use crate::format::{
@@ -66,7 +66,12 @@ impl FileWriter {
     }
 
     /// The rows of `batch` are sorted, and follow those of `builder`.
-    pub fn append_block(&self, builder: &mut StripeBuilder, batch: &Batch) -> Result<()> {
+    pub fn append_block(
+        &self,
+        builder: &mut StripeBuilder,
+        batch: &Batch,
+        sections: Range<u16>,
+    ) -> Result<()> {
         let (mut chunks, mut byte_count, mut content) =
             (Vec::with_capacity(batch.columns.len()), 0, Vec::new());
         for (column, array) in batch.columns.iter().enumerate() {
@@ -83,8 +88,6 @@ impl FileWriter {
         if builder.byte_count + list_bytes + byte_count > MAX_STRIPE_BYTES {
             self.write_stripe(std::mem::take(builder))?;
         }
-        let sections = get_section_numbers(batch);
-        let sections = sections[0] as u16..sections[batch.row_count - 1] as u16 + 1;
         builder.blocks.push(Block { sections, row_count: batch.row_count as u16 });
         builder.chunks.push(chunks);
         builder.byte_count += byte_count;

@@ -58,7 +58,7 @@ pub struct FillSpec {
 pub struct CacheWriter {
     spec: FillSpec,
     context: Arc<Context>,
-    /// Of the stored columns.
+    /// Of the table's and the system columns.
     types: Vec<DataType>,
     /// By section number.
     partitions: Vec<u8>,
@@ -100,7 +100,7 @@ impl CacheWriter {
         Ok(Arc::new(Self {
             context: context.clone(),
             pages: PartitionedPages::new(context, first_sections.len()),
-            file: FileWriter::new(cache, context, types.len()),
+            file: FileWriter::new(cache, context, spec.columns.len() + SystemColumn::Position as usize),
             spec,
             types,
             partitions,
@@ -162,7 +162,7 @@ impl CacheWriter {
                 })?;
             }
             let batch = Batch::concatenate(&{ batches })?;
-            return self.write_sorted_rows(&batch, builder);
+            return self.write_sorted_rows(batch, builder);
         }
         let children = self.split_partitions(pages, partitions, output)?;
         (0..1 << RECURSION_BITS)
@@ -201,9 +201,10 @@ impl CacheWriter {
         Ok(children)
     }
 
-    fn write_sorted_rows(&self, batch: &Batch, builder: &mut StripeBuilder) -> Result<()> {
-        let rows = SortKeys::new(batch, &self.spec.keys).sort_rows();
-        let (sections, mut parts) = (get_section_numbers(batch), Vec::new());
+    fn write_sorted_rows(&self, mut batch: Batch, builder: &mut StripeBuilder) -> Result<()> {
+        let rows = SortKeys::new(&batch, &self.spec.keys).sort_rows();
+        let (sections, mut parts) = (get_section_numbers(&batch).clone(), Vec::new());
+        batch.columns.truncate(self.spec.columns.len() + SystemColumn::Position as usize);
         let max_row_count =
             (MAX_BATCH_BYTES * rows.len() / batch.get_decoded_bytes()).clamp(1, MAX_BATCH_ROWS);
         let get_section = |index: usize| sections[rows[index] as usize] as u16;
@@ -214,9 +215,13 @@ impl CacheWriter {
             &mut parts,
         );
         for part in parts.into_iter().map(|part| &rows[part]) {
-            for rows in part.chunks(part.len().div_ceil(part.len().div_ceil(max_row_count))) {
-                let blocks = batch.take_rows(rows)?.split_to_limits();
-                blocks.iter().try_for_each(|block| self.file.append_block(builder, block))?;
+            for mut rows in part.chunks(part.len().div_ceil(part.len().div_ceil(max_row_count))) {
+                for block in batch.take_rows(rows)?.split_to_limits() {
+                    let [first, last] =
+                        [rows[0], rows[block.row_count - 1]].map(|row| sections[row as usize] as u16);
+                    rows = &rows[block.row_count..];
+                    self.file.append_block(builder, &block, first..last + 1)?;
+                }
             }
         }
         Ok(())

@@ -3,7 +3,8 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
 use plimsoll_page::{Batch, hash_rows, remix, vectorize};
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
@@ -28,11 +29,11 @@ const SMALL_BIN_FLAG: u32 = 1 << (u32::BITS - RANK_BITS - 1);
 const INDEX_MASK: u32 = SMALL_BIN_FLAG - 1;
 const RANK_MASK: u32 = !(SMALL_BIN_FLAG | INDEX_MASK);
 
-pub fn get_system_column(batch: &Batch, column: SystemColumn) -> &arrow::array::ArrayRef {
+pub fn get_system_column(batch: &Batch, column: SystemColumn) -> &ArrayRef {
     &batch.columns[batch.columns.len() - SYSTEM_COLUMN_COUNT + column as usize]
 }
 
-pub fn get_section_numbers(batch: &Batch) -> &[i32] {
+pub fn get_section_numbers(batch: &Batch) -> &ScalarBuffer<i32> {
     get_system_column(batch, SystemColumn::SectionNumber).as_primitive::<Int32Type>().values()
 }
 
@@ -45,7 +46,7 @@ pub struct SortKeys {
 }
 
 impl SortKeys {
-    /// `batch` has the stored columns, of which `key_columns` are hashed.
+    /// `batch` ends with the system columns.
     pub fn new(batch: &Batch, key_columns: &[usize]) -> Self {
         let mut hashes = hash_rows(key_columns.iter().map(|&column| &batch.columns[column]), batch.row_count);
         let sections = get_section_numbers(batch);
@@ -115,7 +116,8 @@ impl SortKeys {
             let cursor = &mut cursors[get_bin(hash)];
             let index = (*cursor & INDEX_MASK) as usize;
             // Equal hints keep a large bin in its order.
-            hints[WINDOW + index] = *cursor & RANK_MASK | select_unpredictable(*cursor & SMALL_BIN_FLAG != 0, hint, 0);
+            hints[WINDOW + index] =
+                *cursor & RANK_MASK | select_unpredictable(*cursor & SMALL_BIN_FLAG != 0, hint, 0);
             rows[index] = row as u32;
             *cursor += 1;
         }
