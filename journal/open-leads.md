@@ -9,9 +9,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Not re-examined: the [raw message sequences](client-protocols.md) that differ.
 - Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
-- A warm `count(*)` of a managed table answers from cached footers, also if a file is lost.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- A table created from mixed precisions in `VALUES`, `INTERSECT` or `EXCEPT` probably rounds inserted values.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures

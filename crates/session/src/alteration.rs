@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey};
+use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey, have_same_rows};
 
 use crate::Identity;
 use crate::binding::BindingMode;
@@ -107,7 +107,7 @@ impl Execution<'_> {
             let (relation, relation_id) = (alteration.apply_changes(catalog, identity)?, original.id);
             if affects_rows
                 && (*get_owned_relation(catalog, identity, &key)? != original
-                    || catalog.get_files(relation_id) != files)
+                    || !have_same_rows(&catalog.get_files(relation_id), &files))
             {
                 bail!(
                     SourceChanged,

@@ -11,7 +11,9 @@ use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, Schema, User};
+use plimsoll_store::{
+    Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema, User,
+};
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
@@ -40,6 +42,11 @@ impl Identity {
             created_at: user.created_at,
             salt: user.salt.clone(),
         }
+    }
+
+    /// Returns the identity of the coordinator's own queries. No user of that name can see or cancel them.
+    pub(crate) fn build_system_identity() -> Self {
+        Self { user_name: SYSTEM_OWNER.into(), role: Role::Administrator, created_at: 0, salt: Vec::new() }
     }
 
     /// For an entry of the catalog, whose owner is never an earlier user of the same name.

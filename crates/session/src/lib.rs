@@ -6,6 +6,7 @@ mod alteration;
 mod binding;
 mod command;
 mod comments;
+mod compaction;
 mod definition;
 mod delivery;
 mod delivery_status;

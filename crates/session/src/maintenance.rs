@@ -10,6 +10,7 @@ use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Activity, Claims, Collector, QueryRecord, build_lost_delivery_error};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::compaction::run_compactions;
 use crate::migration::run_checksum_migration;
 use crate::{Identity, Service};
 
@@ -56,6 +57,7 @@ impl Service {
         self.restore_history(records);
         spawn_essential_task(run_flushes(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
+        tokio::spawn(run_compactions(Arc::downgrade(self)));
         tokio::spawn(run_checksum_migration(self.store.clone()));
         let collector = Collector::new(self.store.clone(), self.config.get_retention())
             .with_restored_queries(finished_ids);

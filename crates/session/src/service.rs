@@ -15,7 +15,7 @@ use plimsoll_planner::create_session_state;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::TableStorage;
-use plimsoll_store::{QueryRecord, Retention, Store};
+use plimsoll_store::{QueryRecord, RelationId, Retention, Store};
 use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 
@@ -62,7 +62,7 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     pub result_quota: ByteSize,
 
-    /// Limit on the size of one table that CREATE TABLE AS writes
+    /// Limit on the size of the files that one CREATE TABLE AS, INSERT or COPY FROM writes
     #[arg(long, value_name = "SIZE", default_value = "256GiB")]
     pub table_quota: ByteSize,
 
@@ -77,6 +77,10 @@ pub struct ServiceConfig {
     /// How long files are kept once no table, result or responsive coordinator needs them
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
+
+    /// How long a table's small files are kept after they are merged. A backup must take less
+    #[arg(long, value_name = "DURATION", default_value = "24h")]
+    pub merged_file_retention: humantime::Duration,
 
     /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
     #[arg(long, value_name = "FILE")]
@@ -99,6 +103,8 @@ pub struct Service {
     pub(crate) store: Store,
     pub(crate) storage: MetadataStorage,
     pub(crate) file_groups: FileGroupCache,
+    /// The tables to which this coordinator has added files since it last looked for some to merge.
+    pub(crate) appended_tables: Mutex<BTreeSet<RelationId>>,
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: IcebergSchemas,
     pub(crate) memory: MemoryPools,
@@ -154,6 +160,7 @@ impl Service {
             cluster,
             store,
             storage,
+            appended_tables: Mutex::default(),
             file_groups: FileGroupCache::default(),
         });
         // A wrong --data fails the start, not the first query.

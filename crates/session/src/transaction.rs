@@ -7,6 +7,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
 use crate::command::{Command, Statement, TransactionCommand};
+use crate::compaction::list_appended_tables;
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -170,19 +171,19 @@ impl Session {
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
-        let temporary_relations = Mutex::default();
+        let planned = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.
         let plan_commit = |catalog: &Catalog| {
             self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
             let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
-            *temporary_relations.lock() = relations;
+            *planned.lock() = (relations, list_appended_tables(catalog, &durable_changes));
             Ok(durable_changes)
         };
         let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
-        self.catalog_transaction
-            .lock()
-            .set_temporary_relations(&self.service.store, temporary_relations.into_inner());
+        let (temporary_relations, appended_tables) = planned.into_inner();
+        self.service.appended_tables.lock().extend(appended_tables);
+        self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
         Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))

@@ -13,7 +13,7 @@ mod results;
 
 pub use catalog::entries::{
     Column, ColumnType, DataFile, Definition, Dependency, Owner, PUBLIC_SCHEMA, Relation, RelationId,
-    RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
+    RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User, compute_fingerprint, have_same_rows,
 };
 pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;

@@ -4,9 +4,11 @@
 //! not know, so it keeps working until a newer one uses the feature, and never ignores a constraint, a grant or a deletion.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use plimsoll_protocol::execution::UserPriority;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 macro_rules! define_object_id {
     ($($name:ident),*) => {$(
@@ -203,6 +205,23 @@ pub struct DataFile {
     pub byte_count: u64,
     /// Whether its block checksums must be beside it. Otherwise they are used once they exist.
     pub has_checksums: bool,
+    /// If it was merged from other files, the [fingerprint](compute_fingerprint) of those. One file of a merge has all of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_fingerprint: Option<u64>,
+}
+
+/// Identifies the set of writes whose rows `files` hold. A merge of files does not change it.
+pub fn compute_fingerprint(files: &[Arc<DataFile>]) -> u64 {
+    let hash_key = |file: &DataFile| xxh3_64(file.key.as_bytes());
+    files
+        .iter()
+        .map(|file| file.source_fingerprint.unwrap_or_else(|| hash_key(file)))
+        .fold(0, u64::wrapping_add)
+}
+
+/// Returns whether at most merges have happened between two states of a table.
+pub fn have_same_rows(left: &[Arc<DataFile>], right: &[Arc<DataFile>]) -> bool {
+    left == right || compute_fingerprint(left) == compute_fingerprint(right)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,8 @@ pub(crate) struct FileRemoval {
     pub relation_id: RelationId,
     /// The first version in which the table lacks the file.
     pub version: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_until: Option<SystemTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +79,10 @@ pub enum Change {
     RemoveFiles {
         relation_id: RelationId,
         keys: BTreeSet<String>,
+        /// Until this time of the store's clock, a backup that has copied an earlier version can still copy the files.
+        /// [`Change::RemoveAllFiles`] ends that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        retained_until: Option<SystemTime>,
     },
     /// Removes whichever files the table has at the commit.
     RemoveAllFiles {
@@ -184,10 +191,16 @@ impl Catalog {
             Change::AddFiles { relation_id, files } => {
                 Arc::make_mut(self.files.entry(relation_id).or_default()).extend(files.iter().cloned())
             }
-            Change::RemoveFiles { relation_id, keys } => {
-                self.remove_files(relation_id, |key| keys.contains(key))
+            Change::RemoveFiles { relation_id, keys, retained_until } => {
+                self.remove_files(relation_id, retained_until, |key| keys.contains(key))
             }
-            Change::RemoveAllFiles { relation_id } => self.remove_files(relation_id, |_| true),
+            Change::RemoveAllFiles { relation_id } => {
+                let removals = Arc::make_mut(&mut self.removed_files).values_mut();
+                removals
+                    .filter(|removal| removal.relation_id == relation_id)
+                    .for_each(|removal| removal.retained_until = None);
+                self.remove_files(relation_id, None, |_| true)
+            }
             Change::RemoveInferredScales { key } => self.remove_inferred_scales(&key),
             Change::BeginWrite { query_id } => _ = self.pending_query_ids.insert(query_id),
             Change::EndWrite { query_id, is_committed } => {
@@ -210,10 +223,15 @@ impl Catalog {
         }
     }
 
-    fn remove_files(&mut self, relation_id: RelationId, is_removed: impl Fn(&str) -> bool) {
+    fn remove_files(
+        &mut self,
+        relation_id: RelationId,
+        retained_until: Option<SystemTime>,
+        is_removed: impl Fn(&str) -> bool,
+    ) {
         let Some(files) = self.files.remove(&relation_id) else { return };
         let (removed, kept): (Vec<_>, Vec<_>) = files.iter().cloned().partition(|file| is_removed(&file.key));
-        let removal = FileRemoval { relation_id, version: self.version };
+        let removal = FileRemoval { relation_id, version: self.version, retained_until };
         Arc::make_mut(&mut self.removed_files).extend(removed.iter().map(|file| (file.key.clone(), removal)));
         if !kept.is_empty() {
             self.files.insert(relation_id, kept.into());
@@ -227,7 +245,7 @@ impl Catalog {
             Change::SetSchema { name, schema } => *schema = self.schemas.get(name).cloned(),
             Change::SetRelation { key, relation } => *relation = self.get_relation(key).cloned(),
             Change::SetUser { name, user } => *user = self.users.get(name).cloned(),
-            Change::RemoveFiles { relation_id, keys } => {
+            Change::RemoveFiles { relation_id, keys, .. } => {
                 *keys = self.get_files(*relation_id).iter().filter_map(|file| keys.take(&file.key)).collect()
             }
             &mut Change::RemoveAllFiles { relation_id } => {

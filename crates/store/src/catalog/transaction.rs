@@ -10,7 +10,9 @@ use plimsoll_protocol::{Error, Result, error};
 
 use crate::catalog::temporary::{TemporaryRelations, select_durable_changes};
 use crate::collection::claims::Claim;
-use crate::{Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store};
+use crate::{
+    Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store, have_same_rows,
+};
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
 
@@ -35,7 +37,14 @@ impl Step {
     /// Returns the changes, provided that on `catalog` the statement has the effect that its client has seen.
     fn validate_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
         for (change, overwritten) in self.changes.iter().zip(&self.overwritten) {
-            if catalog.get_overwritten_state(change) != *overwritten {
+            let is_unchanged = match (&catalog.get_overwritten_state(change), overwritten) {
+                (
+                    Some(Change::AddFiles { files, .. }),
+                    Some(Change::AddFiles { files: earlier_files, .. }),
+                ) => have_same_rows(files, earlier_files),
+                (state, earlier_state) => state == earlier_state,
+            };
+            if !is_unchanged {
                 return Err(build_conflict_error(describe_conflict(change)));
             }
         }
@@ -156,7 +165,8 @@ impl CatalogTransaction {
                 .then_some(&key.name)
         });
         let changed_tables = self.read_files.iter().filter_map(|(&id, (name, files))| {
-            (committed.get_files(id) != *files && self.has_removed_all_files(id)).then_some(name)
+            (!have_same_rows(&committed.get_files(id), files) && self.has_removed_all_files(id))
+                .then_some(name)
         });
         if let Some(name) = changed_relations.chain(changed_tables).next() {
             let cause = format!("another transaction has changed relation \"{name}\" since this one read it");

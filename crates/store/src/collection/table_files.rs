@@ -35,11 +35,26 @@ impl Collector {
         let removed_keys = catalog.removed_files.keys().filter(|key| !self.deleted_keys.contains(*key));
         candidates
             .extend(removed_keys.filter_map(|key| parse_attempt_id(key)).filter(|id| attempts.contains(id)));
+        let retained = self.list_retained_attempts(&catalog).await?;
+        candidates.retain(|attempt_id| !retained.contains(attempt_id));
         self.add_renewed_claims(pass, ResultTarget::Table, candidates).await;
         for query_id in &catalog.pending_query_ids {
             self.end_write_if_abandoned(pass, query_id, &attempts).await?;
         }
         self.delete_unused_files(pass, &attempts).await
+    }
+
+    /// Returns the attempts that have a merged file which a backup may still need.
+    async fn list_retained_attempts(&self, catalog: &Catalog) -> Result<HashSet<AttemptId>> {
+        let mut attempts = HashSet::new();
+        for (key, removal) in catalog.removed_files.iter() {
+            if let Some(deadline) = removal.retained_until
+                && self.store.estimate_time().await? < deadline
+            {
+                attempts.extend(parse_attempt_id(key));
+            }
+        }
+        Ok(attempts)
     }
 
     async fn end_write_if_abandoned(
@@ -48,6 +63,9 @@ impl Collector {
         query_id: &str,
         attempts: &HashSet<AttemptId>,
     ) -> Result<()> {
+        if pass.claims.query_ids.contains(query_id) {
+            return Ok(());
+        }
         let parsed_id = query_id.parse()?;
         let outcome = skip_unreadable(self.store.read_outcome(parsed_id).await)?.flatten();
         let own_attempts = attempts.iter().filter(|attempt_id| attempt_id.query_id == parsed_id);
@@ -66,11 +84,12 @@ impl Collector {
     async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<()> {
         let catalog = self.store.get_cached_catalog();
         let (mut retained, mut expired_keys) = (catalog.list_referenced_attempts(), Vec::new());
+        let backup_attempts = self.list_retained_attempts(&catalog).await?;
         self.deleted_keys.retain(|key| catalog.removed_files.contains_key(key));
         for (key, removal) in catalog.removed_files.iter() {
             let attempt_id = parse_attempt_id(key).filter(|id| attempts.contains(id));
             let Some(attempt_id) = attempt_id.filter(|_| !self.deleted_keys.contains(key)) else { continue };
-            if pass.claims.includes_file(removal) {
+            if pass.claims.includes_file(removal) || backup_attempts.contains(&attempt_id) {
                 retained.insert(attempt_id);
             } else if self.is_unclaimed(pass, attempt_id, key.clone()) {
                 expired_keys.push((attempt_id, key));

@@ -212,8 +212,9 @@ impl Store {
                 self.url
             );
         }
-        let build_file =
-            |(key, byte_count)| Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums });
+        let build_file = |(key, byte_count)| {
+            Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums, source_fingerprint: None })
+        };
         Ok(Arc::new(sizes.into_iter().map(build_file).collect()))
     }
 }

@@ -37,8 +37,8 @@ impl Store {
         Ok(self.clock_reading.lock().insert((object.last_modified.into(), Instant::now())).0)
     }
 
-    /// Like [`Self::measure_time`], but makes no request once there is a reading.
-    pub(crate) async fn estimate_time(&self) -> Result<SystemTime> {
+    /// Returns the store's time. It makes no request once there is a reading.
+    pub async fn estimate_time(&self) -> Result<SystemTime> {
         match self.extrapolate_time() {
             Some(time) => Ok(time),
             None => self.measure_time().await,

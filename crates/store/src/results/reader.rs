@@ -203,6 +203,7 @@ impl Store {
             key: get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence),
             byte_count: part.byte_count,
             has_checksums: true,
+            source_fingerprint: None,
         });
         Ok(Arc::new(files.map(Arc::new).collect()))
     }

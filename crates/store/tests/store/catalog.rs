@@ -66,8 +66,11 @@ async fn transactions_conflict_only_if_they_remove_the_same_file() {
     let relation_id = get_table_id(&store, "events");
     let appended = [write_files(&store, 2).await, write_files(&store, 3).await];
     let [first, second] = appended.clone().map(|files| Change::AddFiles { relation_id, files });
-    let build_removal =
-        |index: usize| Change::RemoveFiles { relation_id, keys: [original[index].key.clone()].into() };
+    let build_removal = |index: usize| Change::RemoveFiles {
+        relation_id,
+        keys: [original[index].key.clone()].into(),
+        retained_until: None,
+    };
     let transactions = [first, build_removal(0), second, build_removal(1), build_removal(0)].map(|change| {
         let mut transaction = CatalogTransaction::default();
         transaction.add_step(&store, move |_| Ok(vec![change.clone()])).unwrap();

@@ -84,7 +84,11 @@ async fn a_removed_file_stays_only_for_the_readers_of_earlier_versions() {
         (paths.each_ref().map(|path| path.exists()), list_entries(paths[0].parent().unwrap()).len())
     };
     let earlier_reader = start_reader();
-    commit_changes(&store, &[Change::RemoveFiles { relation_id, keys: [files[0].key.clone()].into() }]).await;
+    commit_changes(
+        &store,
+        &[Change::RemoveFiles { relation_id, keys: [files[0].key.clone()].into(), retained_until: None }],
+    )
+    .await;
     let later_reader = start_reader();
     assert_eq!(collect_elsewhere().await, ([true, true], 4));
     drop(earlier_reader);

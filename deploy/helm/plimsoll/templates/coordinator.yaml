@@ -53,7 +53,9 @@ spec:
           volumeMounts:
             - { name: secrets, mountPath: /etc/plimsoll/secrets, readOnly: true }
             - { name: tls, mountPath: /etc/plimsoll/tls, readOnly: true }
+            - { name: staging, mountPath: /tmp }
       volumes:
+        - { name: staging, emptyDir: {} }
         - name: secrets
           secret: { secretName: {{ .Values.secretName }} }
         - name: tls

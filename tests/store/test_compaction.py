@@ -1,0 +1,72 @@
+"""Small files are merged in the background, unnoticed by queries, transactions and backups."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+
+TABLE_SQL = "CREATE TABLE events (id int NOT NULL, amount numeric, duration interval)"
+# With fewer files, no merge starts.
+MIN_FILE_COUNT = 8
+
+
+def insert_rows(endpoint, ids):
+    with endpoint.connect() as connection:
+        for row_id in ids:
+            connection.execute(f"INSERT INTO events VALUES ({row_id}, {row_id}.50, '{row_id} days')")
+
+
+def wait_for_merge(endpoint):
+    sql = "SELECT count(*) FROM system.queries WHERE sql LIKE '-- merge%' AND state = 'finished'"
+    wait_until(lambda: endpoint.fetch_value(sql), "files are merged")
+
+
+def test_merges_of_two_coordinators_keep_each_row_once(start_cluster, store):
+    with start_cluster("--merged-file-retention=0s", coordinator_count=2) as cluster:
+        cluster.execute(TABLE_SQL)
+        insert_rows(cluster, [0])
+        cluster.execute("ALTER TABLE events ADD later int; ALTER TABLE events ALTER later SET DEFAULT 1")
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(insert_rows, cluster.coordinators, [range(1, 50), range(50, 100)]))
+
+        def is_compact():
+            rows = cluster.fetch_rows(
+                "SELECT id, amount::text, extract(day FROM duration), later FROM events ORDER BY 1"
+            )
+            assert rows == [(index, f"{index}.50", index, 1 if index else None) for index in range(100)]
+            return len(store.list_table_directories()) < MIN_FILE_COUNT
+
+        wait_until(is_compact, "merged files are deleted")
+
+
+@pytest.mark.parametrize("sql", ["TRUNCATE events", "DROP TABLE events"])
+def test_merge_conflicts_with_no_transaction(start_cluster, store, sql):
+    # The merge cannot run before there is a worker.
+    with start_cluster(worker_count=0) as cluster, cluster.connect() as connection:
+        cluster.execute(TABLE_SQL)
+        insert_rows(cluster, range(MIN_FILE_COUNT))
+        connection.execute(f"BEGIN; {sql}")
+        cluster.add_worker()
+        wait_for_merge(cluster)
+        connection.execute("COMMIT")
+        store.wait_for_table_directories(set())
+
+
+def test_backup_that_began_before_a_merge_is_complete(start_cluster, store, create_store, tmp_path_factory):
+    backup = create_store()
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute(TABLE_SQL)
+        insert_rows(cluster, range(MIN_FILE_COUNT - 1))
+        for key in ["format", *store.list_keys("catalog")]:
+            backup.write_object(key, store.read_object(key))
+        table_keys = store.list_keys("tables")
+        insert_rows(cluster, [MIN_FILE_COUNT])
+        wait_for_merge(cluster)
+        store.wait_for_collection(cluster)
+        for key in table_keys:
+            backup.write_object(key, store.read_object(key))
+    config = ClusterConfig(store=backup.url, environment=backup.environment, worker_count=1)
+    with Cluster(config, tmp_path_factory.mktemp("restored")) as restored:
+        assert restored.fetch_value("SELECT sum(id) FROM events") == sum(range(MIN_FILE_COUNT - 1))
