@@ -21,8 +21,12 @@ sys.stdin.read()
 """
 
 
+def can_create_mount_namespace() -> bool:
+    return subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode == 0
+
+
 def require_mount_namespace(*devices: str) -> None:
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+    if not can_create_mount_namespace():
         pytest.skip("needs a mount namespace")
     for device in devices:
         if not Path(device).exists():
