@@ -40,6 +40,7 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
     assert summary["fault_count"] == len(list_fault_names("directory"))
     for name in (
         "answer_count",
+        "cached_answer_count",
         "retried_count",
         "spilled_count",
         "overlapping_count",

@@ -68,6 +68,9 @@ def test_metrics_count_queries_and_workers(freight_cluster):
     ]
     assert increases == [1, 1, 2]
     assert after["plimsoll_workers", "active"] == 2
+    assert after["plimsoll_worker_threads", address] == 2
+    cpu_ms = freight_cluster.fetch_value(f"SELECT cpu_ms FROM system.workers WHERE address = '{address}'")
+    assert 0 < after["plimsoll_worker_cpu_seconds_total", address] <= cpu_ms / 1000
     assert (
         0
         < after["plimsoll_worker_rss_bytes", address]

@@ -252,3 +252,19 @@ def test_history_row_stays_under_the_pointer(page, tmp_path):
         page.mouse.down()
         page.mouse.up()
         expect(page.locator("#details-title")).to_contain_text(short_id)
+
+
+def test_partition_cache_shows_what_it_holds_and_served(page, freight, tmp_path):
+    with Cluster(ClusterConfig(freight), tmp_path) as cluster:
+        page.goto(get_url(cluster))
+        expect(page.locator("#partition-cache")).to_contain_text("Empty")
+        with cluster.connect(options="-cpartition_cache=force") as connection:
+            sql = "SELECT sum(dwell_seconds * price) FROM scan_events JOIN parcels USING (parcel_id)"
+            query_id, _ = fetch_with_id(connection, sql)
+        row_count = cluster.fetch_value("SELECT count(*) FROM parcels")
+        cells = page.locator("#partition-cache tr", has_text="parcels").locator("td")
+        expect(cells).to_contain_text(["parcels", "parcel_id", f"{row_count:,}"])
+        page.get_by_role("link", name=query_id[:8]).click()
+        expect(page.locator("#details-summary")).to_contain_text(
+            re.compile(r"read [1-9].* from the partition")
+        )

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from faults.injection import overwrite_bytes, rotate_blocks, zero_bytes
+from faults.injection import copy_directory, overwrite_bytes, rotate_blocks, zero_bytes
 from harness.cluster import Cluster
 from harness.mounts import start_in_namespace
 from harness.process import Process, run_command
@@ -16,13 +16,6 @@ MIN_WORKER_COUNT, MAX_WORKER_COUNT = 2, 5
 
 def get_cache_directory(worker: Process) -> Path:
     return Path(worker.environment["PLIMSOLL_CACHE_DIR"])
-
-
-def copy_directory(source: Path, destination: Path) -> None:
-    shutil.rmtree(destination, ignore_errors=True)
-    # A running worker may delete files during the copy.
-    with suppress(shutil.Error):
-        shutil.copytree(source, destination)
 
 
 class Workers:
@@ -65,7 +58,7 @@ class Workers:
         worker = self.rng.choice(self.running)
         worker.kill()
         directory, command = get_cache_directory(worker), list(worker.command)
-        image = directory.with_suffix(".image")
+        (image := directory.with_suffix(".image")).touch()
         run_command(
             "mkfs.ext4", "-q", "-m0", "-b4096", "-O^has_journal", image, self.rng.choice(["300K", "2M"])
         )

@@ -99,6 +99,7 @@ def summarize_run(checker: Checker) -> dict[str, object]:
             second.start_time < first.end_time for first, second in pairwise(checker.faults)
         ),
         "answer_count": len(answered),
+        "cached_answer_count": sum(request.has_read_cache for request in answered),
         "shared_answer_count": sum(request.is_last_attempt_shared() for request in answered),
         "interrupted_pass_answer_count": sum(request.has_interrupted_pass() for request in answered),
         "reshared_answer_count": count_reshared_answers(requests),

@@ -19,6 +19,8 @@ from faults.statements import FAILING_SQL, OPERATOR_STATEMENTS, digest_rows
 WORKLOAD_CLIENT_COUNT = 31
 # The `force_group_size` of each client that also submits variants. With None, the planner chooses the groups.
 VARIANT_CLIENT_GROUP_SIZES = [None] * 4 + [3] * 8
+# Further clients submit all queries with the cache forced, since the tables may be too small to be cached.
+FORCED_CACHE_CLIENT_COUNT = 6
 MAX_CANCELLATION_DELAY_SECONDS = 3
 RECENT_QUERY_COUNT = 60
 # A query that was not delivered may have no result.
@@ -41,6 +43,10 @@ class Analysts:
         for group_size in VARIANT_CLIENT_GROUP_SIZES:
             choices = [*self.workload, *variants, FAILING_SQL]
             clients.start_client(partial(self.run_random_query, choices, group_size))
+        for _ in range(FORCED_CACHE_CLIENT_COUNT):
+            clients.start_client(
+                partial(self.run_cached_query, self.workload + variants + OPERATOR_STATEMENTS)
+            )
         for _ in range(2):
             clients.start_client(partial(self.run_random_query, OPERATOR_STATEMENTS, None))
             clients.start_client(self.run_cancelled_query, 0.2)
@@ -58,6 +64,9 @@ class Analysts:
         request = session.begin_request(rng.choice(choices))
         request.is_group_forced = bool(group_size)
         self.run_query(session, request, settings)
+
+    def run_cached_query(self, choices: list[str], session: Session, rng: random.Random) -> None:
+        self.run_query(session, session.begin_request(rng.choice(choices)), "SET partition_cache = force")
 
     def run_cancelled_query(self, session: Session, rng: random.Random) -> None:
         method = rng.choice(["cancel request", "disconnection", "timeout", "statement"])

@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Literal
 
 import psycopg
+from psycopg.rows import kwargs_row
 
-from faults import injection, release, rules, writers
+from faults import injection, release, rules, uploads, writers
 from faults.analysts import Analysts
 from faults.clients import Clients
 from faults.cluster_faults import select_coordinator_faults, select_store_faults
@@ -52,10 +54,12 @@ class Checker:
         self.clients = Clients(self.cluster.coordinators, seed)
         self.analysts = Analysts(self.clients, data_directory, self.rng)
         self.cluster.execute(writers.AppendedTable.CREATION_SQL)
+        self.cluster.execute(uploads.UploadedTable.CREATION_SQL)
         self.write_loads = {
             "table": writers.ReplacedTables(["replaced"], data_directory),
             "transaction": writers.ReplacedTables(["pair_left", "pair_right"], data_directory),
             "append": writers.AppendedTable(),
+            "upload": uploads.UploadedTable(),
             "file": writers.GrowingDirectory(data_directory),
             "replacement": writers.ReplacedFile(data_directory),
             "export": writers.Exports(testbed.store, data_directory),
@@ -88,29 +92,24 @@ class Checker:
             self.refresh_statistics(coordinator)
 
     def refresh_statistics(self, coordinator: Coordinator) -> None:
-        columns = "query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count, elapsed_ms"
-        rows = coordinator.fetch_rows(f"SELECT {columns} FROM system.queries")
+        sql = """SELECT query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count,
+            elapsed_ms, partition_cache_read_bytes FROM system.queries"""
+        with coordinator.connect() as connection:
+            rows = connection.cursor(row_factory=kwargs_row(SimpleNamespace)).execute(sql).fetchall()
         requests = {request.query_id: request for request in self.clients.requests}
         with self.statistics_lock:
-            for (
-                query_id,
-                state,
-                attempt_count,
-                spilled_bytes,
-                retry_reason,
-                shared_with_count,
-                elapsed_ms,
-            ) in rows:
-                if request := requests.get(query_id):
+            for row in rows:
+                if request := requests.get(row.query_id):
                     if request.coordinator == coordinator.log_path.stem:
-                        request.last_state = state
-                    if state == "finished":
-                        request.finish_time = request.query_id_time + elapsed_ms / 1000
-                    request.record_attempts(attempt_count, retry_reason)
-                    request.spilled_bytes = max(request.spilled_bytes, spilled_bytes)
-                    request.is_separated |= retry_reason == SEPARATION_REASON
-                    if shared_with_count and attempt_count not in request.shared_attempts:
-                        request.shared_attempts.append(attempt_count)
+                        request.last_state = row.state
+                    if row.state == "finished":
+                        request.finish_time = request.query_id_time + row.elapsed_ms / 1000
+                    request.record_attempts(row.attempt_count, row.retry_reason)
+                    request.spilled_bytes = max(request.spilled_bytes, row.spilled_bytes)
+                    request.has_read_cache |= row.partition_cache_read_bytes > 0
+                    request.is_separated |= row.retry_reason == SEPARATION_REASON
+                    if row.shared_with_count and row.attempt_count not in request.shared_attempts:
+                        request.shared_attempts.append(row.attempt_count)
 
     def list_healthy_coordinators(self) -> list[Coordinator]:
         return [coordinator for coordinator in self.cluster.coordinators if coordinator not in self.targets]
@@ -321,7 +320,7 @@ class Checker:
 
     def check_collection(self) -> None:
         """Once the tables are dropped, no file remains of any version, failed write or lost coordinator."""
-        self.cluster.execute("DROP TABLE IF EXISTS replaced, pair_left, pair_right, appended")
+        self.cluster.execute("DROP TABLE IF EXISTS replaced, pair_left, pair_right, appended, uploaded")
         try:
             wait_until(
                 lambda: not self.testbed.store.list_keys("tables"),

@@ -42,7 +42,7 @@ class Session:
         if request.error:
             time.sleep(ERROR_PAUSE_SECONDS)
 
-    def execute_sql(self, request: Request, sql: str) -> list[Row]:
+    def execute_sql(self, request: Request, sql: str, copy_input: str | None = None) -> list[Row]:
         def record_query_id(notice: psycopg.errors.Diagnostic) -> None:
             if (message := str(notice.message_primary)).startswith("query id: "):
                 request.query_id, request.query_id_time = message.split()[-1], time.monotonic()
@@ -53,7 +53,12 @@ class Session:
         request.connection_time, request.reply_time = self.connection_time, math.inf
         self.connection.add_notice_handler(record_query_id)
         try:
-            cursor = self.connection.execute(sql)
+            cursor = self.connection.cursor()
+            if copy_input is None:
+                cursor.execute(sql)
+            else:
+                with cursor.copy(sql) as copy:
+                    copy.write(copy_input)
         finally:
             request.reply_time = time.monotonic()
             self.connection.remove_notice_handler(record_query_id)
@@ -65,13 +70,15 @@ class Session:
                 self.execute_sql(request, settings)
             request.digest = digest_rows(self.execute_sql(request, request.sql), request.sql)
 
-    def run_statement(self, sql: str, expected_error: str | None = None, timeout_ms: int = 0) -> Request:
+    def run_statement(
+        self, sql: str, expected_error: str | None = None, timeout_ms: int = 0, copy_input: str | None = None
+    ) -> Request:
         request = self.begin_request(sql)
         request.expected_error, request.is_cancelled = expected_error, timeout_ms > 0
         with self.record_outcome(request):
             if timeout_ms:
                 self.execute_sql(request, f"SET statement_timeout = {timeout_ms}")
-            request.rows = self.execute_sql(request, sql)
+            request.rows = self.execute_sql(request, sql, copy_input)
         return request
 
     def close(self) -> None:

@@ -1,6 +1,7 @@
 """Basic faults. Each is a generator that injects it, yields its target, and repairs it when it is closed."""
 
 import os
+import shutil
 import tempfile
 import threading
 import time
@@ -17,7 +18,7 @@ Injection = Generator[Process | None, None, None]
 Damage = Callable[[bytes], bytes]
 BLOCK_BYTES = 4096
 # Relative to a spill directory.
-NODE_ID_PATH = "cache/node-0/node_id"
+CACHE_PATH = "cache"
 # Longer than a worker's default `--drain-timeout`.
 EXIT_TIMEOUT_SECONDS = 120
 
@@ -50,6 +51,13 @@ def replace_disk(worker: Process, disk: Path, change_disk: Callable[[Path], obje
 
 def delete_files(disk: Path) -> None:
     run_command("find", disk, "-mindepth", 1, "-delete")
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    shutil.rmtree(destination, ignore_errors=True)
+    # A running worker may delete files during the copy.
+    with suppress(shutil.Error):
+        shutil.copytree(source, destination)
 
 
 def add_old_files(disk: Path) -> None:
@@ -188,7 +196,7 @@ def corrupt_files(paths: Iterable[Path], disk: Path, damage: Damage | None = ove
 
 
 def list_open_files(process: Process, directory: Path) -> list[Path]:
-    """Return the descriptors for files below `directory`, also unlinked ones, apart from the node id."""
+    """Return the descriptors for files below `directory`, also unlinked ones, apart from its cache."""
     descriptors = []
     try:
         candidates = list(Path(f"/proc/{process.pid}/fd").iterdir())
@@ -197,7 +205,11 @@ def list_open_files(process: Process, directory: Path) -> list[Path]:
     for descriptor in candidates:
         with suppress(OSError):
             path = descriptor.readlink()
-            if directory in path.parents and path != directory / NODE_ID_PATH and descriptor.stat().st_size:
+            if (
+                directory in path.parents
+                and directory / CACHE_PATH not in path.parents
+                and descriptor.stat().st_size
+            ):
                 descriptors.append(descriptor)
     return descriptors
 

@@ -22,6 +22,7 @@ class Request:
     attempt_times: list[float] = field(default_factory=list)
     """When `system.queries` first showed each attempt."""
     spilled_bytes: int = 0
+    has_read_cache: bool = False
     retry_reason: str | None = None
     shared_attempts: list[int] = field(default_factory=list)
     """The attempts, numbered from 1, that `system.queries` showed in a shared pass."""

@@ -34,17 +34,24 @@ def read_used_bytes(disk: Path) -> int:
 
 
 def wait_for_release(testbed: Testbed, coordinators: list[Coordinator], workers: list[Process]) -> list[str]:
-    """Return those `workers` that keep a reservation, a spill file or disk blocks for `RELEASE_SECONDS`."""
-    sql = "SELECT pid FROM system.workers WHERE state <> 'lost' AND reserved_bytes + spill_bytes > 0"
+    """Return those `workers` that keep a reservation, a spill file or disk blocks for `RELEASE_SECONDS`.
+
+    A worker may keep the blocks that it reports as its partition cache.
+    """
+    sql = """SELECT pid, reserved_bytes + spill_bytes, partition_cache_bytes
+        FROM system.workers WHERE state <> 'lost'"""
 
     def list_holders() -> list[str]:
-        pids = {pid for coordinator in coordinators for (pid,) in coordinator.fetch_rows(sql)}
+        rows = [row for coordinator in coordinators for row in coordinator.fetch_rows(sql)]
+        pids = {pid for pid, held_bytes, _ in rows if held_bytes}
+        cache_bytes = {pid: cache_bytes for pid, _, cache_bytes in rows}
         return [
             worker.log_path.stem
             for worker in workers
             if worker.pid in pids
             or list_open_files(worker, testbed.spill_disks[worker])
-            or read_used_bytes(testbed.spill_disks[worker]) > EMPTY_DISK_BYTES
+            or read_used_bytes(testbed.spill_disks[worker])
+            > EMPTY_DISK_BYTES + cache_bytes.get(worker.pid, 0)
         ]
 
     deadline = time.monotonic() + RELEASE_SECONDS

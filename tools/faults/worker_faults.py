@@ -1,6 +1,5 @@
 """The faults of one worker, in each of its resources."""
 
-import shutil
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -73,9 +72,21 @@ def replace_disk(change_disk: Callable[[Path], object], testbed: Testbed, worker
 
 
 def copy_disk(testbed: Testbed, worker: Process) -> Injection:
-    """`worker` returns with the next worker's node id."""
-    source = testbed.spill_disks[get_next_worker(testbed.cluster, worker)] / injection.NODE_ID_PATH
-    return replace_disk(lambda disk: shutil.copy(source, disk / injection.NODE_ID_PATH), testbed, worker)
+    """`worker` returns with the next worker's node id and pieces."""
+    source = testbed.spill_disks[get_next_worker(testbed.cluster, worker)] / injection.CACHE_PATH
+    return replace_disk(
+        lambda disk: injection.copy_directory(source, disk / injection.CACHE_PATH), testbed, worker
+    )
+
+
+def corrupt_cached_pieces(testbed: Testbed, worker: Process) -> Injection:
+    disk = testbed.spill_disks[worker]
+
+    def corrupt_pieces() -> None:
+        paths = (path for path in (disk / injection.CACHE_PATH).glob("*/*") if path.name != "node_id")
+        injection.corrupt_files(paths, disk)
+
+    return repeat_action(corrupt_pieces, worker)
 
 
 def break_store_mount(fault: MountFault, testbed: Testbed, worker: Process) -> Injection:
@@ -130,6 +141,7 @@ COMMON_FAULTS: dict[str, WorkerFault] = {
     "fill spill disk": lambda testbed, worker: injection.fill_disk(testbed.spill_disks[worker], worker),
     "slow spill disk": slow_spill_disk,
     "hang spill disk": lambda testbed, worker: injection.freeze_disk(testbed.spill_disks[worker], worker),
+    "corrupt cached pieces": corrupt_cached_pieces,
     **SPILL_DAMAGE_FAULTS,
     **DISK_REPLACEMENT_FAULTS,
 }

@@ -19,7 +19,8 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Name, help text and value.
 type WorkerGauge = (&'static str, &'static str, fn(&WorkerInfo) -> u64);
-const WORKER_GAUGES: [WorkerGauge; 6] = [
+const WORKER_GAUGES: [WorkerGauge; 7] = [
+    ("worker_threads", "The worker's --threads", |worker| worker.thread_count.into()),
     ("worker_memory_cap_bytes", "The worker's --memory-cap", |worker| worker.memory_cap_bytes),
     ("worker_rss_bytes", "Resident memory", |worker| worker.rss_bytes),
     ("worker_peak_rss_bytes", "Peak resident memory since the worker started", |worker| {
@@ -134,9 +135,13 @@ pub async fn render_metrics(State(server): State<Arc<HttpServer>>) -> impl IntoR
         registry.register(name, help, build_gauges("address", values));
     }
     let weights = Family::<_, Gauge<f64, AtomicU64>>::default();
+    let cpu_seconds = Family::<_, Counter<f64, AtomicU64>>::default();
     for worker in connected {
-        weights.get_or_create(&[("address", worker.address.to_string())]).set(worker.weight);
+        let labels = [("address", worker.address.to_string())];
+        weights.get_or_create(&labels).set(worker.weight);
+        cpu_seconds.get_or_create(&labels).inc_by(worker.cpu_times.process_ms as f64 / 1e3);
     }
+    registry.register("worker_cpu_seconds", "CPU time since the worker started", cpu_seconds);
     registry.register("worker_weight", "Share of new work: 1 at full speed, 0 while left out", weights);
 
     let mut text = String::new();

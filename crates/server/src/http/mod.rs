@@ -16,7 +16,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::Listener;
-use axum::{Router, middleware};
+use axum::{Json, Router, middleware};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -109,6 +109,7 @@ impl HttpServer {
         assets
             .route("/metrics", get(metrics::render_metrics))
             .route("/api/workers", get(memory_history::list_workers))
+            .route("/api/partition-cache", get(list_cached_segments))
             .route("/api/queries", get(queries::list_queries))
             .route("/api/queries/{query_id}", get(queries::describe_query))
             .route("/api/queries/{query_id}/cancel", post(queries::cancel_query))
@@ -132,6 +133,10 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: R
 async fn limit_response(State(service): State<Arc<Service>>, response: Response) -> Response {
     let charged = charge_response(&service.create_account(), response).await;
     charged.unwrap_or_else(|error| (StatusCode::SERVICE_UNAVAILABLE, error.message).into_response())
+}
+
+async fn list_cached_segments(State(server): State<Arc<HttpServer>>) -> impl IntoResponse {
+    Json(server.service.get_cluster().list_cached_segments())
 }
 
 async fn check_readiness(State(server): State<Arc<HttpServer>>) -> Response {

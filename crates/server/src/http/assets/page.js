@@ -33,7 +33,17 @@ const WORKER_COLUMNS = [
   createSizeColumn("Peak", "peak_rss_bytes"),
   createSizeColumn("Cap", "memory_cap_bytes"),
   createSizeColumn("Reserved", "reserved_bytes"),
-  createSizeColumn("On disk", "spill_bytes"),
+  createSizeColumn("Spill", "spill_bytes"),
+  createSizeColumn("Cache", "partition_cache_bytes"),
+];
+const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
+/** A row is the segments of one table and key. */
+const CACHE_COLUMNS = [
+  ["Table", ([segment]) => segment.table_name],
+  ["Key", ([segment]) => segment.key_names.join(", ")],
+  ["Segments", (segments) => `${segments.length}`, "number"],
+  ["Rows", (segments) => sumField(segments, "row_count").toLocaleString(), "number"],
+  ["On disk", (segments) => formatSize(sumField(segments, "disk_bytes")), "number"],
 ];
 const QUERY_COLUMNS = [
   ["Query", ({ query_id }) => createElement("a", { href: `#${query_id}` }, query_id.slice(0, 8))],
@@ -44,6 +54,7 @@ const QUERY_COLUMNS = [
   ["Elapsed", (query) => formatDuration(query.total_ms), "number"],
   createSizeColumn("Peak memory", "peak_memory_bytes"),
   createSizeColumn("Spilled", "spilled_bytes"),
+  createSizeColumn("From cache", "partition_cache_read_bytes"),
 ];
 const LIVE_COLUMNS = [
   ...QUERY_COLUMNS,
@@ -127,7 +138,8 @@ function formatDetails(query) {
   return {
     summary:
       `${query.user_name}, ${state}, ${formatDuration(query.total_ms)} (${formatDuration(query.queued_ms)} queued), ` +
-      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}`,
+      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}, ` +
+      `shuffled ${formatSize(query.shuffled_bytes)}, read ${formatSize(query.partition_cache_read_bytes)} from the partition cache`,
     error: query.error ?? "",
     sql: query.sql,
     plan: query.plan ?? describeMissingPlan(query),
@@ -160,11 +172,13 @@ function showRefreshError(text) {
 async function refreshPage() {
   try {
     const selection = formatHistorySelection();
-    const [memory, queries] = await Promise.all([request("api/workers"), request(`api/queries?${selection}`)]);
+    const [memory, queries, segments] = await Promise.all(["api/workers", `api/queries?${selection}`, "api/partition-cache"].map((path) => request(path)));
     if (selection !== formatHistorySelection()) return;
     fixSectionHeights();
     renderWorkers(memory);
     renderQueries(queries);
+    const segmentGroups = Map.groupBy(segments, (segment) => JSON.stringify([segment.table_name, segment.key_names]));
+    renderTable("partition-cache", CACHE_COLUMNS, [...segmentGroups.values()], "Empty");
     const countInState = (items, state) => items.filter((item) => item.state === state).length;
     getElement("summary").textContent =
       `${countInState(memory.workers, "active")} active workers, ` +
