@@ -43,6 +43,10 @@ def start_container(pod, directory, environment):
     """Run the pod's container as the image's user, on its read-only root, with its volumes."""
     [container], root = pod["containers"], directory / "bundle/rootfs"
     mounts = {each["mountPath"]: directory / each["name"] for each in container["volumeMounts"]}
+    for volume in pod["volumes"]:
+        if "emptyDir" in volume:
+            (directory / volume["name"]).mkdir(exist_ok=True)
+            (directory / volume["name"]).chmod(0o777)
     script = f"set -e; mount --bind -o ro {root} {root}; "
     for path, source in {**mounts, "/proc": "/proc", "/dev": "/dev"}.items():
         Path(f"{root}{path}").mkdir(parents=True, exist_ok=True)

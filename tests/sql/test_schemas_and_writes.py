@@ -259,6 +259,17 @@ ALTER TABLE claims ADD sample float8 DEFAULT random()
 INSERT INTO claims VALUES (20), (21)
 INSERT INTO claims SELECT generate_series(22, 23)
 SELECT count(*), count(DISTINCT sample) FROM claims
+CREATE TEMP TABLE without_defaults (LIKE claims)
+INSERT INTO without_defaults (id) VALUES (1)
+CREATE TABLE with_defaults (LIKE claims INCLUDING ALL)
+ALTER TABLE with_defaults DROP sample, ADD rounded numeric DEFAULT 1.26::numeric(2,1),
+    ADD is_today boolean DEFAULT (current_timestamp::date = current_date)
+INSERT INTO with_defaults VALUES (1, 'long')
+INSERT INTO with_defaults VALUES (1)
+INSERT INTO with_defaults SELECT 2
+SELECT * FROM with_defaults ORDER BY id
+CREATE TABLE without_rows AS TABLE claims WITH NO DATA
+TABLE without_rows
 """
 TEMPORARY_TABLES = """
 CREATE TABLE shadowed AS SELECT 'durable' AS kind

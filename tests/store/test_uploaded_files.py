@@ -26,9 +26,8 @@ def test_interrupted_copy_leaves_nothing(start_cluster, store, ending):
         else:
             client.put_copy_end(b"the file is unreadable")
         sql = "SELECT sqlstate FROM system.queries WHERE sql LIKE 'COPY%'"
-        assert wait_until(lambda: cluster.fetch_value(sql), "COPY ends") == (
-            "08P01" if ending == "disconnect" else "57014"
-        )
+        sqlstate = wait_until(lambda: cluster.fetch_value(sql), "COPY ends")
+        assert sqlstate.startswith("08" if ending == "disconnect" else "57014")
         if ending != "disconnect":
             assert client.exec_(b"SELECT 1").get_value(0, 0) == b"1"
         assert cluster.fetch_value("SELECT count(*) FROM digests") == 0

@@ -41,6 +41,8 @@ pub enum Command {
     CreateTable {
         target: NewRelation,
         query: Query,
+        /// False for `WITH NO DATA`.
+        has_data: bool,
     },
     CreateView {
         target: NewRelation,
@@ -55,6 +57,11 @@ pub enum Command {
     CreateEmptyTable {
         target: NewRelation,
         columns: Vec<ColumnDeclaration>,
+    },
+    CreateTableLike {
+        target: NewRelation,
+        source: RelationName,
+        includes_defaults: bool,
     },
     Insert(Insertion),
     /// The session issues this itself, for the rows of a transaction's earlier `INSERT`s.
@@ -255,6 +262,7 @@ impl Command {
             Self::Insert(insertion) => insertion.returning.is_some(),
             Self::CreateTable { target, .. }
             | Self::CreateEmptyTable { target, .. }
+            | Self::CreateTableLike { target, .. }
             | Self::CreateExternalTable { target, .. }
             | Self::CreateView { target, .. } => target.name.schema.as_deref() == Some(TEMPORARY_SCHEMA),
             _ => false,

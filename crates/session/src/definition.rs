@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
 use plimsoll_planner::{has_declared_scale, run_planning_task};
 use plimsoll_protocol::{Result, bail, error};
@@ -14,7 +15,7 @@ use plimsoll_store::{
 use crate::binding::BindingMode;
 use crate::command::{ColumnDeclaration, Command, DropRelations, NewRelation, Query};
 use crate::managed_table::{build_columns, find_column_type};
-use crate::namespace::RelationName;
+use crate::namespace::{RelationName, quote_name};
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::table_writes::WrittenFiles;
@@ -120,7 +121,9 @@ impl Execution<'_> {
     pub async fn run_writing_command(&self, command: &Command) -> Result<Response> {
         self.session.identity.require_role(Role::Writer, "this statement")?;
         let tag = match command {
-            Command::CreateTable { target, query } => self.create_table(target, query).await,
+            Command::CreateTable { target, query, has_data } => {
+                self.create_table(target, query, *has_data).await
+            }
             Command::CreateView { target, query } => self.create_view(target, query).await,
             Command::CreateExternalTable { target, location, columns, has_column_list } => {
                 if self.check_new_name(target, false).await? {
@@ -145,6 +148,10 @@ impl Execution<'_> {
             Command::CreateEmptyTable { target, columns } => {
                 self.create_empty_table(target, columns).await.map(|()| "CREATE TABLE".into())
             }
+            Command::CreateTableLike { target, source, includes_defaults } => self
+                .create_table_like(target, source, *includes_defaults)
+                .await
+                .map(|()| "CREATE TABLE".into()),
             Command::Insert(insertion) => return self.insert_rows(insertion).await,
             Command::WriteBufferedRows(table) => self.write_buffered_table(table).await,
             Command::CopyFromClient { target, format } => self.copy_from_client(target, format).await,
@@ -226,28 +233,19 @@ impl Execution<'_> {
         Ok("CREATE VIEW".into())
     }
 
-    async fn create_table(&self, target: &NewRelation, query: &Query) -> Result<String> {
+    async fn create_table(&self, target: &NewRelation, query: &Query, has_data: bool) -> Result<String> {
         if !self.check_new_name(target, false).await? {
             return Ok("CREATE TABLE AS".into());
         }
         let plan = self.prepare_for_parquet(self.plan_logically(query).await?).await?;
-        let schema = self.describe_plan(&plan).await?;
-        let (names, source) = (get_column_names(&schema, &target.column_names)?, plan.clone());
-        let columns = run_planning_task(&self.resolver.state, move |_, _| {
-            build_columns(&names, &schema, |index| has_declared_scale(&source, index))
-        })
-        .await?;
-        let written = self.write_files(&plan, &columns).await?;
-        let row_count = written.row_count;
-        Ok(
-            match self
-                .add_relation(target, Definition::from_columns(columns, Default::default()), Some(written))
-                .await?
-            {
-                true => format!("SELECT {row_count}"),
-                false => "CREATE TABLE AS".into(),
-            },
-        )
+        let columns = self.derive_columns(&plan, &target.column_names).await?;
+        let written = if has_data { Some(self.write_files(&plan, &columns).await?) } else { None };
+        let row_count = written.as_ref().map(|written| written.row_count);
+        let is_added =
+            self.add_relation(target, Definition::from_columns(columns, Default::default()), written).await?;
+        Ok(row_count
+            .filter(|_| is_added)
+            .map_or("CREATE TABLE AS".into(), |row_count| format!("SELECT {row_count}")))
     }
 
     async fn create_empty_table(
@@ -266,6 +264,43 @@ impl Execution<'_> {
             self.add_relation(target, Definition::from_columns(columns, Default::default()), None).await?;
         }
         Ok(())
+    }
+
+    async fn create_table_like(
+        &self,
+        target: &NewRelation,
+        source: &RelationName,
+        includes_defaults: bool,
+    ) -> Result<()> {
+        if !self.check_new_name(target, false).await? {
+            return Ok(());
+        }
+        let namespace = self.resolver.get_namespace().await?;
+        let key = namespace.find_relation(source).await?.ok_or_else(|| source.build_missing_error())?;
+        let schema_name = quote_name(namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default());
+        let sql = format!("SELECT * FROM {schema_name}.{}", quote_name(&key.name));
+        let plan =
+            self.resolver.plan_query(self.resolver.bind_sql(&sql, &[], BindingMode::Query).await?).await?;
+        let mut columns = self.derive_columns(&self.prepare_for_parquet(plan).await?, &[]).await?;
+        if let Some(Definition::Managed { columns: originals, .. }) =
+            namespace.catalog.get_relation(&key).map(|relation| &relation.definition)
+        {
+            for (column, original) in columns.iter_mut().zip(originals) {
+                (column.is_not_null, column.max_length) = (original.is_not_null, original.max_length);
+                column.default_sql = original.default_sql.clone().filter(|_| includes_defaults);
+            }
+        }
+        self.add_relation(target, Definition::from_columns(columns, Default::default()), None).await.map(drop)
+    }
+
+    /// Returns the columns of a table that stores the rows of `plan`. The first have `column_names`.
+    async fn derive_columns(&self, plan: &Arc<LogicalPlan>, column_names: &[String]) -> Result<Vec<Column>> {
+        let schema = self.describe_plan(plan).await?;
+        let (names, source) = (get_column_names(&schema, column_names)?, plan.clone());
+        run_planning_task(&self.resolver.state, move |_, _| {
+            build_columns(&names, &schema, |index| has_declared_scale(&source, index))
+        })
+        .await
     }
 
     pub async fn define_column(&self, declaration: &ColumnDeclaration, id: u32) -> Result<Column> {

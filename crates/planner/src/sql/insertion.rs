@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::{Result, bail};
 
 use super::query::{NamedPlan, Planner};
+use super::rewrite::rewrite_expr;
 use crate::analyze::analyze_plan;
 use crate::convert_error;
 use crate::projection::build_projection;
@@ -61,7 +62,12 @@ impl InsertionTarget {
 
 impl Planner<'_> {
     /// Returns a plan with all columns of `target`.
-    pub fn plan_insertion(&mut self, mut query: ast::Query, target: InsertionTarget) -> Result<NamedPlan> {
+    pub fn plan_insertion(
+        &mut self,
+        mut query: ast::Query,
+        mut target: InsertionTarget,
+    ) -> Result<NamedPlan> {
+        target.defaults.values_mut().try_for_each(rewrite_expr)?;
         let has_clauses = query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some();
         if let ast::SetExpr::Values(values) = &mut *query.body
             && !has_clauses

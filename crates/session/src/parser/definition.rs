@@ -110,7 +110,9 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         return parse_external_table(tokens, target).map(Some);
     }
     if kind == "table" {
-        let columns = tokens.parse_list(parse_column_declaration)?;
+        let like_clause = tokens.take_words("( like").then(|| parse_like_clause(tokens)).transpose()?;
+        let columns =
+            if like_clause.is_some() { Vec::new() } else { tokens.parse_list(parse_column_declaration)? };
         if tokens.take_words("on commit") {
             let action = tokens
                 .take_any(&["drop", "preserve rows"])
@@ -120,6 +122,9 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
             }
             target.is_dropped_on_commit = action == "drop";
         }
+        if let Some((source, includes_defaults)) = like_clause {
+            return Ok(Some(Command::CreateTableLike { target, source, includes_defaults }));
+        }
         if columns.iter().any(|column| !column.sql_type.is_empty()) {
             return Ok(Some(Command::CreateEmptyTable { target, columns }));
         }
@@ -128,11 +133,19 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         target.column_names = tokens.parse_list(Tokens::parse_identifier)?;
     }
     tokens.expect_words("as")?;
-    let query = parse_query(tokens.take_rest())?;
+    let sql = tokens.take_until(if kind == "table" { &["with no data"] } else { &[] });
+    let query = parse_query(sql)?;
     Ok(Some(match kind {
-        "table" => Command::CreateTable { target, query },
+        "table" => Command::CreateTable { target, query, has_data: !tokens.take_words("with no data") },
         _ => Command::CreateView { target, query },
     }))
+}
+
+/// Returns the source relation, and whether its defaults are included.
+fn parse_like_clause(tokens: &mut Tokens) -> Result<(RelationName, bool)> {
+    let source = tokens.parse_relation_name()?;
+    let includes_defaults = tokens.take_any(&["including defaults", "including all"]).is_some();
+    if tokens.take_words(")") { Ok((source, includes_defaults)) } else { Err(refuse_clause(tokens, "like")) }
 }
 
 fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {

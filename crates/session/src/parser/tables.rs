@@ -64,6 +64,8 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
             let table = tokens.expect_words("on").and_then(|()| parse_table_name(tokens))?;
             tokens.take_until(&["("]);
             tokens.expect_words("(")?;
+            tokens.take_until(&[")"]);
+            tokens.expect_words(")")?;
             tokens.take_rest();
             Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables: vec![table] }
         }
