@@ -7,7 +7,7 @@
 **Assignment.** Wrapping an `INSERT`'s query in casts would accept `text` for an integer, and would first give each column of `VALUES` a common type, so `(1.10), ('007')` would reach a text
 column as numbers. The planner therefore converts each entry separately, by PostgreSQL's rules for assignment.
 
-**Refused.** `varchar(n)`, `NOT NULL` and defaults need checks in the plan and entries in `pg_catalog`. Until they have both they are refused, since a cast would truncate and an ignored constraint would mislead. A column
+**Refused.** `varchar(n)`, `NOT NULL` and defaults were refused until [they could be enforced](uploads.md). A column
 cannot be dropped or renamed under a view, whose text could then resolve the name to an outer query's column.
 
 `tests/sql/test_schemas_and_writes.py` compares the tags, rows and SQLSTATEs of its scripts with PostgreSQL's.

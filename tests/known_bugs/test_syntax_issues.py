@@ -20,3 +20,9 @@ def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
             WHERE element.oid = types.typelem
         ) SELECT oid FROM types ORDER BY 1"""
     assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
+
+
+@pytest.mark.xfail(raises=psycopg.errors.UndefinedTable, strict=True, reason="a known issue")
+def test_returning_accepts_a_column_with_its_schema(empty_cluster):
+    empty_cluster.execute("CREATE TABLE qualified (id int)")
+    assert empty_cluster.fetch_value("INSERT INTO qualified VALUES (1) RETURNING public.qualified.id") == 1

@@ -47,7 +47,7 @@ def start_container(pod, directory, environment):
         if "emptyDir" in volume:
             (directory / volume["name"]).mkdir(exist_ok=True)
             (directory / volume["name"]).chmod(0o777)
-    script = f"set -e; mount --bind -o ro {root} {root}; "
+    script = f"set -e; unset TMPDIR; mount --bind -o ro {root} {root}; "
     for path, source in {**mounts, "/proc": "/proc", "/dev": "/dev"}.items():
         Path(f"{root}{path}").mkdir(parents=True, exist_ok=True)
         script += f"mount --rbind {source} {root}{path}; "
@@ -80,7 +80,8 @@ def run_chart(directory):
         conninfo = f"host=127.0.0.1 port=5433 user=admin password={PASSWORD} sslmode=require"
         connection = stack.enter_context(psycopg.connect(conninfo, autocommit=True))
         wait_until(lambda: connection.execute("TABLE system.workers").rowcount, "the worker has registered")
-        connection.execute("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 100) AS n")
+        connection.execute("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 99) AS n")
+        connection.execute("INSERT INTO numbers VALUES (100)")
         connection.execute("COPY numbers TO 'numbers.csv'")
         assert connection.execute("SELECT sum(n) FROM numbers").fetchall() == [(5050,)]
         assert urllib.request.urlopen("http://127.0.0.1:8434/readyz").status == 200
