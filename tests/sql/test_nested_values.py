@@ -121,6 +121,33 @@ def test_queries_match_postgres(connection, postgres):
     check_queries(connection, postgres, [(sql, None) for sql in queries])
 
 
+def test_stored_values_match_postgres(connection, postgres):
+    for side in (connection, postgres):
+        side.execute(
+            """DROP TABLE IF EXISTS declared, derived;
+            CREATE TABLE declared (id int, tags text[] DEFAULT '{x}', prices numeric(5,1)[], days date[]);
+            INSERT INTO declared VALUES (-1, '{a,"b c"}', ARRAY[1.25], NULL),
+                (-2, ARRAY['z'], '{}', '{2026-03-01}');
+            INSERT INTO declared SELECT id, tags, floats FROM t;
+            CREATE TABLE derived AS SELECT id, ARRAY[n * 1.5] AS a, ARRAY[n / 7.0] AS b,
+                ARRAY[n * interval '1 mon -1 s'] AS c FROM t;
+            INSERT INTO derived VALUES (-1, ARRAY[1.2345])"""
+        )
+        with side.cursor().copy("COPY declared (id, prices) FROM STDIN") as copy:
+            copy.write_row((-3, [2.55, None]))
+        side.execute("INSERT INTO declared (id, tags, prices) VALUES (-4, %s, %s)", [WORDS, [1, 2]])
+    queries = [
+        "SELECT * FROM declared ORDER BY id",
+        "SELECT * FROM derived ORDER BY id",
+        """SELECT data_type::text, udt_name::text FROM information_schema.columns
+        WHERE table_name = 'declared' ORDER BY ordinal_position""",
+        """SELECT format_type(atttypid, -1) FROM pg_attribute
+        WHERE attrelid = 'derived'::regclass AND attnum > 0 ORDER BY 1""",
+        "SELECT array_to_string(ARRAY[1, 2], '-'), (ARRAY[1.5, 2])[2]",
+    ]
+    check_queries(connection, postgres, [(sql, None) for sql in queries])
+
+
 def test_parameters_match_postgres(connection, postgres):
     queries = [
         ("SELECT %s::int[], %b::numeric[]", [[1, None], [Decimal("1.50")]]),

@@ -127,6 +127,22 @@ def test_random_columns_and_fields_equal_pyarrow(cluster, data, seed):
     check_rows(fetch_table(cluster, f"SELECT {', '.join(table.column_names)} FROM {name} ORDER BY id"), table)
 
 
+@pytest.mark.parametrize("padding_length", [1, 100_000])
+@pytest.mark.parametrize("seed", range(4))
+def test_stored_and_exported_values_are_unchanged(cluster, data, export_directory, seed, padding_length):
+    rng, name = random.Random(seed), f"source_{seed}_{padding_length}"
+    fields = {f"f{index}": pa.list_(leaf) for index, leaf in enumerate(LEAF_VALUES)}
+    data_type = pa.struct({"padding": pa.string(), "a, <b>": draw_type(rng, 4), **fields})
+    values = [{"padding": "x" * padding_length}, *(draw_value(rng, data_type) for _ in range(999))]
+    table = pa.table({"id": range(1000), "s": pa.array(values, data_type)})
+    pq.write_table(table, data / f"{name}.parquet")
+    cluster.execute(f"CREATE TABLE stored_{name} AS SELECT * FROM {name} WHERE id < 900")
+    cluster.execute(f"INSERT INTO stored_{name} SELECT * FROM {name} WHERE id >= 900")
+    path = export_directory / f"{name}.parquet"
+    cluster.execute(f"COPY (SELECT * FROM stored_{name} ORDER BY id) TO '{path}'")
+    check_rows(pq.read_table(path), table)
+
+
 def test_file_of_duckdb_equals_pyarrow(cluster, data):
     path = data / "from_duckdb.parquet"
     duckdb.sql(
@@ -198,8 +214,10 @@ def test_long_arrays_pass_through_operators(cluster, data):
     total = sum(range(sum(lengths)))
     with cluster.connect() as connection:
         connection.execute("SET force_distribution = hash")
+        connection.execute("CREATE TABLE stored_arrays AS SELECT * FROM long_arrays")
         for source in [
             "long_arrays",
+            "stored_arrays",
             "(SELECT DISTINCT numbers FROM long_arrays) AS t",
             "(SELECT numbers::int[] FROM long_arrays ORDER BY numbers OFFSET 1) AS t",
             "(SELECT a.numbers FROM long_arrays a JOIN long_arrays b USING (id)) AS t",

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use plimsoll_protocol::{Error, Result, error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::sql_type::{IdType, SqlType};
 
@@ -63,6 +64,18 @@ impl FromStr for SqlType {
         let mut input = descriptor;
         (parse_type(&mut input).filter(|_| input.is_empty()))
             .ok_or_else(|| error!(Unsupported, "values of type {descriptor} are not supported"))
+    }
+}
+
+impl Serialize for SqlType {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'a> Deserialize<'a> for SqlType {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
     }
 }
 

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use plimsoll_expr::NumericExtent;
+use plimsoll_expr::SqlType;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_planner::{convert_error, run_planning_task, type_null_columns};
@@ -21,6 +22,11 @@ use crate::saved_result::make_names_unique;
 use crate::{RowStream, Service};
 
 pub fn is_parquet_type(data_type: &DataType) -> bool {
+    let has_repeated_name = |part: &SqlType| matches!(part, SqlType::Struct(fields) if std::collections::HashSet::<_>::from_iter(fields.iter().map(|field| &field.0)).len() < fields.len());
+    if plimsoll_protocol::expr::is_nested_type(data_type) {
+        return SqlType::from_arrow(data_type)
+            .is_ok_and(|sql_type| !sql_type.contains_type(has_repeated_name));
+    }
     !matches!(data_type, DataType::Interval(_) | DataType::Null)
 }
 

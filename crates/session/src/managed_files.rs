@@ -60,7 +60,7 @@ impl Service {
             TableColumn::new(
                 FieldId::ExactName(column.stored_name.clone()),
                 &column.name,
-                get_data_type(if is_interval(column) { ColumnType::Text } else { column.sql_type }),
+                get_data_type(if is_interval(column) { ColumnType::Text } else { column.sql_type.clone() }),
             )
         };
         let table = ManagedTable {
@@ -85,7 +85,7 @@ impl Service {
         build_casting_view(
             name,
             table,
-            &Vec::from_iter(columns.iter().map(|column| get_data_type(column.sql_type))),
+            &Vec::from_iter(columns.iter().map(|column| get_data_type(column.sql_type.clone()))),
         )
     }
 

@@ -1,8 +1,9 @@
 //! A managed table's entry in the catalog, to and from what the planner reads.
 
 use arrow::datatypes::{DataType, IntervalUnit, Schema, TimeUnit};
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{
-    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+    build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type, is_tagged_type,
 };
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, ColumnType};
@@ -24,6 +25,7 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
         DataType::Timestamp(_, Some(_)) => ColumnType::Timestamptz,
         DataType::Interval(_) => ColumnType::Interval,
         _ if is_numeric_type(data_type) => ColumnType::Numeric { scale: get_static_scale(data_type) },
+        _ if is_tagged_type(data_type) => ColumnType::Described(SqlType::from_arrow(data_type)?),
         _ => bail!(Unsupported, "a table cannot store values of type {data_type}"),
     })
 }
@@ -38,6 +40,7 @@ pub fn get_data_type(column_type: ColumnType) -> DataType {
         ColumnType::DoublePrecision => DataType::Float64,
         ColumnType::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
         ColumnType::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
+        ColumnType::Described(sql_type) => sql_type.get_physical_type(),
         ColumnType::Text => DataType::Utf8View,
         ColumnType::Bytea => DataType::BinaryView,
         ColumnType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
@@ -59,8 +62,9 @@ pub fn build_columns(
     }
     let columns = names.iter().zip(schema.fields()).enumerate().map(|(index, (name, field))| {
         let sql_type = find_column_type(field.data_type())?;
-        let has_scale =
-            matches!(sql_type, ColumnType::Decimal { .. } | ColumnType::Numeric { scale: Some(_) });
+        let has_scale = SqlType::from_arrow(field.data_type())?.contains_type(|part| {
+            matches!(part, SqlType::Decimal { .. } | SqlType::Numeric { scale: Some(_) })
+        });
         let has_inferred_scale = has_scale && !has_declared_scale(index);
         Ok(Column { has_inferred_scale, ..Column::new(index as u32 + 1, name, sql_type) })
     });

@@ -96,12 +96,15 @@ fn convert_to_arrow<'a>(
 }
 
 /// `arrow_type` is the result of [`get_arrow_type`], in which any leaf may be `Utf8` instead, and a struct may have only one of its fields.
-pub fn convert_array_to_arrow(array: &dyn Array, arrow_type: &DataType) -> Result<ArrayRef> {
+pub fn convert_array_to_arrow(
+    array: &dyn Array,
+    sql_type: &SqlType,
+    arrow_type: &DataType,
+) -> Result<ArrayRef> {
     let values = unwrap_tagged_array(array);
-    let sql_type = SqlType::from_arrow(array.data_type())?;
     convert_to_arrow(
         &|| Box::new(values.iter().map(|bytes| bytes.map(Value::from_bytes).unwrap_or_default())),
-        &sql_type,
+        sql_type,
         arrow_type,
     )
 }

@@ -33,6 +33,14 @@ pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
         | (Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz)
         | (Timestamp | TimestampTz | Interval, Time) => Ok(()),
         (source, target) if source == target || is_number(&source) && is_number(&target) => Ok(()),
+        (ref source, ref target) if let Some(mut pairs) = source.pair_parts(target) => {
+            pairs.try_for_each(|(source, target)| {
+                check_assignment(
+                    &source.get_physical_type(),
+                    &Field::new(field.name(), target.get_physical_type(), true),
+                )
+            })
+        }
         (source, target) => bail!(
             TypeMismatch,
             "column \"{}\" has type {}, but its value has type {}; cast the value",

@@ -80,7 +80,9 @@ fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(column, field)| match is_numeric_type(column.data_type()) {
         true => Ok(cast(&convert_from_numerics(column, field.data_type())?, field.data_type())?),
-        false if is_nested_type(column.data_type()) => convert_array_to_arrow(column, field.data_type()),
+        false if is_nested_type(column.data_type()) => {
+            convert_array_to_arrow(column, &SqlType::from_arrow(column.data_type())?, field.data_type())
+        }
         false => Ok(cast(column, field.data_type())?),
     });
     let columns = columns.collect::<Result<_>>()?;

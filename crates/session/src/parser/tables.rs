@@ -179,6 +179,12 @@ fn check_column_type(data_type: &DataType) -> Result<Option<u32>> {
             }
             return Ok(Some(length as u32));
         }
+        Array(datafusion::sql::sqlparser::ast::ArrayElemTypeDef::SquareBracket(element_type, _)) => {
+            match check_column_type(element_type)? {
+                Some(_) => "text[]",
+                None => return Ok(None),
+            }
+        }
         Interval { fields: Some(_), .. } | Interval { precision: Some(..6), .. } => "interval",
         Varchar(Some(_)) | CharacterVarying(Some(_)) | Char(_) | Character(_) | String(Some(_)) => "text",
         Timestamp(Some(..6), _) | Time(Some(..6), _) => "the default precision",

@@ -2,10 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Select, Subscript, Value, VisitMut,
-    VisitorMut,
+    self, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -122,9 +120,6 @@ impl Expander {
                     && !matches!(**expr, Expr::Identifier(_)) =>
             {
                 return Ok(Some((**expr).clone()));
-            }
-            Expr::CompoundFieldAccess { root, access_chain } => {
-                return Ok(select_element(root, access_chain));
             }
             Expr::BinaryOp { left, op, right } => {
                 // A reference to a function is text here, and PostgreSQL shows the id 0 as a dash.
@@ -248,7 +243,7 @@ fn get_elements(array: &Expr) -> Option<&[Expr]> {
     }
 }
 
-/// The engine has no arrays, so the search path exists only as an array literal that is consumed here.
+/// The search path becomes an array literal, whose length is a constant for `generate_series`.
 fn evaluate_array_function(search_path: &[String], name: &str, arguments: &[Expr]) -> Option<Expr> {
     match (name, arguments) {
         ("current_schemas", [Expr::Value(literal)]) => {
@@ -266,19 +261,4 @@ fn evaluate_array_function(search_path: &[String], name: &str, arguments: &[Expr
             .map(|elements| build_number(elements.len())),
         _ => None,
     }
-}
-
-/// Turns `(ARRAY[...])[index]` into a `CASE`.
-fn select_element(array: &Expr, access_chain: &[AccessExpr]) -> Option<Expr> {
-    let [AccessExpr::Subscript(Subscript::Index { index })] = access_chain else { return None };
-    let elements = get_elements(array)?.iter().cloned().zip(1..);
-    Some(Expr::Case {
-        case_token: AttachedToken::empty(),
-        end_token: AttachedToken::empty(),
-        operand: Some(Box::new(index.clone())),
-        conditions: elements
-            .map(|(result, position)| CaseWhen { condition: build_number(position), result })
-            .collect(),
-        else_result: None,
-    })
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::execution::UserPriority;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -165,11 +166,22 @@ impl Column {
 
     /// Returns the type to which inserted values are converted.
     pub fn get_declared_type(&self) -> ColumnType {
-        if self.has_inferred_scale { ColumnType::Numeric { scale: None } } else { self.sql_type }
+        match &self.sql_type {
+            sql_type if !self.has_inferred_scale => sql_type.clone(),
+            ColumnType::Described(sql_type) => ColumnType::Described(remove_scales(sql_type)),
+            _ => ColumnType::Numeric { scale: None },
+        }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+fn remove_scales(sql_type: &SqlType) -> SqlType {
+    match sql_type {
+        SqlType::Decimal { .. } | SqlType::Numeric { .. } => SqlType::Numeric { scale: None },
+        _ => sql_type.replace_parts(sql_type.list_parts().into_iter().map(remove_scales).collect()),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum ColumnType {
     Boolean,
@@ -194,6 +206,8 @@ pub enum ColumnType {
     Timestamptz,
     /// The files have its text, since Parquet's own type lacks microseconds and signs.
     Interval,
+    /// Any other tagged type, such as an array.
+    Described(SqlType),
 }
 
 /// A Parquet file of one managed table. It never changes.

@@ -6,6 +6,7 @@ pub(crate) mod discard;
 pub(crate) mod manifest;
 pub(crate) mod parquet_encoder;
 pub(crate) mod parquet_footer;
+mod parquet_leaves;
 pub(crate) mod part_file;
 pub(crate) mod part_upload;
 pub(crate) mod reader;

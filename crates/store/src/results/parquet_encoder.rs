@@ -9,7 +9,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray};
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowSchemaConverter;
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::arrow::arrow_writer::{
+    ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
+};
 use parquet::basic::Compression;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
@@ -17,17 +19,19 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::SchemaDescPtr;
-use plimsoll_expr::convert_from_numerics;
 use plimsoll_expr::format::write_interval;
+use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
+use plimsoll_expr::{SqlType, convert_from_numerics};
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
-use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
+use plimsoll_protocol::expr::{get_static_scale, is_nested_type, is_numeric_type};
 use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
+use crate::results::parquet_leaves::{encode_long_values, project_leaves};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
-const PAGE_BYTES: usize = 128 << 10;
+pub(super) const PAGE_BYTES: usize = 128 << 10;
 /// A column chunk with a longer value has no statistics and no dictionary, which would hold whole copies of it.
 const MAX_SUMMARIZED_VALUE_BYTES: usize = PAGE_BYTES / 2;
 /// A column chunk with a longer value is not compressed, which would take three more copies of it.
@@ -40,6 +44,8 @@ const CHUNK_METADATA_BYTES: usize = 1280;
 const ENCODED_CHUNK_BYTES: usize = 160;
 /// The text of this many `numeric`s takes at most 256 KB.
 const FORMATTED_ROW_COUNT: usize = 64;
+/// The nested values that are converted together. Each byte can be an element, for which the parquet crate takes about 40.
+const CONVERTED_NESTED_BYTES: usize = 24 << 10;
 
 pub struct ParquetEncoder<W: Write> {
     file: TrackedWrite<W>,
@@ -52,6 +58,7 @@ pub struct ParquetEncoder<W: Write> {
     max_value_bytes: usize,
     /// The metadata of one row group. Its encoding in the footer is smaller.
     row_group_metadata_bytes: usize,
+    scratch_bytes: usize,
 }
 
 /// Returns the memory that an encoder needs to write one batch as a row group, apart from two copies of an oversize
@@ -61,12 +68,26 @@ pub(crate) fn compute_scratch_bytes(schema: &Schema) -> usize {
 }
 
 fn compute_metadata_bytes(schema: &Schema) -> usize {
-    schema.fields().iter().map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum()
+    sum_chunk_bytes(schema, CHUNK_METADATA_BYTES)
+}
+
+/// Counts `chunk_bytes` and the name for each leaf.
+fn sum_chunk_bytes(schema: &Schema, chunk_bytes: usize) -> usize {
+    let leaves = schema.fields().iter().flat_map(|field| project_leaves(&get_stored_field(field)));
+    leaves
+        .map(|leaf| chunk_bytes + if leaf.data_type().is_nested() { leaf.size() } else { leaf.name().len() })
+        .sum()
 }
 
 fn get_max_value_bytes(arrays: &[ArrayRef]) -> usize {
     let strings = arrays.iter().filter_map(|array| Strings::try_from_array(array));
     strings.map(|strings| strings.get_max_length()).max().unwrap_or(0)
+}
+
+/// Returns room for a growing chunk of one leaf, since nested values cannot be freed before their last leaf is encoded.
+fn bound_leaf_bytes(batch: &Batch) -> usize {
+    let indexes = (0..batch.columns.len()).filter(|&index| is_nested_type(batch.columns[index].data_type()));
+    2 * indexes.map(|index| batch.select_columns(&[index]).get_decoded_bytes()).max().unwrap_or(0)
 }
 
 fn build_properties(max_value_bytes: usize) -> Arc<WriterProperties> {
@@ -92,10 +113,12 @@ fn is_stored_as_text(data_type: &DataType) -> bool {
 }
 
 fn get_stored_field(field: &FieldRef) -> FieldRef {
-    match is_stored_as_text(field.data_type()) {
-        true => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
-        false => field.clone(),
-    }
+    let stored_type = match SqlType::from_arrow(field.data_type()) {
+        Ok(sql_type) if is_nested_type(field.data_type()) => get_arrow_type(&sql_type),
+        _ if is_stored_as_text(field.data_type()) => DataType::Utf8View,
+        _ => return field.clone(),
+    };
+    Arc::new(field.as_ref().clone().with_data_type(stored_type))
 }
 
 fn format_intervals(intervals: &IntervalMonthDayNanoArray) -> ArrayRef {
@@ -113,15 +136,38 @@ fn build_numeric_property(field: &FieldRef) -> Option<KeyValue> {
         .then(|| KeyValue::new(format!("{NUMERIC_PROPERTY_PREFIX}{}", field.name()), scale))
 }
 
-/// Each array is freed once it is encoded, which makes room for the chunk's pages.
-fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
-    let field = &get_stored_field(field);
+fn create_writer(field: &FieldRef, max_value_bytes: usize) -> Result<ArrowColumnWriter> {
     // A factory creates the writers of all its columns at once, so each column gets its own.
     let schema = Arc::new(Schema::new([field.clone()]));
     let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
-    let template =
-        SerializedFileWriter::new(io::sink(), root, build_properties(get_max_value_bytes(&arrays)))?;
-    let mut writer = ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0);
+    let template = SerializedFileWriter::new(io::sink(), root, build_properties(max_value_bytes))?;
+    Ok(ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0))
+}
+
+/// `leaf` is a result of [`project_leaves`]. No value exceeds [`CONVERTED_NESTED_BYTES`].
+fn encode_leaf(
+    leaf: &FieldRef,
+    sql_type: &SqlType,
+    arrays: &[ArrayRef],
+    max_value_bytes: usize,
+) -> Result<ArrowColumnChunk> {
+    let (mut writer, row_count) =
+        (create_writer(leaf, max_value_bytes)?, CONVERTED_NESTED_BYTES / max_value_bytes.max(16));
+    for array in arrays {
+        for start in (0..array.len()).step_by(row_count) {
+            let values = array.slice(start, row_count.min(array.len() - start));
+            let values =
+                convert_array_to_arrow(&values, &sql_type, leaf.data_type()).map_err(io::Error::other)?;
+            compute_leaves(leaf, &values)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+        }
+    }
+    close_writer(writer)
+}
+
+/// Each array is freed once it is encoded, which makes room for the chunk's pages.
+fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
+    let field = &get_stored_field(field);
+    let mut writer = create_writer(field, get_max_value_bytes(&arrays))?;
     let mut write_array =
         |array: ArrayRef| compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf));
     for array in arrays {
@@ -137,6 +183,10 @@ fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnCh
             })?;
         }
     }
+    close_writer(writer)
+}
+
+fn close_writer(writer: ArrowColumnWriter) -> Result<ArrowColumnChunk> {
     let mut chunk = writer.close()?;
     copy_decimal_bounds(&mut chunk.close_mut().metadata)?;
     Ok(chunk)
@@ -165,6 +215,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
             columns: vec![Vec::new(); schema.fields().len()],
             buffered_bytes: 0,
             max_value_bytes: 0,
+            scratch_bytes: compute_scratch_bytes(&schema),
             row_group_metadata_bytes: compute_metadata_bytes(&schema),
             schema,
         })
@@ -175,8 +226,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
         let row_bytes: usize = schema.fields().iter().map(|field| get_decoded_width(field.data_type())).sum();
         // The arrays of a wide batch take about as much as its values.
         let row_group_count = (2 * row_bytes * row_count as usize).div_ceil(ROW_GROUP_BYTES);
-        let chunk_bytes = schema.fields().iter().map(|field| ENCODED_CHUNK_BYTES + field.name().len());
-        compute_metadata_bytes(schema) + row_group_count * chunk_bytes.sum::<usize>()
+        compute_metadata_bytes(schema) + row_group_count * sum_chunk_bytes(schema, ENCODED_CHUNK_BYTES)
     }
 
     pub fn get_sink(&mut self) -> &mut W {
@@ -198,11 +248,14 @@ impl<W: Write + Send> ParquetEncoder<W> {
     fn bound_row_group_bytes(&self, next_batch: Option<&Batch>) -> usize {
         // A compacted batch keeps up to twice its strings.
         let (batch_bytes, value_bytes) = next_batch.map_or((0, 0), |batch| {
-            (2 * batch.get_decoded_bytes() + batch.get_overhead_bytes(), get_max_value_bytes(&batch.columns))
+            (
+                2 * batch.get_decoded_bytes() + batch.get_overhead_bytes() + bound_leaf_bytes(batch),
+                get_max_value_bytes(&batch.columns),
+            )
         });
         match self.buffered_bytes + batch_bytes {
             0 => 0,
-            bytes => bytes + compute_scratch_bytes(&self.schema) + 2 * value_bytes.max(self.max_value_bytes),
+            bytes => bytes + self.scratch_bytes + 2 * value_bytes.max(self.max_value_bytes),
         }
     }
 
@@ -217,6 +270,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
         self.buffered_bytes += copy
             .measure_heap_bytes(get_allocation_bytes)
             .max(copy.get_decoded_bytes() + copy.get_overhead_bytes());
+        self.buffered_bytes += bound_leaf_bytes(&copy);
         self.max_value_bytes = self.max_value_bytes.max(get_max_value_bytes(&copy.columns));
         self.add_arrays(copy);
         if self.buffered_bytes >= ROW_GROUP_BYTES { self.end_row_group() } else { Ok(()) }
@@ -256,8 +310,26 @@ impl<W: Write + Send> ParquetEncoder<W> {
             .map_err(|_| ParquetError::General(format!("a file has at most {} row groups", i16::MAX)))?;
         let (schema, properties) = (self.parquet_schema.clone(), build_properties(0));
         let mut row_group = SerializedRowGroupWriter::new(schema, properties, &mut self.file, ordinal, None);
-        for (field, arrays) in self.schema.fields().iter().zip(&mut self.columns) {
-            encode_chunk(field, std::mem::take(arrays))?.append_to_row_group(&mut row_group)?;
+        let mut descriptors = self.parquet_schema.columns().iter();
+        for (field, arrays) in self.schema.fields().iter().zip(self.columns.iter_mut().map(std::mem::take)) {
+            if !is_nested_type(field.data_type()) {
+                descriptors.next();
+                encode_chunk(field, arrays)?.append_to_row_group(&mut row_group)?;
+                continue;
+            }
+            let (sql_type, max_value_bytes) = (
+                SqlType::from_arrow(field.data_type()).map_err(io::Error::other)?,
+                get_max_value_bytes(&arrays),
+            );
+            for (leaf, descriptor) in project_leaves(&get_stored_field(field)).iter().zip(&mut descriptors) {
+                if max_value_bytes <= CONVERTED_NESTED_BYTES {
+                    encode_leaf(leaf, &sql_type, &arrays, max_value_bytes)?
+                        .append_to_row_group(&mut row_group)?;
+                } else {
+                    let (bytes, result) = encode_long_values(descriptor.clone(), leaf, &sql_type, &arrays)?;
+                    row_group.append_column(&bytes, result)?;
+                }
+            }
         }
         (self.buffered_bytes, self.max_value_bytes) = (0, 0);
         self.footer.add_row_group(Arc::unwrap_or_clone(row_group.close()?))

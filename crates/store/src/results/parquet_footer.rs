@@ -27,7 +27,7 @@ pub(crate) struct ParquetFooter {
     row_count: u64,
 }
 
-fn encode_varint(mut value: u64) -> Vec<u8> {
+pub(super) fn encode_varint(mut value: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     while value >= 0x80 {
         bytes.push(value as u8 | 0x80);
