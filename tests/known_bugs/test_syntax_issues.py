@@ -13,7 +13,6 @@ def test_guard_protects_the_rows_of_a_subquery_that_a_view_outputs(empty_cluster
 
 @pytest.mark.xfail(raises=psycopg.errors.FeatureNotSupported, strict=True, reason="a known issue")
 def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
-    """asyncpg sends a larger query of this form before it encodes an array parameter."""
     sql = """WITH RECURSIVE types AS (
             SELECT oid, typelem FROM pg_type WHERE oid = 1007
             UNION ALL SELECT element.oid, element.typelem FROM pg_type element, types

@@ -1,9 +1,12 @@
 """Arrays and structs have PostgreSQL's types and values, in both formats."""
 
+import asyncio
 import random
+from datetime import date
 from decimal import Decimal
 from pathlib import Path
 
+import asyncpg
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -146,6 +149,18 @@ def test_stored_values_match_postgres(connection, postgres):
         "SELECT array_to_string(ARRAY[1, 2], '-'), (ARRAY[1.5, 2])[2]",
     ]
     check_queries(connection, postgres, [(sql, None) for sql in queries])
+
+
+def test_asyncpg_reads_and_sends_arrays(connection, postgres):
+    async def fetch_rows(info):
+        client = await asyncpg.connect(host=info.host, port=info.port, user=info.user, database=info.dbname)
+        sql = """SELECT numbers, floats, ARRAY[ROW(n, tags)], $3::date[] FROM t
+            WHERE id = ANY($1) OR numbers && $2 OR $4 = ANY(floats) ORDER BY id"""
+        rows = await client.fetch(sql, [1, 2], [3], [date(2026, 3, 1)], 2.5)
+        await client.close()
+        return [tuple(row) for row in rows]
+
+    assert asyncio.run(fetch_rows(connection.info)) == asyncio.run(fetch_rows(postgres.info))
 
 
 def test_parameters_match_postgres(connection, postgres):

@@ -202,6 +202,15 @@ def test_field_reads_only_its_leaf_in_matching_row_groups(cluster, data, source)
         cluster.fetch_rows(f"SELECT s FROM {source} WHERE s.a.b = 310")
 
 
+def test_field_of_elements_reads_only_its_leaf(cluster, data):
+    items = [[{"a": {"b": index}, "text": "x" * 5_000_000} for index in (1, 2)] + [None], None, []]
+    pq.write_table(pa.table({"items": items}), data / "large_items.parquet")
+    sql = "SELECT count(*), sum(item.a.b), max(items[2].a.b) FROM large_items, unnest(items) item"
+    assert cluster.fetch_rows(sql) == [(3, 3, 2)]
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        cluster.fetch_rows("SELECT items FROM large_items")
+
+
 def write_long_arrays(path, lengths):
     offsets = [sum(lengths[:index]) for index in range(len(lengths) + 1)]
     arrays = pa.ListArray.from_arrays(offsets, pa.arange(0, offsets[-1]))

@@ -50,6 +50,11 @@ impl TextBudget {
         Ok(output.finish_array(data_type))
     }
 
+    pub fn charge_bytes(&self, bytes: usize) -> Result<()> {
+        check_budget(bytes, self.get_remaining_bytes())
+            .map(|()| self.remaining_bytes.update(|remaining| remaining - bytes))
+    }
+
     /// Credits what was charged since `previous_remaining_bytes`, except what `result` may still hold.
     pub fn release_intermediates(&self, previous_remaining_bytes: usize, result: &dyn Array) {
         let charged_bytes = previous_remaining_bytes - self.remaining_bytes.get();

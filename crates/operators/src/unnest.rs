@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, Int64Array};
 use arrow::datatypes::DataType;
-use plimsoll_expr::nested::{Value, decode_values};
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, unwrap_tagged_array};
+use plimsoll_expr::nested::{ElementDecoder, Value};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, unwrap_tagged_array};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::UnnestSpec;
 
@@ -14,86 +14,92 @@ use crate::pipeline::{Operator, Output};
 pub struct Unnest {
     spec: UnnestSpec,
     element_types: Vec<DataType>,
+    /// Strings do not count: those of the kept columns are shared, and the elements have at most those of the input batch.
+    max_row_count: usize,
 }
 
 /// The output rows that are not yet emitted.
 struct PendingRows<'a> {
+    /// These two stay empty unless the output needs them. A position of 0 stands for NULL.
     input_rows: Vec<u32>,
-    /// 0 stands for NULL.
     positions: Vec<i64>,
-    /// By array.
-    elements: Vec<Vec<Value<'a>>>,
-    byte_count: usize,
+    elements: Vec<ElementDecoder<'a>>,
+    row_count: usize,
 }
 
 impl Unnest {
     pub fn new(spec: &UnnestSpec, output_types: &[DataType]) -> Self {
+        let row_bytes: usize = output_types.iter().map(get_decoded_width).sum();
         Self {
             spec: spec.clone(),
             element_types: output_types[spec.kept_columns.len()..][..spec.array_columns.len()].to_vec(),
+            max_row_count: (MAX_BATCH_BYTES / (2 * row_bytes).max(1)).clamp(1, MAX_BATCH_ROWS),
         }
     }
 
-    fn emit_rows(&self, kept: &Batch, rows: &mut PendingRows, output: &mut dyn Output) -> Result<()> {
-        if rows.input_rows.is_empty() {
-            return Ok(());
+    fn start_rows(&self) -> PendingRows<'_> {
+        let elements =
+            self.element_types.iter().map(|data_type| ElementDecoder::new(data_type, self.max_row_count));
+        PendingRows {
+            input_rows: Vec::new(),
+            positions: Vec::new(),
+            elements: elements.collect(),
+            row_count: 0,
         }
-        let mut batch = kept.take_rows(&rows.input_rows)?;
-        for (elements, data_type) in rows.elements.iter_mut().zip(&self.element_types) {
-            batch.columns.push(decode_values(elements, data_type)?);
-            elements.clear();
+    }
+
+    fn emit_rows(&self, input: &Batch, rows: PendingRows, output: &mut dyn Output) -> Result<()> {
+        let mut columns = input.select_columns(&self.spec.kept_columns).take_rows(&rows.input_rows)?.columns;
+        columns.extend(rows.elements.into_iter().map(ElementDecoder::finish_array));
+        if self.spec.has_position {
+            let nulls =
+                self.spec.is_outer.then(|| rows.positions.iter().map(|&position| position > 0).collect());
+            columns.push(Arc::new(Int64Array::new(rows.positions.into(), nulls)));
         }
-        let nulls = self.spec.is_outer.then(|| rows.positions.iter().map(|&position| position > 0).collect());
-        batch.columns.push(Arc::new(Int64Array::new(rows.positions.clone().into(), nulls)));
-        rows.input_rows.clear();
-        rows.positions.clear();
-        rows.byte_count = 0;
-        batch.check_row_size()?;
-        output.emit(batch)
+        let mut batches = Batch::new(columns, rows.row_count).split_to_limits().into_iter();
+        batches.try_for_each(|batch| batch.check_row_size().and_then(|()| output.emit(batch)))
     }
 }
 
 impl Operator for Unnest {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        let kept = batch.select_columns(&self.spec.kept_columns);
         let arrays = Vec::from_iter(
             self.spec.array_columns.iter().map(|&column| unwrap_tagged_array(&batch.columns[column])),
         );
-        let mut rows = PendingRows {
-            input_rows: vec![],
-            positions: vec![],
-            elements: vec![vec![]; arrays.len()],
-            byte_count: 0,
-        };
-        // For each array, its remaining elements and the current one.
-        let mut cursors = vec![(Value::default().iterate_parts(), Value::default()); arrays.len()];
-        for (row, kept_bytes) in kept.compute_row_bytes().into_iter().enumerate() {
-            for ((parts, _), array) in
-                cursors.iter_mut().zip(&arrays).filter(|(_, array)| array.is_valid(row))
-            {
-                *parts = Value::from_bytes(array.value(row)).iterate_parts();
+        let (mut rows, mut cursors) =
+            (self.start_rows(), vec![Value::default().iterate_parts(); arrays.len()]);
+        // `position` counts the elements of `row` that are taken.
+        let (mut row, mut position) = (0, 0);
+        while row < batch.row_count {
+            let start = rows.row_count;
+            for ((parts, array), elements) in cursors.iter_mut().zip(&arrays).zip(&mut rows.elements) {
+                let mut remaining = match position == 0 && array.is_valid(row) {
+                    true => Value::from_bytes(array.value(row)).iterate_parts(),
+                    false => parts.clone(),
+                };
+                elements.push_parts(&mut remaining, self.max_row_count);
+                (*parts, rows.row_count) = (remaining, rows.row_count.max(elements.get_row_count()));
             }
-            for position in 1.. {
-                let (mut has_element, mut row_bytes) = (false, kept_bytes + size_of::<i64>());
-                for (parts, element) in &mut cursors {
-                    *element = parts.next().inspect(|_| has_element = true).unwrap_or_default();
-                    row_bytes += size_of::<Value>() + element.key.len() + element.details.len();
-                }
-                if !has_element && (position > 1 || !self.spec.is_outer) {
-                    break;
-                }
-                if rows.byte_count + row_bytes > MAX_BATCH_BYTES || rows.input_rows.len() == MAX_BATCH_ROWS {
-                    self.emit_rows(&kept, &mut rows, output)?;
-                }
-                rows.input_rows.push(row as u32);
-                rows.positions.push(if has_element { position } else { 0 });
-                rows.elements
-                    .iter_mut()
-                    .zip(&cursors)
-                    .for_each(|(elements, (_, element))| elements.push(*element));
-                rows.byte_count += row_bytes;
+            let is_padding = self.spec.is_outer && position == 0 && rows.row_count == start;
+            rows.row_count += usize::from(is_padding);
+            for elements in &mut rows.elements {
+                (elements.get_row_count()..rows.row_count)
+                    .for_each(|_| elements.push_value(Value::default()));
+            }
+            if !self.spec.kept_columns.is_empty() {
+                rows.input_rows.resize(rows.row_count, row as u32);
+            }
+            let positions = position..position + (rows.row_count - start) as i64;
+            if self.spec.has_position {
+                rows.positions.extend(positions.clone().map(|position| position + i64::from(!is_padding)));
+            }
+            (row, position) =
+                if rows.row_count < self.max_row_count { (row + 1, 0) } else { (row, positions.end) };
+            if rows.row_count == self.max_row_count {
+                self.emit_rows(&batch, rows, output)?;
+                rows = self.start_rows();
             }
         }
-        self.emit_rows(&kept, &mut rows, output)
+        self.emit_rows(&batch, rows, output)
     }
 }

@@ -201,6 +201,8 @@ pub enum Operator {
     Unnest {
         elements: Vec<(ColumnId, ColumnId)>,
         position: ColumnId,
+        /// Whether all arrays come from one, so that any of them gives the positions.
+        has_equal_lengths: bool,
         /// Whether a row without elements is emitted too.
         is_outer: bool,
     },

@@ -310,11 +310,12 @@ impl Node {
     }
 }
 
-/// The output has `kept_columns`, an element or NULL for each of `array_columns`, and the position from 1 as an `Int64`.
+/// The output has `kept_columns`, an element or NULL for each of `array_columns`, and perhaps the position from 1 as an `Int64`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnnestSpec {
     pub kept_columns: Vec<usize>,
     pub array_columns: Vec<usize>,
+    pub has_position: bool,
     /// Whether a row without elements is emitted once, with a NULL position.
     pub is_outer: bool,
 }

@@ -137,7 +137,7 @@ impl Session {
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
         };
-        let sql = sql.to_owned();
+        let sql = pg_catalog::type_lookup::replace_type_lookup(sql).unwrap_or(sql).to_owned();
         let query = budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await?;
         self.check_relations_exist(&query.required_relations).await.map(|()| query)
     }

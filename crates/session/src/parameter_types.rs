@@ -12,6 +12,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 
 use crate::binding::{BindingMode, count_parameters};
 use crate::command::Insertion;
+use crate::pg_catalog::type_lookup::replace_type_lookup;
 use crate::resolver::{Purpose, Resolver};
 use crate::{Command, Session, Statement};
 
@@ -90,6 +91,10 @@ impl Session {
         let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
             return Ok(());
         };
+        if replace_type_lookup(&query.sql).is_some() {
+            types.fill(Type::OID_ARRAY);
+            return Ok(());
+        }
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
         if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
             return rows

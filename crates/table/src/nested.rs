@@ -1,6 +1,7 @@
 //! The parts of a table's nested columns, and where they are in a file.
 //!
 //! A scan can read a struct's field, at any depth, as a *field column* whose name is its path, such as `address.city`.
+//! That of an array of structs is an array.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -20,6 +21,8 @@ pub(crate) struct FieldColumn {
     /// The index of its struct in the table's columns, which its field columns follow.
     pub parent_index: usize,
     pub field_index: usize,
+    /// Whether its parent, and so itself, is an array.
+    pub is_repeated: bool,
     /// Whether no other column has its name, so that a scan can ask for it.
     pub has_unique_name: bool,
 }
@@ -32,13 +35,23 @@ impl TableDefinition {
             .get(parent_index)
             .or_else(|| Some(&fields.get(parent_index - self.columns.len())?.column))
         {
-            if let Ok(SqlType::Struct(_)) = SqlType::from_arrow(&parent.data_type) {
+            if is_nested_type(&parent.data_type)
+                && let Ok(sql_type) = SqlType::from_arrow(&parent.data_type)
+                && let (SqlType::Struct(field_types), dimension_count @ ..2) = sql_type.split_dimensions()
+            {
+                let (is_repeated, parts) = (dimension_count == 1, parent.list_parts());
                 let build_field = |(field_index, part): (usize, &TableColumn)| {
-                    let column =
+                    let mut column =
                         TableColumn { name: format!("{}.{}", parent.name, part.name), ..part.clone() };
-                    FieldColumn { column, parent_index, field_index, has_unique_name: false }
+                    if is_repeated {
+                        column.data_type =
+                            SqlType::Array(field_types[field_index].1.clone().into()).get_physical_type();
+                        (column.parts, column.statistics_index) = (vec![part.clone()], None);
+                    }
+                    FieldColumn { column, parent_index, field_index, is_repeated, has_unique_name: false }
                 };
-                let parts = Vec::from_iter(parent.list_parts().iter().enumerate().map(build_field));
+                let parts = if is_repeated { &parts[0].list_parts() } else { &parts };
+                let parts = Vec::from_iter(parts.iter().enumerate().map(build_field));
                 fields.extend(parts);
             }
             parent_index += 1;
@@ -51,6 +64,50 @@ impl TableDefinition {
         }
         fields.iter_mut().for_each(|field| field.has_unique_name = name_counts[&field.column.name] == 1);
         fields
+    }
+}
+
+/// A column or a field column in one file.
+pub(crate) struct StoredField<'a> {
+    /// The array around a repeated field column.
+    pub array: Option<&'a Group>,
+    pub value: Option<&'a FileColumn>,
+}
+
+impl FieldColumn {
+    pub fn find_in_parent<'a>(&self, mut parent: StoredField<'a>) -> Result<StoredField<'a>> {
+        if self.is_repeated && parent.array.is_none() {
+            let array = get_group(parent.value, GroupKind::Array)?;
+            parent = StoredField { array, value: array.map(|array| &array.parts[0]) };
+        }
+        let field = if self.is_repeated { &self.column.parts[0] } else { &self.column };
+        let value = get_group(parent.value, GroupKind::Struct)?
+            .map_or(Ok(None), |group| field.find_in_struct(group))?;
+        Ok(StoredField { value, ..parent })
+    }
+
+    pub fn locate_values(&self, stored: StoredField) -> Result<Placement<'static>> {
+        let Some(array) = stored.array else {
+            return stored
+                .value
+                .map_or(Ok(Placement::Constant(Scalar::Null)), |value| self.column.locate_chunk(value));
+        };
+        self.column.build_placement(|leaves| {
+            let element = stored
+                .value
+                .map_or(Ok(NestedNode::Null), |value| self.column.parts[0].build_node(value, leaves))?;
+            Ok(self.column.finish_group(array, vec![element], 0, leaves))
+        })
+    }
+}
+
+/// Returns `None` if `stored` has no values.
+fn get_group(stored: Option<&FileColumn>, kind: GroupKind) -> Result<Option<&Group>> {
+    let Some(FileColumn { name, group, storage, is_all_null: false, .. }) = stored else { return Ok(None) };
+    match (group.as_deref(), storage) {
+        (_, Err(type_name)) => bail!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}"),
+        (Some(group), _) if group.kind == kind => Ok(Some(group)),
+        _ => bail!(TypeMismatch, "\"{name}\" is of kind {kind:?} in the table, but not in this file"),
     }
 }
 
@@ -84,18 +141,6 @@ impl TableColumn {
         Self { parts: self.list_parts().into_owned(), ..self }
     }
 
-    /// Returns this field in `parent`, which is its struct in one file.
-    pub(crate) fn find_stored_field<'a>(&self, parent: &'a FileColumn) -> Result<Option<&'a FileColumn>> {
-        match parent.group.as_deref() {
-            Some(group) if group.kind == GroupKind::Struct => self.find_in_struct(group),
-            _ if parent.is_all_null => Ok(None),
-            _ if let Err(type_name) = &parent.storage => {
-                bail!(Unsupported, "column \"{}\" has an unsupported type: {type_name}", parent.name)
-            }
-            _ => bail!(TypeMismatch, "\"{}\" is a struct in the table, but not in this file", parent.name),
-        }
-    }
-
     fn find_in_struct<'a>(&self, group: &'a Group) -> Result<Option<&'a FileColumn>> {
         match (self.find_among(&group.parts, group.parts.iter().map(|part| part.name.as_str()))?, &self.id) {
             (None, FieldId::Number { default_value, .. }) if *default_value != Scalar::Null => {
@@ -107,12 +152,19 @@ impl TableColumn {
 
     /// Returns `None` unless `stored` is a nested column of the same kind as this one.
     pub(crate) fn locate_leaves(&self, stored: &FileColumn) -> Result<Option<Placement<'static>>> {
-        let Some(group) = self.match_group(stored) else { return Ok(None) };
+        self.match_group(stored)
+            .map(|group| self.build_placement(|leaves| self.build_group(group, leaves)))
+            .transpose()
+    }
+
+    fn build_placement(
+        &self,
+        build_root: impl FnOnce(&mut Leaves) -> Result<NestedNode>,
+    ) -> Result<Placement<'static>> {
         let mut leaves = Leaves::default();
-        let root = self
-            .build_group(group, &mut leaves)
+        let root = build_root(&mut leaves)
             .map_err(|error| error.with_context(format_args!("in column \"{}\"", self.name)))?;
-        Ok(Some(Placement::Nested(NestedLayout { root, leaves: leaves.0 }.into(), leaves.1)))
+        Ok(Placement::Nested(NestedLayout { root, leaves: leaves.0 }.into(), leaves.1))
     }
 
     fn match_group<'a>(&self, stored: &'a FileColumn) -> Option<&'a Group> {
@@ -144,6 +196,16 @@ impl TableColumn {
                 self.name
             );
         }
+        Ok(self.finish_group(group, parts, first_leaf, leaves))
+    }
+
+    fn finish_group(
+        &self,
+        group: &Group,
+        mut parts: Vec<NestedNode>,
+        first_leaf: usize,
+        leaves: &mut Leaves,
+    ) -> NestedNode {
         let repetition_level = group.levels.repetition + u8::from(group.kind != GroupKind::Struct);
         if leaves.0.len() == first_leaf {
             let (index, format) = group
@@ -168,7 +230,7 @@ impl TableColumn {
             }];
         }
         let repetition_level = (group.kind != GroupKind::Struct).then_some(repetition_level);
-        Ok(NestedNode::Group { leaves, definition_level, repetition_level, parts })
+        NestedNode::Group { leaves, definition_level, repetition_level, parts }
     }
 
     fn build_node(&self, stored: &FileColumn, leaves: &mut Leaves) -> Result<NestedNode> {

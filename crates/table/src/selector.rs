@@ -15,13 +15,13 @@ use plimsoll_storage::name_file;
 use crate::column::{PartitionRole, Placement, TableColumn, TableDefinition};
 use crate::deletion::count_deleted_rows;
 use crate::file::{File, Origin};
-use crate::nested::FieldColumn;
+use crate::nested::{FieldColumn, StoredField};
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
 use crate::snapshot::TableSnapshot;
 use crate::splits::{attach_deleted_rows, divide_row_group};
 use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
 use plimsoll_scan::types::get_engine_type;
-use plimsoll_scan::{ChunkSummary, Conjunct, FileColumn, Footer, RowGroupSummary};
+use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
 
 pub struct Selector {
     spec: ScanSpec,
@@ -139,16 +139,14 @@ impl Selector {
         self.column_indexes.iter().filter(|&&index| index < column_count).count() == column_count
     }
 
-    fn find_stored_column<'a>(
-        &self,
-        table_index: usize,
-        footer: &'a Footer,
-    ) -> Result<Option<&'a FileColumn>> {
-        let Some(field) = self.get_field_column(table_index) else {
-            return self.definition.columns[table_index].find_stored_column(footer);
-        };
-        self.find_stored_column(field.parent_index, footer)?
-            .map_or(Ok(None), |parent| field.column.find_stored_field(parent))
+    fn find_stored_column<'a>(&self, table_index: usize, footer: &'a Footer) -> Result<StoredField<'a>> {
+        match self.get_field_column(table_index) {
+            Some(field) => field.find_in_parent(self.find_stored_column(field.parent_index, footer)?),
+            None => Ok(StoredField {
+                array: None,
+                value: self.definition.columns[table_index].find_stored_column(footer)?,
+            }),
+        }
     }
 
     /// Returns whether the values of `partition` allow a matching row. An invalid value allows any, so that it fails
@@ -189,10 +187,10 @@ impl Selector {
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = self.find_stored_column(self.column_indexes[index], footer)?;
-        if self.get_field_column(self.column_indexes[index]).is_some() {
-            return stored
-                .map_or(Ok(Placement::Constant(Scalar::Null)), |stored| column.locate_chunk(stored));
+        if let Some(field) = self.get_field_column(self.column_indexes[index]) {
+            return field.locate_values(stored);
         }
+        let stored = stored.value;
         if let Some(text) = find_partition_text(&file.partition, column)? {
             let has_partition_value = match stored {
                 None => true,

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field};
 use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::Result;
 
-use super::{TextFormatter, Value, decode_values};
+use super::{ElementDecoder, TextFormatter, Value};
 use crate::{SqlType, Zone};
 
 /// Returns a type without views, in which a per-value `numeric` and JSON are text.
@@ -84,12 +84,9 @@ fn convert_to_arrow<'a>(
             builder.add_buffer(offsets.into()).add_buffer(Buffer::from_vec(data))
         }
         _ => {
-            const CHUNK_LENGTH: usize = 4096;
-            let (mut values, mut chunks) = (iterate_values(), Vec::<ArrayRef>::new());
-            while chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
-                chunks.push(decode_values(&Vec::from_iter(values.by_ref().take(CHUNK_LENGTH)), arrow_type)?);
-            }
-            return crate::operand::concatenate_arrays(chunks);
+            let mut decoder = ElementDecoder::new(arrow_type, 0);
+            iterate_values().for_each(|value| decoder.push_value(value));
+            return Ok(decoder.finish_array());
         }
     };
     Ok(make_array(builder.build()?))

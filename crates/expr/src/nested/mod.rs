@@ -16,15 +16,17 @@
 
 mod arrow_output;
 pub(crate) mod cast;
-mod elements;
+mod decoder;
+mod encoder;
 mod text_input;
 mod text_output;
 mod value;
 mod writer;
 
 pub use arrow_output::{convert_array_to_arrow, get_arrow_type};
-pub(crate) use elements::decode_in_budget;
-pub use elements::{ElementEncoder, decode_values};
+pub use decoder::ElementDecoder;
+pub(crate) use decoder::decode_in_budget;
+pub use encoder::ElementEncoder;
 pub use text_output::TextFormatter;
 pub use value::{Parts, Value};
 pub use writer::ValueWriter;
@@ -43,3 +45,10 @@ const ESCAPE: u8 = 1;
 
 /// The most levels of arrays, structs and maps in one type.
 pub const MAX_DEPTH: usize = 32;
+
+/// Returns the index of the first of the little-endian `bytes` that is below `limit`, which is at most 128, or else 16.
+#[inline(always)]
+fn find_byte_below(bytes: u128, limit: u8) -> usize {
+    const ONES: u128 = u128::MAX / 255;
+    ((bytes.wrapping_sub(ONES * u128::from(limit)) & !bytes & (ONES << 7)).trailing_zeros() / 8) as usize
+}

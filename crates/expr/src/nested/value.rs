@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use plimsoll_page::split_details;
 
-use super::{BYTES, DOUBLE, END, ESCAPE, INTERVAL, LIST, MAX_INTEGER_BYTES, NULL, REAL, TAGGED};
+use super::{
+    BYTES, DOUBLE, END, ESCAPE, INTERVAL, LIST, MAX_INTEGER_BYTES, NULL, REAL, TAGGED, find_byte_below,
+};
 
 /// A nested value, or a part of one. A getter panics if the value has another type.
 #[derive(Clone, Copy)]
@@ -98,6 +100,28 @@ pub struct Parts<'a> {
     details: &'a [u8],
 }
 
+/// Each method reads the next part only if that is of its kind.
+impl<'a> Parts<'a> {
+    #[inline(always)]
+    pub(super) fn read_integer<const WIDTH: usize>(&mut self) -> Option<[u8; WIDTH]> {
+        let bytes;
+        (bytes, self.key) = self.key.strip_prefix(&[WIDTH as u8])?.split_first_chunk()?;
+        Some(*bytes)
+    }
+
+    /// Returns bytes that start with the string, and its length.
+    #[inline(always)]
+    pub(super) fn read_short_string(&mut self) -> Option<(&'a [u8], usize)> {
+        let bytes = self.key.strip_prefix(&[BYTES])?;
+        let length = match bytes.first_chunk() {
+            Some(&head) => find_byte_below(u128::from_le_bytes(head), ESCAPE + 1),
+            None => bytes.iter().position(|&byte| byte <= ESCAPE)?,
+        };
+        self.key = bytes[length..].strip_prefix(&[END])?;
+        Some((bytes, length))
+    }
+}
+
 impl<'a> Iterator for Parts<'a> {
     type Item = Value<'a>;
 
@@ -106,6 +130,7 @@ impl<'a> Iterator for Parts<'a> {
         let (length, detail_count) = match *self.key.first()? {
             END => return None,
             width @ ..=MAX_INTEGER_BYTES => (1 + usize::from(width), 0),
+            BYTES if let Some((_, length)) = self.clone().read_short_string() => (length + 2, 0),
             _ => measure_key(self.key),
         };
         let details = if detail_count == 0 { &[] } else { read_details(&mut self.details, detail_count) };

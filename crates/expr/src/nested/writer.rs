@@ -3,15 +3,16 @@
 use arrow::array::{ArrayRef, BinaryViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
-use plimsoll_page::{MAX_INLINE_LENGTH, MAX_ROW_BYTES, build_view, wrap_tagged_array, write_details};
+use plimsoll_page::{MAX_ROW_BYTES, build_view, wrap_tagged_array, write_details};
 use plimsoll_protocol::{Result, bail};
 
-use super::{BYTES, END, ESCAPE, LIST, NULL, Value};
+use super::{BYTES, END, ESCAPE, LIST, NULL, Value, find_byte_below};
 
 /// The most bytes that a length of details takes.
 const MAX_LENGTH_BYTES: usize = 5;
 
 pub struct ValueWriter<'a> {
+    /// They hold only lengths until the array is finished.
     views: Vec<u128>,
     data: Vec<u8>,
     value_start: usize,
@@ -131,6 +132,44 @@ impl<'a> ValueWriter<'a> {
         Ok(())
     }
 
+    /// Writes `values`, or NULL for each index that is not valid.
+    #[inline(always)]
+    pub(super) fn write_integers<T: Copy, const WIDTH: usize>(
+        &mut self,
+        values: &[T],
+        convert_to_big_endian: impl Fn(T) -> [u8; WIDTH],
+        is_valid: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        self.reserve_data(values.len() * (1 + WIDTH))?;
+        let (spare, mut length) = (self.data.spare_capacity_mut(), 0);
+        for (index, &value) in values.iter().enumerate() {
+            let (mut bytes, slot) = (convert_to_big_endian(value), &mut spare[length..=length + WIDTH]);
+            bytes[0] ^= 0x80;
+            slot[0].write(if is_valid(index) { WIDTH as u8 } else { NULL });
+            slot[1..].write_copy_of_slice(&bytes);
+            length += 1 + WIDTH * usize::from(is_valid(index));
+        }
+        // SAFETY: the loop initialized the first `length` spare bytes.
+        unsafe { self.data.set_len(self.data.len() + length) };
+        Ok(())
+    }
+
+    /// Like [`Self::write_bytes`], for the string of an inline `view`.
+    #[inline(always)]
+    pub(super) fn write_inline_view(&mut self, view: u128) -> Result<()> {
+        let (length, content) = (view as u32 as usize, view >> 32);
+        if find_byte_below(content, ESCAPE + 1) < length
+            || self.data.capacity() - self.data.len() < size_of::<u128>()
+        {
+            return self.write_bytes(&content.to_le_bytes()[..length]);
+        }
+        // The padding of the view ends the string.
+        let end = self.data.len() + length + 2;
+        self.data.extend_from_slice(&(content << 8 | u128::from(BYTES)).to_le_bytes());
+        self.data.truncate(end);
+        Ok(())
+    }
+
     pub(super) fn write_string(&mut self, marker: u8, bytes: &[u8]) -> Result<()> {
         let escape_count = match bytes.iter().fold(u8::MAX, |min, &byte| min.min(byte)) {
             ..=ESCAPE => bytes.iter().filter(|&&byte| byte <= ESCAPE).count(),
@@ -166,28 +205,32 @@ impl<'a> ValueWriter<'a> {
     }
 
     /// Ends the value of a row, which is NULL unless a list was written.
+    #[inline]
     pub fn finish_value(&mut self) -> Result<()> {
-        let mut view = 0;
-        if self.data.get(self.value_start) == Some(&LIST) {
-            self.reserve_data(self.details.len() + MAX_LENGTH_BYTES)?;
+        self.reserve_data(self.details.len() + MAX_LENGTH_BYTES)?;
+        if self.data.get(self.value_start) != Some(&LIST) {
+            self.data.truncate(self.value_start);
+        } else if self.details.is_empty() {
+            write_details(&mut self.data, &[]);
+        } else {
             write_details(&mut self.data, &self.details);
             self.details.clear();
-            let value = &self.data[self.value_start..];
-            view = build_view(value, value.len(), 0, self.value_start);
         }
-        if view as u32 as usize <= MAX_INLINE_LENGTH {
-            self.data.truncate(self.value_start);
-        }
-        self.views.push(view);
+        self.views.push((self.data.len() - self.value_start) as u128);
         self.value_start = self.data.len();
         Ok(())
     }
 
     pub fn finish_array(mut self, data_type: &DataType) -> ArrayRef {
+        let mut start = 0;
+        for view in &mut self.views {
+            *view = build_view(&self.data[start..], *view as usize, 0, start);
+            start += *view as u32 as usize;
+        }
         self.data.shrink_to_fit();
         let nulls =
             self.views.contains(&0).then(|| NullBuffer::from_iter(self.views.iter().map(|&view| view != 0)));
-        // SAFETY: `build_view` built each view that is not empty from its range of buffer 0, and `nulls` has a bit for each.
+        // SAFETY: `build_view` built each view from its range of buffer 0, and `nulls` has a bit for each.
         let values = unsafe {
             BinaryViewArray::new_unchecked(self.views.into(), [Buffer::from_vec(self.data)], nulls)
         };

@@ -37,7 +37,12 @@ impl Binder<'_> {
             is_descending: false,
             nulls_first: false,
         }));
-        bound.relation.add_operator(Operator::Unnest { elements, position, is_outer: false });
+        bound.relation.add_operator(Operator::Unnest {
+            has_equal_lengths: elements.len() == 1,
+            elements,
+            position,
+            is_outer: false,
+        });
         Ok(bound)
     }
 }

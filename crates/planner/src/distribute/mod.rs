@@ -184,7 +184,7 @@ impl<'a> Distributor<'a> {
             Operator::Expand { copy_count, definitions } => {
                 self.lower_expand(take_input(), required, *copy_count, definitions)
             }
-            Operator::Unnest { elements, is_outer, .. } => {
+            Operator::Unnest { elements, position, is_outer, .. } => {
                 let input = take_input();
                 let kept = input
                     .layout
@@ -194,13 +194,18 @@ impl<'a> Distributor<'a> {
                     .enumerate()
                     .filter(|(_, columns)| !columns.is_disjoint(required));
                 let (kept_columns, mut columns): (Vec<_>, Vec<_>) = kept.unzip();
-                columns.extend(
-                    relation.operator.list_definitions().into_iter().map(|column| ColumnSet::from([column])),
-                );
+                let has_position = required.contains(position);
+                let outputs =
+                    elements.iter().map(|(element, _)| element).chain(has_position.then_some(position));
+                columns.extend(outputs.map(|&column| ColumnSet::from([column])));
                 let array_columns =
                     elements.iter().map(|&(_, array)| input.layout.get_position(array)).collect();
-                let spec =
-                    plimsoll_protocol::plan::UnnestSpec { kept_columns, array_columns, is_outer: *is_outer };
+                let spec = plimsoll_protocol::plan::UnnestSpec {
+                    kept_columns,
+                    array_columns,
+                    has_position,
+                    is_outer: *is_outer,
+                };
                 input
                     .add_node(row_count, |input| NodeKind::Unnest { input, spec })
                     .set_columns(columns, &self.types)

@@ -44,6 +44,11 @@ pub(super) fn prune_relation(
             definitions.retain(|(column, _)| required.contains(column));
             false
         }
+        Operator::Unnest { elements, has_equal_lengths: true, .. } => {
+            elements.sort_by_key(|(element, _)| !required.contains(element));
+            elements.truncate(elements.partition_point(|(element, _)| required.contains(element)).max(1));
+            false
+        }
         Operator::Union(columns) => {
             columns.retain(|(column, _)| required.contains(column));
             false

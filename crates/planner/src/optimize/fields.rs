@@ -1,5 +1,6 @@
 //! Makes scans read the fields of structs as columns of their own.
 
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use crate::expression::{build_bigint, build_named_call, get_call};
@@ -21,10 +22,11 @@ struct Pusher<'a> {
     shared: &'a mut [Relation],
 }
 
-/// A field of the struct in `column`.
+/// A field of the struct in `column` or, with the function `project_parts`, of each struct in that array.
 #[derive(Clone, Copy)]
 struct Access<'a> {
     column: ColumnId,
+    function: &'static str,
     field_index: usize,
     data_type: &'a arrow::datatypes::DataType,
 }
@@ -32,7 +34,7 @@ struct Access<'a> {
 impl Access<'_> {
     fn build_expr(self, value: Expr) -> Expr {
         build_named_call(
-            "get_field",
+            self.function,
             [value, build_bigint(self.field_index as i64 + 1)],
             self.data_type.clone(),
         )
@@ -63,18 +65,29 @@ impl Pusher<'_> {
 
     /// `expr` belongs to the operator of `relation`.
     fn rewrite_expr(&mut self, expr: &mut Expr, relation: &mut Relation) {
-        let Expr::Call { arguments, data_type, .. } = expr else { return };
+        let Expr::Call { function, arguments, data_type } = expr else { return };
         arguments.iter_mut().for_each(|argument| self.rewrite_expr(argument, relation));
-        let data_type = &data_type.clone();
-        if let Some((
-            Function::Named(name),
-            &[Expr::Column(column), Expr::Literal(Scalar::Integer(position), _)],
-        )) = get_call(expr)
-            && name == "get_field"
-            && let Some(field) =
-                self.expose_field(relation, Access { column, field_index: position as usize - 1, data_type })
-        {
-            *expr = Expr::Column(field);
+        let is_named =
+            |function: &Function, name| matches!(function, Function::Named(own_name) if own_name == name);
+        let (true, [record, Expr::Literal(Scalar::Integer(position), _)]) =
+            (is_named(function, "get_field"), &arguments[..])
+        else {
+            return;
+        };
+        let build_access =
+            |column| Access { column, function: "get_field", field_index: *position as usize - 1, data_type };
+        let replacement = match (record, get_call(record)) {
+            (&Expr::Column(column), _) => self.expose_field(relation, build_access(column)).map(Expr::Column),
+            (_, Some((inner, [Expr::Column(array), subscript]))) if is_named(inner, "get_part") => {
+                let fields = self.expose_repeated_field(relation, build_access(*array));
+                fields.map(|fields| {
+                    build_named_call("get_part", [Expr::Column(fields), subscript.clone()], data_type.clone())
+                })
+            }
+            _ => None,
+        };
+        if let Some(replacement) = replacement {
+            *expr = replacement;
         }
     }
 
@@ -106,9 +119,29 @@ impl Pusher<'_> {
                     .collect();
                 Some(self.define_once(columns, sources, access))
             }
+            Operator::Unnest { elements, has_equal_lengths: true, .. }
+                if let Some(&array) = find_source(elements, access) =>
+            {
+                let fields =
+                    self.expose_repeated_field(&mut relation.inputs[0], Access { column: array, ..access })?;
+                Some(self.define_once(elements, fields, access))
+            }
+            // A lateral subquery reads a copy of the outer column.
+            Operator::Map(definitions)
+                if let Some(&Expr::Column(column)) = find_source(definitions, access) =>
+            {
+                self.expose_field(&mut relation.inputs[0], Access { column, ..access })
+            }
             Operator::Aggregate { .. } => None,
             _ => relation.inputs.iter_mut().find_map(|input| self.expose_field(input, access)),
         }
+    }
+
+    /// Like [`Self::expose_field`], for the elements of the array in `access.column`.
+    fn expose_repeated_field(&mut self, relation: &mut Relation, access: Access) -> Option<ColumnId> {
+        let data_type =
+            &SqlType::Array(SqlType::from_arrow(access.data_type).ok()?.into()).get_physical_type();
+        self.expose_field(relation, Access { function: "project_parts", data_type, ..access })
     }
 
     fn define_once<T: PartialEq>(

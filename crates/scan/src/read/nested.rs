@@ -192,7 +192,10 @@ fn write_group(
     }
     output.start_list()?;
     loop {
-        parts.iter().try_for_each(|part| write_node(part, leaves, output))?;
+        match (parts, repetition_level) {
+            (&[NestedNode::Leaf(leaf)], Some(level)) => leaves[leaf].write_elements(level, output)?,
+            _ => parts.iter().try_for_each(|part| write_node(part, leaves, output))?,
+        }
         if repetition_level.is_none() || repetition_level != Some(leaves[range.start].peek_levels()?[1]) {
             return output.end_list();
         }
@@ -298,6 +301,15 @@ impl<'a, 'b> LeafCursor<'a, 'b> {
     fn write_value(&mut self, output: &mut ValueWriter) -> Result<()> {
         let index = self.take_entry()?;
         self.values.write_row(index, output)
+    }
+
+    /// Writes the next value, and the decoded ones after it that have `repetition_level`.
+    #[inline(always)]
+    fn write_elements(&mut self, repetition_level: u8, output: &mut ValueWriter) -> Result<()> {
+        let start = self.take_entry()?;
+        self.index +=
+            self.levels[self.index..].iter().take_while(|levels| levels[1] == repetition_level).count();
+        self.values.write_rows(start..self.index, output)
     }
 
     /// Skips `count` elements of the list that has `repetition_level` or, if that is 0, rows.

@@ -228,7 +228,7 @@ fn compare_levels(input: &[u8], levels: std::ops::Range<usize>, max_level: u8, m
     for start in (0..levels.end).step_by(STEP_COUNT) {
         let (bytes, count) = (&input[start / GROUP_SIZE * bit_width..], STEP_COUNT.min(levels.end - start));
         let mut matches = [0u8; STEP_COUNT / GROUP_SIZE];
-        match bytes.first_chunk::<{ STEP_COUNT / 4 }>().filter(|_| bit_width == 2) {
+        match bytes.get(..count.div_ceil(GROUP_SIZE) * 2).filter(|_| bit_width == 2) {
             Some(groups) => {
                 for (output, &group) in matches.iter_mut().zip(groups.as_chunks().0) {
                     let differences = u16::from_le_bytes(group) ^ (0x5555 * u16::from(max_level));
@@ -238,10 +238,20 @@ fn compare_levels(input: &[u8], levels: std::ops::Range<usize>, max_level: u8, m
                     *output = (bits | bits >> 4) as u8;
                 }
             }
-            None => (0..count).for_each(|index| {
-                matches[index / 8] |=
-                    u8::from(read_bits(bytes, index * bit_width, bit_width) as u8 == max_level) << (index % 8)
-            }),
+            None => {
+                let (level_mask, groups) =
+                    ((1 << bit_width) - 1, matches[..count.div_ceil(GROUP_SIZE)].iter_mut());
+                for (output, offset) in groups.zip((0..).step_by(bit_width)) {
+                    let read_tail =
+                        || bytes[offset..].iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+                    let group = bytes[offset..]
+                        .first_chunk()
+                        .map_or_else(read_tail, |&word| u64::from_le_bytes(word));
+                    let is_match = |index| group >> (index * bit_width) & level_mask == u64::from(max_level);
+                    *output =
+                        (0..GROUP_SIZE).fold(0, |bits, index| bits | u8::from(is_match(index)) << index);
+                }
+            }
         }
         mask.push_bits(&matches, levels.start.saturating_sub(start)..count);
     }

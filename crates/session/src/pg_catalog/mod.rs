@@ -8,6 +8,7 @@ mod column_filter;
 mod expand;
 mod object_ids;
 mod prune;
+pub mod type_lookup;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;

@@ -18,7 +18,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
-use parquet::schema::types::SchemaDescPtr;
+use parquet::schema::types::{SchemaDescPtr, TypePtr};
 use plimsoll_expr::format::write_interval;
 use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
 use plimsoll_expr::{SqlType, convert_from_numerics};
@@ -28,7 +28,7 @@ use plimsoll_protocol::expr::{get_static_scale, is_nested_type, is_numeric_type}
 use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
-use crate::results::parquet_leaves::{encode_long_values, project_leaves};
+use crate::results::parquet_leaves::{encode_long_values, project_leaves, project_schema};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 pub(super) const PAGE_BYTES: usize = 128 << 10;
@@ -112,9 +112,16 @@ fn is_stored_as_text(data_type: &DataType) -> bool {
     is_numeric_type(data_type) || matches!(data_type, DataType::Interval(_))
 }
 
+fn replace_intervals(sql_type: &SqlType) -> SqlType {
+    match sql_type {
+        SqlType::Interval => SqlType::Text,
+        _ => sql_type.replace_parts(sql_type.list_parts().into_iter().map(replace_intervals).collect()),
+    }
+}
+
 fn get_stored_field(field: &FieldRef) -> FieldRef {
     let stored_type = match SqlType::from_arrow(field.data_type()) {
-        Ok(sql_type) if is_nested_type(field.data_type()) => get_arrow_type(&sql_type),
+        Ok(sql_type) if is_nested_type(field.data_type()) => get_arrow_type(&replace_intervals(&sql_type)),
         _ if is_stored_as_text(field.data_type()) => DataType::Utf8View,
         _ => return field.clone(),
     };
@@ -136,10 +143,10 @@ fn build_numeric_property(field: &FieldRef) -> Option<KeyValue> {
         .then(|| KeyValue::new(format!("{NUMERIC_PROPERTY_PREFIX}{}", field.name()), scale))
 }
 
-fn create_writer(field: &FieldRef, max_value_bytes: usize) -> Result<ArrowColumnWriter> {
+/// `root` is a schema whose only column is `field`.
+fn create_writer(field: &FieldRef, root: TypePtr, max_value_bytes: usize) -> Result<ArrowColumnWriter> {
     // A factory creates the writers of all its columns at once, so each column gets its own.
     let schema = Arc::new(Schema::new([field.clone()]));
-    let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
     let template = SerializedFileWriter::new(io::sink(), root, build_properties(max_value_bytes))?;
     Ok(ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0))
 }
@@ -147,17 +154,18 @@ fn create_writer(field: &FieldRef, max_value_bytes: usize) -> Result<ArrowColumn
 /// `leaf` is a result of [`project_leaves`]. No value exceeds [`CONVERTED_NESTED_BYTES`].
 fn encode_leaf(
     leaf: &FieldRef,
+    root: TypePtr,
     sql_type: &SqlType,
     arrays: &[ArrayRef],
     max_value_bytes: usize,
 ) -> Result<ArrowColumnChunk> {
     let (mut writer, row_count) =
-        (create_writer(leaf, max_value_bytes)?, CONVERTED_NESTED_BYTES / max_value_bytes.max(16));
+        (create_writer(leaf, root, max_value_bytes)?, CONVERTED_NESTED_BYTES / max_value_bytes.max(16));
     for array in arrays {
         for start in (0..array.len()).step_by(row_count) {
             let values = array.slice(start, row_count.min(array.len() - start));
             let values =
-                convert_array_to_arrow(&values, &sql_type, leaf.data_type()).map_err(io::Error::other)?;
+                convert_array_to_arrow(&values, sql_type, leaf.data_type()).map_err(io::Error::other)?;
             compute_leaves(leaf, &values)?.iter().try_for_each(|leaf| writer.write(leaf))?;
         }
     }
@@ -167,7 +175,8 @@ fn encode_leaf(
 /// Each array is freed once it is encoded, which makes room for the chunk's pages.
 fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
     let field = &get_stored_field(field);
-    let mut writer = create_writer(field, get_max_value_bytes(&arrays))?;
+    let root = ArrowSchemaConverter::new().convert(&Schema::new([field.clone()]))?.root_schema_ptr();
+    let mut writer = create_writer(field, root, get_max_value_bytes(&arrays))?;
     let mut write_array =
         |array: ArrayRef| compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf));
     for array in arrays {
@@ -323,7 +332,9 @@ impl<W: Write + Send> ParquetEncoder<W> {
             );
             for (leaf, descriptor) in project_leaves(&get_stored_field(field)).iter().zip(&mut descriptors) {
                 if max_value_bytes <= CONVERTED_NESTED_BYTES {
-                    encode_leaf(leaf, &sql_type, &arrays, max_value_bytes)?
+                    let root =
+                        project_schema(&self.parquet_schema.root_schema_ptr(), descriptor.path().parts());
+                    encode_leaf(leaf, root, &sql_type, &arrays, max_value_bytes)?
                         .append_to_row_group(&mut row_group)?;
                 } else {
                     let (bytes, result) = encode_long_values(descriptor.clone(), leaf, &sql_type, &arrays)?;

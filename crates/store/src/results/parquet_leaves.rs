@@ -12,7 +12,7 @@ use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::Result;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
-use parquet::schema::types::ColumnDescPtr;
+use parquet::schema::types::{self, ColumnDescPtr, TypePtr};
 use plimsoll_expr::nested::{TextFormatter, Value};
 use plimsoll_expr::{SqlType, Zone};
 use plimsoll_page::unwrap_tagged_array;
@@ -30,6 +30,14 @@ pub(super) fn project_leaves(field: &FieldRef) -> Vec<FieldRef> {
     };
     let leaves = parts.iter().flat_map(project_leaves);
     leaves.map(|leaf| Arc::new(Field::new(field.name(), build_type(leaf), field.is_nullable()))).collect()
+}
+
+/// Returns `group` with only the leaf at `path`.
+pub(super) fn project_schema(group: &TypePtr, path: &[String]) -> TypePtr {
+    let Some((name, rest)) = path.split_first() else { return group.clone() };
+    let children = group.get_fields().iter().filter(|child| child.name() == name);
+    let fields = children.map(|child| project_schema(child, rest)).collect();
+    Arc::new(types::Type::GroupType { basic_info: group.get_basic_info().clone(), fields })
 }
 
 /// Encodes one of the [leaves](project_leaves) of `arrays` in pages that may end within a row. The parquet crate takes only

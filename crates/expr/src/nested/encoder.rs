@@ -1,18 +1,15 @@
-//! Converts between the rows of an array of any engine type, and parts of nested values.
+//! Writes the rows of an array of any engine type as parts of nested values.
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, NullArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use plimsoll_page::{Column, KeyLayout, Values, match_physical_type, match_values};
+use arrow::array::Array;
+use arrow::datatypes::DataType;
+use plimsoll_page::{Column, KeyLayout, Values, match_values};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::is_nested_type;
 
 use super::{DOUBLE, INTERVAL, REAL, TAGGED, Value, ValueWriter};
 use crate::kernels::comparison::get_float_key;
-use crate::operand::build_primitive_array;
-use crate::text_writer::{TextBudget, TextWriter};
 use crate::values::interval::Interval;
 
 pub struct ElementEncoder {
@@ -40,6 +37,25 @@ impl ElementEncoder {
     }
 
     #[inline]
+    pub fn write_rows(&self, mut rows: Range<usize>, output: &mut ValueWriter) -> Result<()> {
+        let is_valid = |index| self.column.is_valid(rows.start + index);
+        match (self.kind, &self.column.values) {
+            (Kind::Other(_), Values::I32(values)) => {
+                output.write_integers(&values[rows.clone()], i32::to_be_bytes, is_valid)
+            }
+            (Kind::Other(_), Values::I64(values)) => {
+                output.write_integers(&values[rows.clone()], i64::to_be_bytes, is_valid)
+            }
+            (Kind::Other(KeyLayout::Whole), Values::Strings(strings)) => {
+                rows.try_for_each(|row| match strings.get_inline_view(row) {
+                    Some(view) if self.column.is_valid(row) => output.write_inline_view(view),
+                    _ => self.write_row(row, output),
+                })
+            }
+            _ => rows.try_for_each(|row| self.write_row(row, output)),
+        }
+    }
+
     pub fn write_row(&self, row: usize, output: &mut ValueWriter) -> Result<()> {
         if !self.column.is_valid(row) {
             return output.write_null();
@@ -91,56 +107,4 @@ impl ValueWriter<'_> {
         self.write_string(TAGGED, key)?;
         self.write_detail(&value[key.len()..])
     }
-}
-
-/// Returns `values` as an array of their engine type. Their strings may have [`crate::MAX_ROW_BYTES`] in all.
-pub fn decode_values(values: &[Value], data_type: &DataType) -> Result<ArrayRef> {
-    decode_in_budget(values, data_type, &TextBudget::new(usize::MAX))
-}
-
-pub(crate) fn decode_in_budget(
-    values: &[Value],
-    data_type: &DataType,
-    budget: &TextBudget,
-) -> Result<ArrayRef> {
-    let nulls = NullBuffer::new(BooleanBuffer::collect_bool(values.len(), |row| !values[row].is_null()));
-    let nulls = (nulls.null_count() > 0).then_some(nulls);
-    macro_rules! decode {
-        ($convert:expr) => {
-            build_primitive_array(values.iter().map($convert).collect(), nulls, data_type)
-        };
-    }
-    Ok(match data_type {
-        DataType::Null => Arc::new(NullArray::new(values.len())),
-        DataType::Boolean => {
-            Arc::new(BooleanArray::new(values.iter().map(|value| value.get_integer() != 0).collect(), nulls))
-        }
-        DataType::Float32 => decode!(|value| value.get_float() as f32),
-        DataType::Float64 => decode!(|value| value.get_float()),
-        DataType::Interval(_) => decode!(|value| {
-            let (months, days, microseconds) = value.get_interval();
-            IntervalMonthDayNano::new(months, days, microseconds * 1000)
-        }),
-        _ if is_nested_type(data_type) => {
-            budget.build_nested_array(values.len(), data_type, &mut |output| {
-                values
-                    .iter()
-                    .try_for_each(|&value| output.write_value(value).and_then(|()| output.finish_value()))
-            })?
-        }
-        _ => match_physical_type!(data_type,
-            Native => decode!(|value| value.get_integer() as Native),
-            _ => {
-                let mut output = TextWriter::new(values.len(), budget);
-                for value in values {
-                    if !value.is_null() {
-                        output.push_bytes(&value.get_bytes())?;
-                    }
-                    output.finish_value();
-                }
-                // Unlike Arrow's, this conversion validates ASCII text in one pass.
-                Column::from_array(&output.finish(nulls, &DataType::BinaryView)?).into_array(data_type)
-            },
-        ),
-    })
 }
