@@ -81,6 +81,7 @@ def connection(request, data, tmp_path_factory):
     with Cluster(config, tmp_path_factory.mktemp("state")) as cluster, cluster.connect() as connection:
         connection.execute(f"SET force_distribution = {'hash' if is_spilling else 'off'}")
         connection.execute("SET TIME ZONE 'Asia/Kolkata'")
+        connection.execute("SET force_runtime_filters = always")
         yield connection
 
 
@@ -153,7 +154,9 @@ def test_stored_values_match_postgres(connection, postgres):
 
 def test_asyncpg_reads_and_sends_arrays(connection, postgres):
     async def fetch_rows(info):
-        client = await asyncpg.connect(host=info.host, port=info.port, user=info.user, database=info.dbname)
+        client = await asyncpg.connect(
+            host=info.host, port=info.port, user=info.user, password=info.password, database=info.dbname
+        )
         sql = """SELECT numbers, floats, ARRAY[ROW(n, tags)], $3::date[] FROM t
             WHERE id = ANY($1) OR numbers && $2 OR $4 = ANY(floats) ORDER BY id"""
         rows = await client.fetch(sql, [1, 2], [3], [date(2026, 3, 1)], 2.5)
@@ -212,3 +215,11 @@ def test_extensions(connection, expression, expected, is_binary):
     assert connection.execute(f"SELECT {expression} FROM ({source}) s", binary=is_binary).fetchall() == [
         (expected,)
     ]
+
+
+@pytest.mark.parametrize("template", ["{}", "ARRAY[{}]"])
+def test_long_list_of_rows_finds_a_value_of_another_scale(connection, postgres, template):
+    rows = ", ".join(f"({template.format(f'{index % 4}.0')}, {index})" for index in range(40))
+    sql = f"SELECT id FROM t WHERE (x, id) IN ({rows}) ORDER BY 1"
+    source = f"SELECT {template.format('n / 1.0')} AS x, id FROM t ORDER BY id LIMIT 99"
+    check_queries(connection, postgres, [(f"WITH t AS ({source}) {sql}", None)])

@@ -8,6 +8,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::nested::MAX_DEPTH;
 use crate::sql_type::{IdType, SqlType};
 
 /// The characters that are escaped in a field's name.
@@ -62,7 +63,7 @@ impl FromStr for SqlType {
 
     fn from_str(descriptor: &str) -> Result<Self> {
         let mut input = descriptor;
-        (parse_type(&mut input).filter(|_| input.is_empty()))
+        (parse_type(&mut input, 0).filter(|_| input.is_empty()))
             .ok_or_else(|| error!(Unsupported, "values of type {descriptor} are not supported"))
     }
 }
@@ -90,9 +91,13 @@ fn read_until<'a>(input: &mut &'a str, delimiter: char) -> Option<&'a str> {
     Some(text)
 }
 
-fn parse_type(input: &mut &str) -> Option<SqlType> {
+fn parse_type(input: &mut &str, depth: usize) -> Option<SqlType> {
+    // The entries of a map, and the arrays that hold operands, add levels to a valid type.
+    if depth > 2 * MAX_DEPTH {
+        return None;
+    }
     let parse_part =
-        |input: &mut &str, delimiter| parse_type(input).filter(|_| skip_prefix(input, delimiter));
+        |input: &mut &str, delimiter| parse_type(input, depth + 1).filter(|_| skip_prefix(input, delimiter));
     Some(if skip_prefix(input, "array<") {
         SqlType::Array(parse_part(input, ">")?.into())
     } else if skip_prefix(input, "map<") {
@@ -101,7 +106,7 @@ fn parse_type(input: &mut &str) -> Option<SqlType> {
         let mut fields = Vec::new();
         while !skip_prefix(input, ">") {
             let name = percent_decode_str(read_until(input, ':')?).decode_utf8().ok()?;
-            fields.push((name.into_owned(), parse_type(input)?));
+            fields.push((name.into_owned(), parse_type(input, depth + 1)?));
             skip_prefix(input, ",");
         }
         SqlType::Struct(fields.into())

@@ -34,3 +34,19 @@ SELECT id FROM t WHERE numbers IN (SELECT others FROM t) ORDER BY 1
 SELECT numbers FROM t UNION SELECT ARRAY[n::bigint] FROM t EXCEPT SELECT others FROM t ORDER BY 1
 SELECT lag(tags) OVER (ORDER BY id), rank() OVER (PARTITION BY numbers[:1] ORDER BY tags), max(numbers) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t ORDER BY id
 SELECT * FROM (VALUES (ARRAY[1.5]), (ARRAY[2.25, 3]), (NULL), ('{4.0}')) v ORDER BY 1
+SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY numbers), mode() WITHIN GROUP (ORDER BY tags), count(DISTINCT (numbers, floats)) FROM t
+SELECT rank() OVER (ORDER BY numbers), sum(n) OVER (ORDER BY floats), lead(tags, 1, '{z}') OVER (ORDER BY id) FROM t ORDER BY id
+SELECT DISTINCT ON (floats) floats, id FROM t ORDER BY floats, id
+SELECT id, items[1].sku, items[2].quantity FROM t WHERE items[1].quantity > 0 AND (item).sku > '' ORDER BY numbers, id LIMIT 20
+SELECT a.id, i.sku, (b.item).quantity FROM t a FULL JOIN t b ON a.id = b.n LEFT JOIN unnest(b.items) i ON true ORDER BY 1, 2, 3
+WITH c AS MATERIALIZED (SELECT items FROM t UNION ALL SELECT items[2:] FROM t) SELECT i.sku, count(*), (SELECT count(*) FROM c) FROM c, unnest(items) i GROUP BY 1 ORDER BY 1
+SELECT id FROM t WHERE (floats, n) IN (('{-0}', 1), ('{}', 2), ('{2.5}', 3), ('{-0}', 0), ('{0}', 2), ('{-0,0}', 3)) ORDER BY 1
+SELECT id, (SELECT max(x + b.n) FROM t b, unnest(a.numbers || b.others) x WHERE b.id < 3) FROM t a ORDER BY 1
+SELECT count(*) FROM t, unnest(ARRAY[1, 2]) x, unnest(numbers) y
+SELECT id, x FROM t, unnest(ARRAY[6 / n]) x WHERE n <> 0 ORDER BY 1
+SELECT x, n, count(*) FROM t, unnest(numbers) x GROUP BY CUBE (x, n) ORDER BY 1, 2, 3
+SELECT numbers[1], tags || word, count(*) FROM t GROUP BY ROLLUP (numbers[1], tags || word) ORDER BY 1, 2, 3
+SELECT id, ARRAY(SELECT b.id FROM t b WHERE b.n = a.id ORDER BY b.id DESC LIMIT 3) FROM t a WHERE id = ANY(ARRAY(SELECT n + 2 FROM t)) ORDER BY 1
+SELECT id FROM t WHERE id = ANY((SELECT numbers FROM t WHERE id = 10)::int[]) ORDER BY 1
+SELECT * FROM unnest(ARRAY[2, 1]) a FULL JOIN unnest(ARRAY[3, 2]) b ON a = b ORDER BY 1
+SELECT (unnest(items)).* FROM t WHERE id < 9 ORDER BY id

@@ -8,6 +8,9 @@ use super::{Binder, build_named_call, build_text_literal};
 use crate::nested::MAX_DEPTH;
 use crate::{SqlType, get_type_name, is_number};
 
+/// Each level of `ROW(r, r)` doubles a type.
+const MAX_TYPE_BYTES: usize = 256 << 10;
+
 /// The functions that SQL can call, and then the constructs that it writes in other ways.
 pub(super) const NESTED_NAMES: &[&str] = &[
     "array_append",
@@ -74,7 +77,11 @@ fn build_list<C: ColumnReference>(parts: Vec<Expr<C>>, list_type: SqlType) -> Re
     if measure_depth(&list_type) > MAX_DEPTH {
         bail!(LimitExceeded, "arrays and rows are nested more deeply than the limit of {MAX_DEPTH} levels");
     }
-    Ok(build_named_call("build_list", parts, list_type.get_physical_type()))
+    let data_type = list_type.get_physical_type();
+    if data_type.size() > MAX_TYPE_BYTES {
+        bail!(LimitExceeded, "the description of a row's type exceeds the limit of {MAX_TYPE_BYTES} bytes");
+    }
+    Ok(build_named_call("build_list", parts, data_type))
 }
 
 /// Returns the index of the field that has `name` or, if none does, that name in another letter case.

@@ -62,7 +62,7 @@ pub(super) struct RowSet {
 impl RowSet {
     pub fn new(arrays: &[ArrayRef]) -> Self {
         let hashes = hash_rows(arrays, arrays[0].len());
-        let columns: Vec<_> = arrays.iter().map(|array| Column::from_key_array(array)).collect();
+        let columns = build_key_columns(arrays);
         let mut rows = HashTable::with_capacity(hashes.len());
         for (row, &hash) in hashes.iter().enumerate() {
             let is_same = |&other: &u32| are_rows_equal(&columns, row, &columns, other as usize);
@@ -75,12 +75,19 @@ impl RowSet {
     /// The bit of a row with a NULL is arbitrary.
     pub fn find_members(&self, arrays: &[ArrayRef]) -> BooleanBuffer {
         let hashes = hash_rows(arrays, arrays[0].len());
-        let columns: Vec<_> = arrays.iter().map(|array| Column::from_key_array(array)).collect();
+        let columns = build_key_columns(arrays);
         retain_rows(&self.filter.look_up(&hashes, |hash| hash as u32), |row| {
             let is_same = |&other: &u32| are_rows_equal(&columns, row, &self.columns, other as usize);
             self.rows.find(hashes[row], is_same).is_some()
         })
     }
+}
+
+fn build_key_columns(arrays: &[ArrayRef]) -> Vec<Column> {
+    arrays
+        .iter()
+        .map(|array| Column::from_comparison_keys(array).unwrap_or_else(|| Column::from_key_array(array)))
+        .collect()
 }
 
 #[inline(always)]

@@ -62,15 +62,17 @@ pub fn rewrite_array_subquery(expr: &mut ast::Expr) -> Result<()> {
     if !name.to_string().eq_ignore_ascii_case("array") {
         bail!(Syntax, "a subquery as an argument of {name} needs its own parentheses");
     }
-    let template =
-        r#"SELECT coalesce(array_agg(element), '{}') AS "array" FROM (SELECT 1) AS source (element)"#;
+    let template = "SELECT array_agg(element) FROM (SELECT 1) AS source (element)";
     let mut query = fill_template(template, |parser| parser.parse_query(), &[])?;
     if let SetExpr::Select(select) = &mut *query.body
         && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
     {
         std::mem::swap(subquery, source);
     }
-    *expr = ast::Expr::Subquery(query);
+    *expr = build_call(
+        "coalesce",
+        [ast::Expr::Subquery(query), ast::Expr::value(ast::Value::SingleQuotedString("{}".into()))],
+    );
     Ok(())
 }
 
