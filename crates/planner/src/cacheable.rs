@@ -13,6 +13,7 @@ use plimsoll_table::Table;
 use crate::cost::CostModel;
 use crate::distribute::{CacheInput, CacheInputs, DistributedPlan, distribute_pass, is_admissible};
 use crate::merge::{Part, Pass};
+use crate::relation::Query;
 use crate::{ClusterShape, MergeableQuery, PlannedQuery};
 
 /// A region is a candidate if reading the cache saves this much CPU time, and this part of the plan's.
@@ -23,7 +24,8 @@ const MAX_PRICED_REGION_COUNT: usize = 8;
 
 /// What can be distributed again.
 pub enum PlanSource {
-    Query(Arc<MergeableQuery>),
+    /// It may have another join order.
+    Query(Arc<MergeableQuery>, Option<Box<Query>>),
     Pass(Box<Mutex<(Pass, Vec<Part>)>>),
 }
 
@@ -34,7 +36,7 @@ impl PlanSource {
         cache: &mut CacheInputs,
     ) -> Result<DistributedPlan> {
         match self {
-            Self::Query(query) => query.distribute_plan(cost_model, cache),
+            Self::Query(query, reordered) => query.distribute_plan(reordered.as_deref(), cost_model, cache),
             Self::Pass(pass) => {
                 let (pass, parts) = pass.lock().unwrap_or_else(PoisonError::into_inner).clone();
                 distribute_pass(pass, parts, cost_model, cache)
@@ -42,11 +44,22 @@ impl PlanSource {
         }
     }
 
-    /// Returns the scans of the regions for which the cache saves enough of `cold_ms`.
-    fn list_candidates(&self, cost_model: &CostModel, cold_ms: u64) -> Option<Vec<CacheInput>> {
+    /// Returns the CPU milliseconds of the plan if the cache covers everything, and the scans of each of its regions.
+    fn assume_coverage(&self, cost_model: &CostModel) -> Option<(u64, Vec<Vec<CacheInput>>)> {
         let mut cache = CacheInputs { covered: Vec::new(), assumed_regions: Some(Vec::new()) };
-        let warm_ms = self.distribute_plan(cost_model, &mut cache).ok()?.0.estimated_cpu_ms;
-        let mut regions = cache.assumed_regions?;
+        Some((self.distribute_plan(cost_model, &mut cache).ok()?.0.estimated_cpu_ms, cache.assumed_regions?))
+    }
+
+    /// Takes the cheaper join order, and returns the scans of the regions for which the cache saves enough of `cold_ms`.
+    fn choose_candidates(&mut self, cost_model: &CostModel, cold_ms: u64) -> Option<Vec<CacheInput>> {
+        let (mut warm_ms, mut regions) = self.assume_coverage(cost_model)?;
+        if let Self::Query(query, _) = self
+            && let Some(reordered) = query.advance_largest_join()
+            && let other = Self::Query(query.clone(), Some(reordered.into()))
+            && let Some(assumed) = other.assume_coverage(cost_model).filter(|(ms, _)| *ms < warm_ms)
+        {
+            (*self, (warm_ms, regions)) = (other, assumed);
+        }
         if cost_model.cache_mode == CacheMode::Force {
             return Some(regions.concat());
         }
@@ -84,7 +97,7 @@ pub struct CacheablePlan {
 impl CacheablePlan {
     /// `cold` is the plan of `source` without the cache.
     pub(crate) fn new(
-        source: PlanSource,
+        mut source: PlanSource,
         cost_model: CostModel,
         cold: &QueryPlan,
         schema: &SchemaRef,
@@ -96,8 +109,9 @@ impl CacheablePlan {
         {
             return None;
         }
-        let inputs =
-            source.list_candidates(&cost_model, cold.estimated_cpu_ms).filter(|inputs| !inputs.is_empty())?;
+        let inputs = source
+            .choose_candidates(&cost_model, cold.estimated_cpu_ms)
+            .filter(|inputs| !inputs.is_empty())?;
         let (candidates, tables) = inputs.into_iter().map(|input| (input.candidate, input.table)).unzip();
         Some(Arc::new(Self { candidates, tables, mode, source, cost_model, schema: schema.clone() }))
     }
@@ -126,7 +140,7 @@ pub async fn plan_with_cache(
             bail!(StatementTooComplex, "the plan over the partition cache exceeds a worker's memory");
         }
         let mergeable = match &cacheable.source {
-            PlanSource::Query(query) => query.replace_plan(&distributed).map(Arc::new),
+            PlanSource::Query(query, _) => query.replace_plan(&distributed).map(Arc::new),
             PlanSource::Pass(_) => None,
         };
         let (plan, tables) = distributed;

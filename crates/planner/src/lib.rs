@@ -196,7 +196,7 @@ async fn build_plan(
             let mergeable = MergeableQuery::new(query, estimator, cost_model, &distributed).map(Arc::new);
             let (stages, tables) = distributed;
             let schema = convert_schema(&plan)?;
-            let source = mergeable.clone().map(cacheable::PlanSource::Query);
+            let source = mergeable.clone().map(|query| cacheable::PlanSource::Query(query, None));
             let cacheable =
                 source.and_then(|source| CacheablePlan::new(source, cost_model, &stages, &schema));
             Ok(PlannedQuery { plan: stages, tables, schema, mergeable, cacheable })

@@ -76,13 +76,20 @@ impl MergeableQuery {
         Self::new(self.query.clone(), self.lock_estimator().clone(), self.cost_model, plan)
     }
 
+    /// Returns the query in the join order that lets its largest join run over the cache, if that is another order.
+    pub(crate) fn advance_largest_join(&self) -> Option<Query> {
+        self.sites.advance_largest_join(&self.query)
+    }
+
+    /// `reordered` comes from [`Self::advance_largest_join`].
     pub(crate) fn distribute_plan(
         &self,
+        reordered: Option<&Query>,
         cost_model: &CostModel,
         cache: &mut CacheInputs,
     ) -> Result<DistributedPlan> {
         let estimator = self.lock_estimator().clone();
-        distribute_query(self.query.clone(), estimator, cost_model, cache)
+        distribute_query(reordered.unwrap_or(&self.query).clone(), estimator, cost_model, cache)
     }
 
     fn lock_estimator(&self) -> MutexGuard<'_, Estimator> {

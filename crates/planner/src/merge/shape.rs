@@ -149,19 +149,11 @@ impl<'a> Usage<'a> {
             *query.find_relation(&site.path) = reader;
         }
         if let Some(join) = self.join {
-            let relation = query.find_relation(&join.path);
-            let mut joined = build_reader(first_index, Vec::new(), join.row_count);
-            for (mut input, scan) in std::mem::take(&mut relation.inputs).into_iter().zip(join.scans) {
-                let site = &self.member.sites.scans[scan];
-                let path = &site.path[join.path.len() + 1..];
-                for length in 0..path.len() {
-                    input.find_descendant(&path[..length]).row_count *= joined.row_count / site.row_count;
-                }
-                *input.find_descendant(path) = joined;
-                joined = input;
-            }
-            joined.add_filter(join.residual.clone());
-            *relation = joined;
+            self.member.sites.replace_join(
+                &mut query,
+                join,
+                build_reader(first_index, Vec::new(), join.row_count),
+            );
         }
         let read_columns = query.collect_read_columns();
         let columns = self.scans.map(|site| {

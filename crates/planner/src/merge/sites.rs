@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::Function;
 use plimsoll_table::ScanFiles;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
 use crate::distribute::split_join_key;
-use crate::expression::{collect_columns, is_speculatable, split_conjuncts};
+use crate::expression::{build_predicate, collect_columns, is_speculatable, split_conjuncts};
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, PositionalExpr, Query, Relation, Scan,
 };
@@ -133,6 +134,45 @@ impl Sites {
             sites.visit_relation(tree, &mut vec![index], false, &query.types);
         }
         sites
+    }
+
+    /// Replaces `join` in `query` by `joined`, which joins its two scans, followed by the operators above the scans.
+    pub fn replace_join(&self, query: &mut Query, join: &JoinSite, mut joined: Relation) {
+        let relation = query.find_relation(&join.path);
+        for (mut input, scan) in std::mem::take(&mut relation.inputs).into_iter().zip(join.scans) {
+            let site = &self.scans[scan];
+            let path = &site.path[join.path.len() + 1..];
+            for length in 0..path.len() {
+                input.find_descendant(&path[..length]).row_count *= joined.row_count / site.row_count;
+            }
+            *input.find_descendant(path) = joined;
+            joined = input;
+        }
+        joined.add_filter(join.residual.clone());
+        *relation = joined;
+    }
+
+    /// If the largest join of two scans in `query` follows other joins, returns the query with that one first.
+    pub fn advance_largest_join(&self, query: &Query) -> Option<Query> {
+        let count_rows = |join: &&JoinSite| {
+            join.scans.iter().map(|&scan| self.scans[scan].scan.size.row_count as u64).sum::<u64>()
+        };
+        let join = self.joins.iter().max_by_key(count_rows).filter(|join| join.deferred_join_count > 0)?;
+        let (mut query, sites) = (query.clone(), join.scans.map(|scan| &self.scans[scan]));
+        let build_operand = |site: &ScanSite, operand: &PositionalExpr| {
+            let columns =
+                HashMap::<_, _>::from_iter(site.scan.columns.iter().map(|&(column, index)| (index, column)));
+            operand.replace_columns(&|index| Expr::Column(columns[&index]))
+        };
+        let build_condition = |key: &[_; 2]| {
+            build_predicate(Function::Equal, [0, 1].map(|side| build_operand(sites[side], &key[side])))
+        };
+        let [mut joined, right] = sites.map(|site| query.find_relation(&site.path).clone());
+        let kind = if join.is_left_join { JoinKind::Left } else { JoinKind::Inner };
+        joined.add_join(kind, right, join.keys.iter().map(build_condition).collect());
+        joined.row_count = join.row_count;
+        self.replace_join(&mut query, join, joined);
+        Some(query)
     }
 
     fn visit_relation(

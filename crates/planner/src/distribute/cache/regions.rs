@@ -18,6 +18,10 @@ use crate::relation::{ColumnId, Expr, JoinKind, Operator, PositionalExpr, Relati
 const MIN_KEY_VALUE_COUNT: f64 = (4 * BUCKET_COUNT) as f64;
 /// The tables of a replicated input have at most this part of the rows of the other input's tables.
 const MAX_REPLICATED_FRACTION: f64 = 1.0 / 16.0;
+/// A loop builds a replicated input's table again for each range of buckets.
+const MAX_REPLICATED_ROW_COUNT: f64 = 1e4;
+/// This bounds the cost of an underestimate.
+const MAX_REPLICATED_TABLE_ROW_COUNT: f64 = 2e5;
 
 /// A relation that is local in a key.
 pub struct Region<'a> {
@@ -225,8 +229,9 @@ impl Distributor<'_> {
     /// Whether the input at `side` comes from small tables, and is best broadcast.
     fn is_replicable(&self, join: &Relation, side: usize) -> bool {
         let Operator::Join { kind, conditions } = &join.operator else { return false };
-        if count_table_rows(&join.inputs[side])
-            > MAX_REPLICATED_FRACTION * count_table_rows(&join.inputs[1 - side])
+        let max_row_count = MAX_REPLICATED_FRACTION * count_table_rows(&join.inputs[1 - side]);
+        if join.inputs[side].row_count > MAX_REPLICATED_ROW_COUNT
+            || count_table_rows(&join.inputs[side]) > max_row_count.min(MAX_REPLICATED_TABLE_ROW_COUNT)
         {
             return false;
         }
