@@ -43,7 +43,7 @@ LOOPED_QUERIES = {
     "grouping": ("SELECT key, count(*), sum(id) FROM events GROUP BY key", 1),
     "grouping by more than the key": ("SELECT route, key, count(*), min(label) FROM events GROUP BY 1, 2", 1),
     "distinct": ("SELECT DISTINCT key FROM events", 1),
-    "distinct count": ("SELECT route, count(DISTINCT key) FROM events GROUP BY 1", 1),
+    "distinct count": ("SELECT route % 9, count(DISTINCT key) FROM events GROUP BY 1", 1),
     "window": ("SELECT id, row_number() OVER (PARTITION BY key ORDER BY id) FROM events", 1),
     "join, then grouping": (
         "SELECT p.key, count(e.id) FROM parcels p LEFT JOIN events e ON e.key = p.key GROUP BY 1",
@@ -176,7 +176,7 @@ def test_rows_of_hot_keys_are_not_exchanged(cluster, tables, sql):
 
 
 def test_bloom_filter_from_outside_a_loop_reduces_its_input(cluster, tables):
-    sql = """SELECT count(*) FROM (SELECT key, route, count(*) FROM events GROUP BY 1, 2) g
+    sql = """SELECT count(*) FROM (SELECT route FROM events GROUP BY key, route UNION ALL SELECT 1) g
         JOIN routes r ON g.route = r.route WHERE r.region = 1"""
     plan = run_cached_query(cluster, tables, sql, "off", "-cforce_runtime_filters=always")
     [row_count] = re.findall(r"Read cached events.*\(rows: (\d+)", plan)

@@ -29,6 +29,21 @@ def test_random_queries_equal_duckdb_under_forced_spilling(tmp_path):
     )
 
 
+def test_random_queries_equal_duckdb_over_the_partition_cache(tmp_path):
+    write_tables(tmp_path / "tables", seed=0)
+    config = ClusterConfig(tmp_path / "tables", 3, worker_arguments=["--refusal-probability=0.3"])
+    with Cluster(config, tmp_path / "state") as cluster:
+        report = compare_queries(
+            cluster, connect_duckdb(tmp_path / "tables"), range(QUERY_COUNT), 4, ["force"]
+        )
+        assert (
+            cluster.fetch_value("SELECT count(*) FROM system.queries WHERE partition_cache_read_bytes > 0")
+            > 50
+        )
+        cluster.check_memory_cap()
+    assert report.differences == []
+
+
 def test_quick_form_uses_every_feature():
     def list_features(query_count):
         return {feature for seed in range(query_count) for feature in next(generate_queries(seed)).features}

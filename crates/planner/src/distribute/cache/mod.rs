@@ -80,7 +80,13 @@ impl Distributor<'_> {
     ) -> Option<Fragment> {
         let region = self.may_start_region().then(|| self.find_region(relation))??;
         let (ordinary, hot) = self.lower_region(&region, required)?;
-        Some(hot.into_iter().fold(ordinary, concatenate))
+        let Some(hot) = hot else { return Some(ordinary) };
+        // The hot branch's exchanges wait for all workers. It runs first, so that each then proceeds at its own pace.
+        let mut fragment = concatenate(ordinary, hot);
+        if let NodeKind::Union(branches) = &mut fragment.node.kind {
+            branches.reverse();
+        }
+        Some(fragment)
     }
 
     /// Plans one input of `relation`. That of a join reads the cache if it can, and then lacks the rows of hot keys.
@@ -164,11 +170,19 @@ impl Distributor<'_> {
     }
 
     /// Within a region, returns the node that replaces `scan`, and adapts its `layout`.
-    pub(super) fn read_cache(&self, scan: &Scan, id: ScanId, layout: &mut Layout) -> Option<NodeKind> {
+    pub(super) fn read_cache(&mut self, scan: &Scan, id: ScanId, layout: &mut Layout) -> Option<NodeKind> {
         let Branch { rows, inputs } = self.branch.as_ref()?;
         let input = inputs[&scan.columns[0].0];
         (layout.width, layout.is_width_fixed) = (self.cost_model.shape.worker_count, true);
-        let keys = &self.cached_inputs[input].keys;
+        let CachedInput { keys, coverage, .. } = &self.cached_inputs[input];
+        if *rows == CachedRows::Ordinary {
+            // Bounds exclude whole segments, which are larger than row groups.
+            let row_counts = coverage.segments.iter().map(|segment| segment.row_count as f64);
+            let excess_count = row_counts.clone().sum::<f64>() - scan.size.row_count;
+            let row_count = excess_count.clamp(0.0, row_counts.fold(0.0, f64::max));
+            let row_bytes = self.estimator.get_row_bytes(scan.columns.iter().map(|(column, _)| *column));
+            self.total_cost += Size { row_count, row_bytes }.get_scan_cost();
+        }
         if *rows == CachedRows::Ordinary && keys.iter().all(|key| key.value == PositionalExpr::Column(0)) {
             layout.partitioning =
                 keys.iter().map(|key| ColumnSet::from([scan.columns[key.column].0])).collect();
