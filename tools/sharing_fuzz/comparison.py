@@ -52,7 +52,6 @@ MODE_PATTERNS = {
 }
 CACHED_MODE_PATTERNS = {
     "cached join": r"ForEachBucket, shared.*\n +Join, shared",
-    "cached aggregation": r"ForEachBucket, shared.*\n +Aggregate, shared",
     "different cached snapshots": r"Union, shared.*\n +Project, shared.*\n +ReadCache, shared",
 }
 
@@ -113,9 +112,20 @@ class GroupRunner:
         cursor = use_postgres_dialect(self.reference.cursor()).execute(f"SET TimeZone = '{member.time_zone}'")
         return cursor.execute(member.sql).fetchall()
 
+    def fill_cache(self, keys: list[str]) -> None:
+        """Cache all columns of both tables, since a pass does not wait for a fill."""
+        sql = f"SELECT * FROM fact f JOIN parent p USING ({', '.join(keys)}) WHERE f.v + f.g < 0"
+        with self.cluster.connect(options="-cpartition_cache=force -csharing=off") as connection:
+            connection.execute(sql)
+
     def run_group(self, seed: int, cache_mode: str) -> None:
         rng = random.Random(seed)
         generator = GroupGenerator(rng)
+        if cache_mode == "force":
+            # A pass reads the cache only if it does the join of every member.
+            generator.shapes = rng.choice(
+                [["inner"], ["inner"], ["inner", "left"], ["self"], generator.shapes]
+            )
         members = [generator.draw_member() for _ in range(rng.choice([2, 3, 6, 12, 24]))]
         options = f"-cforce_distribution={rng.choice(['off', 'hash', 'hash', 'broadcast'])}"
         options += f" -cforce_routing={rng.choice(['off', 'off', 'relay'])}"
@@ -135,6 +145,8 @@ class GroupRunner:
                         "all are planned",
                     )
                     stack.callback(append_facts(self.data_directory, f"appended-{seed}", rng).unlink)
+                if cache_mode == "force":
+                    self.fill_cache(generator.keys)
                 expected += executor.map(lambda member: self.compute_expected(member, options), wave)
                 for member in wave:
                     connection = self.connect_member(member, f"{options} -cforce_group_size={len(members)}")

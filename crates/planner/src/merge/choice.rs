@@ -69,6 +69,8 @@ struct Demand {
     own_cost: f64,
     /// Of the aggregations over nearly all rows, by their keys. Members are expected to share each.
     aggregation_costs: Vec<(Vec<Expr>, f64)>,
+    /// What those hold on one worker, in a pass over the cache.
+    aggregation_bytes: Vec<(Vec<Expr>, f64)>,
     /// What the members' own joins and groupings hold on one worker during the pass.
     state_bytes: f64,
     minimum_bytes: f64,
@@ -90,9 +92,14 @@ impl Demand {
             input.column_bytes.extend(&other.column_bytes);
             input.filter_count += other.filter_count;
         }
-        for (keys, cost) in &other.aggregation_costs {
-            let known = find_entry(&mut sum.aggregation_costs, keys.clone());
-            *known = known.max(*cost);
+        for (entries, others) in [
+            (&mut sum.aggregation_costs, &other.aggregation_costs),
+            (&mut sum.aggregation_bytes, &other.aggregation_bytes),
+        ] {
+            for (keys, value) in others {
+                let known = find_entry(entries, keys.clone());
+                *known = known.max(*value);
+            }
         }
         sum.own_cost += other.own_cost;
         sum.state_bytes += other.state_bytes;
@@ -150,8 +157,7 @@ impl PassModel<'_> {
                     .lock_estimator()
                     .get_row_bytes(site.scan.columns.iter().map(|(column, _)| *column)),
             });
-            demand.state_bytes = sizes.map(Size::get_state_bytes).sum::<f64>() * BUILD_MEMORY_FACTOR
-                + f64::from(self.is_cached) * member.partial_group_bytes;
+            demand.state_bytes = sizes.map(Size::get_state_bytes).sum::<f64>() * BUILD_MEMORY_FACTOR;
         } else {
             demand.state_bytes = member.memory_bytes.min(self.cost_model.shape.pool_bytes) as f64;
             demand.grouping_count = usize::from(grouping.is_some());
@@ -162,13 +168,17 @@ impl PassModel<'_> {
             + step_cost * deferred_count;
         let is_nearly_complete =
             usage.iterate_scans().all(|(side, _)| demand.inputs[side].row_fraction >= MIN_COMMON_FRACTION);
+        let group_bytes = f64::from(self.is_cached) * member.partial_group_bytes;
         if let Some(grouping) = grouping
             && is_nearly_complete
         {
             let shared_cost =
                 demand.own_cost * (1.0 - (grouping.group_count / grouping.row_count).min(MAX_GROUP_FRACTION));
             demand.own_cost -= shared_cost;
+            demand.aggregation_bytes.push((grouping.keys.clone(), group_bytes));
             demand.aggregation_costs.push((grouping.keys, shared_cost));
+        } else {
+            demand.state_bytes += group_bytes;
         }
         demand
     }
@@ -214,7 +224,8 @@ impl PassModel<'_> {
     }
 
     fn compute_slowdown(&self, demand: &Demand) -> f64 {
-        let pressure = demand.state_bytes / self.cost_model.shape.pool_bytes as f64;
+        let shared_bytes: f64 = demand.aggregation_bytes.iter().map(|(_, bytes)| bytes).sum();
+        let pressure = (demand.state_bytes + shared_bytes) / self.cost_model.shape.pool_bytes as f64;
         if self.is_cached {
             return 1.0 + CACHED_CONTENTION * (pressure - MAX_POOL_FRACTION).max(0.0);
         }
@@ -282,16 +293,7 @@ pub fn choose_batch<'a>(
             is_cached: usages[0].is_cached(),
             row_counts: estimate_input_rows(&shape, &usages, runtime)?,
         };
-        let mut all_candidates = describe_candidates(fitting, &model);
-        if model.is_cached && !model.is_partitioned && !options.is_forced {
-            let first = all_candidates[0].demand.aggregation_costs.first().map(|(keys, _)| keys.clone());
-            all_candidates.retain(|candidate| {
-                matches!(&candidate.demand.aggregation_costs[..], [(keys, _)] if Some(keys) == first.as_ref())
-            });
-            if all_candidates.len() < 2 || all_candidates[0].unit_index != 0 {
-                continue;
-            }
-        }
+        let all_candidates = describe_candidates(fitting, &model);
         let others = units
             .iter()
             .enumerate()
@@ -327,11 +329,11 @@ fn find_usages<'a>(
     shape: &Shape,
     options: MergeOptions,
 ) -> Option<Vec<Usage<'a>>> {
-    // A member cannot loop over the buckets of a pass, so a pass over the cache must also do its join or grouping.
+    // A member cannot loop over the buckets of a pass, so a pass over the cache must also do its join.
     let is_suitable = |usage: &Usage| {
         options.is_forced
             || usage.iterate_scans().all(|(_, site)| !site.feeds_limit)
-                && (!usage.is_cached() || usage.join.is_some() || shape.0[0].keys.is_empty())
+                && (!usage.is_cached() || usage.join.is_some())
     };
     unit.iter()
         .map(|member| member.find_usage(shape).filter(is_suitable))

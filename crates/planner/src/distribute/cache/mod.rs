@@ -20,6 +20,7 @@ use self::regions::Region;
 use super::fragment::{Fragment, Layout};
 use super::hot_keys::concatenate;
 use super::{Distributor, Shared};
+use crate::cost::Size;
 use crate::relation::{ColumnId, ColumnSet, Operator, PositionalExpr, Relation, Scan};
 
 /// What the operators of one run of a loop hold on a worker, unless one bucket needs more.
