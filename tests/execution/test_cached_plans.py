@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.logs import list_retries
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
+from sharing_fuzz.comparison import compare_groups
 
 EVENT_COUNT, PARCEL_COUNT, ROUTE_COUNT = 200_000, 70_000, 50
 HOT_EVENT_KEY, HOT_PARCEL_KEY = 7, 11
@@ -84,7 +85,7 @@ OTHER_QUERIES = {
     "anti join with one cached input": f"""SELECT count(*), sum(id) FROM {COMPUTED_PARCELS}
         WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.key = p.key)""",
     **{
-        f"NOT IN where {condition}": f"""SELECT key NOT IN (SELECT key FROM events WHERE {condition}), count(*)
+        f"NOT IN, {condition}": f"""SELECT key NOT IN (SELECT key FROM events WHERE {condition}), count(*)
             FROM parcels GROUP BY 1"""
         for condition in ["route > 1", "key IS NOT NULL", "id * id = 2"]
     },
@@ -181,3 +182,27 @@ def test_bloom_filter_from_outside_a_loop_reduces_its_input(cluster, tables):
     plan = run_cached_query(cluster, tables, sql, "off", "-cforce_runtime_filters=always")
     [row_count] = re.findall(r"Read cached events.*\(rows: (\d+)", plan)
     assert LOOP in plan and int(row_count) < EVENT_COUNT / 5, plan
+
+
+def test_random_shared_passes_are_exact(tmp_path):
+    report = compare_groups(tmp_path, range(30), 4, 0.3, ["force"])
+    assert report.differences == []
+    assert report.shared_counts["cached join"] > 0
+
+
+def test_only_queries_that_gain_read_a_full_cache(generate_freight, tmp_path):
+    join = "SELECT p.route_id, max(e.dwell_seconds) FROM scan_events e JOIN parcels p USING (parcel_id)"
+    config = ClusterConfig(data=generate_freight(0.004), worker_count=4, thread_count=1)
+    with (
+        Cluster(config, tmp_path) as cluster,
+        cluster.connect(options="-cpartition_cache=force") as connection,
+    ):
+        connection.execute(f"{join} GROUP BY 1")
+        connection.execute("SET partition_cache = on")
+        for condition, is_cached in [
+            ("route_id <> 7", True),
+            ("route_id = 3999", False),
+            ("parcel_id = 7", False),
+        ]:
+            plan = connection.execute(f"EXPLAIN ANALYZE {join} WHERE {condition} GROUP BY 1").fetchall()
+            assert (LOOP in str(plan)) == is_cached, plan

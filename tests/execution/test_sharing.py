@@ -87,12 +87,6 @@ def test_random_groups_equal_their_references(tmp_path):
     assert [label for label in labels if not shared_counts[label]] == []
 
 
-def test_random_groups_are_exact_over_the_partition_cache(tmp_path):
-    report = compare_groups(tmp_path, range(40), 4, 0.3, ["force"])
-    assert report.differences == []
-    assert report.shared_counts["cached join"] > 0
-
-
 def test_variants_share_one_join(freight_cluster, freight_reference):
     rng = random.Random(5)
     statements = [draw_variant(rng).format_sql() for _ in range(20)]

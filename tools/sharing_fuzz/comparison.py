@@ -48,9 +48,10 @@ MODE_PATTERNS = {
     "hot keys": r"Join, shared.*\n.*\n +ReadSpool, shared.*\(rows: [1-9]",
     "hot keys of a shared shuffle": r"Filter.*query_mask.*\n +Read spool.*\(rows: [1-9]",
     "relays": r"relay's group.*\n  \w+, shared",
-    "different snapshots": r"Union, shared.*\n +Project, shared.*\n +Scan, shared",
 }
-CACHED_MODE_PATTERNS = {
+# These need the partition cache, or a file that arrives while the first members wait.
+OPTIONAL_MODE_PATTERNS = {
+    "different snapshots": r"Union, shared.*\n +Project, shared.*\n +Scan, shared",
     "cached join": r"ForEachBucket, shared.*\n +Join, shared",
     "different cached snapshots": r"Union, shared.*\n +Project, shared.*\n +ReadCache, shared",
 }
@@ -187,7 +188,7 @@ class GroupRunner:
         self.report.member_count += 1
         labels = [classify_retry(query)] if query["retry_reason"] else []
         if query["shared_with_count"]:
-            patterns = MODE_PATTERNS | CACHED_MODE_PATTERNS
+            patterns = MODE_PATTERNS | OPTIONAL_MODE_PATTERNS
             labels += [mode for mode, pattern in patterns.items() if re.search(pattern, query["plan"])]
             labels += ["any", member.shape, member.behavior.value, *["a file arrives"] * has_arrival]
         if (query["shared_with_count"] or RERUN_LABEL in labels) and isinstance(outcome, str):

@@ -205,11 +205,29 @@ impl<'a> Validator<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cache::piece::{Digest, HotKey, SegmentId};
+    use crate::cache::plan::{CacheCoverage, CachedInput, CachedInputId, SegmentRead};
     use crate::plan::{Distribution, ScanId};
+    use crate::scan::ScanSpec;
+
+    fn create_node(kind: NodeKind) -> Node {
+        Node { kind, types: Vec::new(), estimated_row_count: 0 }
+    }
+
+    fn create_plan(stages: Vec<Stage>) -> QueryPlan {
+        QueryPlan {
+            stages,
+            scans: Vec::new(),
+            cached_inputs: Vec::new(),
+            minimum_reservation_bytes: 0,
+            fixed_memory_bytes: 0,
+            estimated_memory_bytes: 0,
+            estimated_cpu_ms: 0,
+        }
+    }
 
     /// Validates a plan whose last stage, of `width`, is the union of `inputs` from a stage of width 2.
     fn validate_union(inputs: &[NodeKind], width: u32) -> Result<()> {
-        let create_node = |kind| Node { kind, types: Vec::new(), estimated_row_count: 0 };
         let output = Output::Exchange {
             consumer: StageId(1),
             distribution: Distribution::HashExceptHotKeys(Vec::new()),
@@ -220,16 +238,54 @@ mod tests {
             Stage { root: create_node(NodeKind::Values(Vec::new())), output, width: 2 },
             Stage { root: union, output: Output::Result, width },
         ];
+        create_plan(stages).validate()
+    }
+
+    /// Validates a plan of one stage, which is the union of `inputs`. Its one cached input spreads the key hash 7.
+    fn validate_cache_reads(inputs: &[NodeKind], hot_hashes: &[u64]) -> Result<()> {
+        let segment = SegmentRead {
+            segment: SegmentId(Digest([0; 16])),
+            row_count: 1,
+            excluded_files: Vec::new(),
+            hot_keys: vec![HotKey { hash: 7, estimated_row_count: 1 }],
+        };
+        let coverage = CacheCoverage { columns: Vec::new(), segments: vec![segment] }.into();
+        let scan = ScanSpec {
+            table_name: String::new(),
+            columns: Vec::new(),
+            filter: None,
+            output: Vec::new(),
+            has_position_column: false,
+            ignores_duplicates: false,
+        };
+        let root = create_node(NodeKind::Union(inputs.iter().cloned().map(create_node).collect()));
         QueryPlan {
-            stages,
-            scans: Vec::new(),
-            cached_inputs: Vec::new(),
-            minimum_reservation_bytes: 0,
-            fixed_memory_bytes: 0,
-            estimated_memory_bytes: 0,
-            estimated_cpu_ms: 0,
+            scans: vec![scan; 2],
+            cached_inputs: vec![CachedInput { keys: Vec::new(), coverage, hot_hashes: hot_hashes.to_vec() }],
+            ..create_plan(vec![Stage { root, output: Output::Result, width: 2 }])
         }
         .validate()
+    }
+
+    #[test]
+    fn rejects_plans_that_would_lose_or_repeat_cached_rows() {
+        let [ordinary, hot] = [(CachedRows::Ordinary, 0), (CachedRows::Hot, 1)].map(|(rows, scan)| {
+            NodeKind::ReadCache(CacheRead { input: CachedInputId(0), scan: ScanId(scan), rows })
+        });
+        let [ordinary_loop, hot_loop] = [&ordinary, &hot].map(|kind| NodeKind::ForEachBucket {
+            input: create_node(kind.clone()).into(),
+            estimated_state_bytes: 0,
+        });
+        validate_cache_reads(&[ordinary_loop, hot], &[7]).unwrap();
+        for (inputs, hot_hashes, expected_message) in [
+            (vec![ordinary.clone()], &[7][..], "exactly once"),
+            (vec![ordinary.clone()], &[], "exactly once"),
+            (vec![ordinary, hot_loop], &[7], "do not belong to one bucket"),
+        ] {
+            assert!(
+                validate_cache_reads(&inputs, hot_hashes).unwrap_err().message.contains(expected_message)
+            );
+        }
     }
 
     #[test]
