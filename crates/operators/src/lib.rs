@@ -6,6 +6,7 @@ mod context;
 pub mod evaluation;
 pub mod hot_keys;
 pub mod join;
+mod key_runs;
 pub mod masks;
 mod partitioner;
 mod payload;

@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_page::{
-    Batch, EncodedPages, MIN_PARTITION_COUNT, Pages, Partitioning, ValueRange, encode_batch,
+    Batch, Column, EncodedPages, MIN_PARTITION_COUNT, Pages, Partitioning, ValueRange, encode_batch,
     encode_partitions, get_max_partition_count,
 };
 use plimsoll_protocol::Result;
@@ -32,6 +32,8 @@ pub struct Radix {
 }
 
 impl Radix {
+    pub const SINGLE_PARTITION: Self = Self { skipped_bits: 0, bits: 0, depth: 0 };
+
     pub fn for_row_count(context: &Context, row_count: u64) -> Self {
         Self::for_partition_count(context, row_count / TARGET_PARTITION_ROWS)
     }
@@ -62,7 +64,7 @@ impl Radix {
     }
 
     pub fn list_partitions(self, hashes: &[u64]) -> Vec<u32> {
-        hashes.iter().map(move |&hash| (hash << self.skipped_bits >> (64 - self.bits)) as u32).collect()
+        hashes.iter().map(move |&hash| (hash << self.skipped_bits >> 32 >> (32 - self.bits)) as u32).collect()
     }
 
     pub fn partition_rows(self, hashes: &[u64]) -> Partitioning {
@@ -77,6 +79,14 @@ pub struct RowStatistics {
     pub ranges: Vec<ValueRange>,
     pub max_row_bytes: usize,
     pub row_count: u64,
+}
+
+impl RowStatistics {
+    fn include_bounds(&mut self, ranges: &[ValueRange], max_row_bytes: usize) {
+        self.ranges.resize(ranges.len(), ValueRange::EMPTY);
+        self.ranges.iter_mut().zip(ranges).for_each(|(range, other)| range.include(other));
+        self.max_row_bytes = self.max_row_bytes.max(max_row_bytes);
+    }
 }
 
 #[derive(Default)]
@@ -284,12 +294,17 @@ impl PartitionedPages {
         Ok(0)
     }
 
+    /// Widens the statistics' bounds to those of `batch`, which is stored elsewhere.
+    pub fn include_bounds(&self, batch: &Batch) {
+        let ranges =
+            Vec::from_iter(batch.columns.iter().map(|array| Column::from_array(array).compute_range()));
+        self.statistics.lock().include_bounds(&ranges, batch.bound_row_bytes());
+    }
+
     fn record_statistics(&self, pages: &EncodedPages) {
         let mut statistics = self.statistics.lock();
-        statistics.ranges.resize(pages.ranges.len(), ValueRange::EMPTY);
-        statistics.ranges.iter_mut().zip(&pages.ranges).for_each(|(range, other)| range.include(other));
+        statistics.include_bounds(&pages.ranges, pages.max_row_bytes);
         statistics.row_count += pages.get_all().row_count as u64;
-        statistics.max_row_bytes = statistics.max_row_bytes.max(pages.max_row_bytes);
     }
 
     /// Makes the partition cold and writes its resident chunks, unless it is locked. Returns their bytes.

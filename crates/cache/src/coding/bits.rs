@@ -77,17 +77,6 @@ pub fn unpack_codes(input: &mut &[u8], code_count: usize) -> Option<Vec<u64>> {
     Some(codes)
 }
 
-/// Each of `flags` is 0 or 1.
-pub fn collect_bits(mut flags: Vec<u8>) -> BooleanBuffer {
-    let row_count = flags.len();
-    flags.resize(row_count.next_multiple_of(8), 0);
-    // The product has the low bit of each byte in its top byte.
-    let gather_bits = |&group| (u64::from_le_bytes(group).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    let mut bytes = Vec::new();
-    vectorize!(bytes.extend(flags.as_chunks().0.iter().map(gather_bits)));
-    BooleanBuffer::new(Buffer::from_vec(bytes), 0, row_count)
-}
-
 /// Returns the approximate bits of a set of `member_count` of `row_count` rows.
 pub fn estimate_row_set_bits(member_count: usize, row_count: usize) -> usize {
     row_count.min(member_count * (BITMAP_DIVISOR + 1))

@@ -8,8 +8,8 @@ use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{ExactDivider, find_divisor, mix, remix, undo_remix, unmix, vectorize};
 
 use super::bits::{
-    collect_bits, compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width,
-    pack_codes, read_array, unpack_codes,
+    compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width, pack_codes,
+    read_array, unpack_codes,
 };
 
 /// A code is the value's *quotient*: its offset from the minimum, divided by the divisor.
@@ -94,7 +94,7 @@ fn pack_with_outliers(codes: &[u64], width: u32, output: &mut Vec<u8>) {
     if compute_max_width(codes) > width {
         vectorize!(flags.extend(codes.iter().map(move |&code| u8::from(code > mask))));
     }
-    let outliers = collect_bits(flags);
+    let outliers = plimsoll_page::collect_bits(flags);
     let high_parts = Vec::from_iter(outliers.set_indices().map(|row| codes[row] >> width));
     encode_row_set(&outliers, output);
     pack_codes(&high_parts, compute_max_width(&high_parts), output);

@@ -11,18 +11,18 @@
 mod bits;
 mod integers;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use plimsoll_page::{
-    Batch, Column, Dictionary, Integer, RowFilter, Strings, ValueRange, decode_batch, encode_batch,
-    extend_from_words, match_physical_type, match_values, vectorize,
+    Batch, Column, Dictionary, Integer, RowFilter, ValueRange, decode_batch, encode_batch, extend_from_words,
+    find_run_starts, list_run_indexes, match_physical_type, match_values, vectorize,
 };
 use plimsoll_protocol::Result;
 
 pub use self::bits::get_bit_width;
-use self::bits::{collect_bits, decode_row_set, encode_row_set};
+use self::bits::{decode_row_set, encode_row_set};
 use self::integers::{decode_integers, encode_integers};
 use crate::cache_error;
 
@@ -47,37 +47,6 @@ pub fn encode_chunk(array: &ArrayRef, output: &mut Vec<u8>) -> Result<ValueRange
     encode_row_set(&run_starts, output);
     let values = RowFilter::new(&BooleanArray::new(run_starts, None), 1).filter_array(array)?;
     Ok(encode_values(&values, &Column::from_array(&values), output))
-}
-
-fn find_run_starts(column: &Column) -> BooleanBuffer {
-    let mut flags = vec![1];
-    match_values!(&column.values,
-        integers => flag_changed_integers(integers, &mut flags),
-        strings => flag_changed_strings(strings, &mut flags),
-    );
-    for (start, end) in column.nulls.iter().flat_map(NullBuffer::valid_slices) {
-        flags[start] = 1;
-        flags.get_mut(end).into_iter().for_each(|flag| *flag = 1);
-    }
-    collect_bits(flags)
-}
-
-/// Appends whether each value but the first differs from the one before it.
-fn flag_changed_integers<T: Integer>(values: &[T], flags: &mut Vec<u8>) {
-    vectorize!(
-        flags.extend(values.iter().zip(&values[1..]).map(|(previous, value)| u8::from(previous != value)))
-    )
-}
-
-fn flag_changed_strings(strings: &Strings, flags: &mut Vec<u8>) {
-    let views = strings.get_views();
-    flags.extend((1..views.len()).map(|row| {
-        // The low half of a view has the length and a prefix.
-        let is_equal = views[row] == views[row - 1]
-            || views[row] as u64 == views[row - 1] as u64
-                && strings.get_bytes(row) == strings.get_bytes(row - 1);
-        u8::from(!is_equal)
-    }));
 }
 
 fn encode_values(array: &ArrayRef, column: &Column, output: &mut Vec<u8>) -> ValueRange {
@@ -145,29 +114,4 @@ fn decode_array(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Op
         PAGES_TAG => decode_batch(std::slice::from_ref(data_type), input).ok()?.columns.pop(),
         _ => None,
     }
-}
-
-/// Returns the index of each row's run.
-fn list_run_indexes(run_starts: &BooleanBuffer) -> UInt32Array {
-    /// By byte, the count of its set bits up to and including each bit.
-    static PREFIX_COUNTS: [[u32; 8]; 256] = {
-        let (mut counts, mut index) = ([[0; 8]; 256], 0);
-        while index < 8 * counts.len() {
-            counts[index / 8][index % 8] = ((index / 8) & ((2 << (index % 8)) - 1)).count_ones();
-            index += 1;
-        }
-        counts
-    };
-    let mut groups = Vec::new();
-    vectorize! {
-        let mut last_index = u32::MAX;
-        groups.extend(run_starts.values().iter().map(move |&byte| {
-            let group = PREFIX_COUNTS[usize::from(byte)].map(|count| last_index.wrapping_add(count));
-            last_index = last_index.wrapping_add(byte.count_ones());
-            group
-        }));
-    }
-    let mut indexes = groups.into_flattened();
-    indexes.truncate(run_starts.len());
-    indexes.into()
 }

@@ -4,6 +4,8 @@
 //! lanes share. After that a lookup would cost more than packing the row, so rows wait in their partition's
 //! [buffer](super::row_buffer), where they also take several times less memory than in a table.
 //!
+//! A single lane begins with one table for all partitions, and partitions nothing unless that outgrows the cache.
+//!
 //! When memory runs short, the largest buffer is *compacted*: aggregated in a temporary table, whose groups go to
 //! pages that can spill. When the input ends, each partition's buffer and pages are merged in one table, and are
 //! repartitioned with further hash bits if that table does not fit.
@@ -36,6 +38,7 @@ const BUFFER_POOL_DIVISOR: usize = 3;
 /// The groups of one partition at which its table is about the size of a core's cache.
 const TARGET_PARTITION_GROUPS: u64 = 25_000;
 const MAX_CACHED_BYTES: usize = 8 << 20;
+const MAX_PRESIZED_GROUPS: u64 = 1 << 16;
 /// Tables that are refused memory give way to buffers, unless they had less than this.
 const MIN_BUFFERING_BYTES: usize = 2 << 20;
 /// A buffer of this many rows is compacted even if memory is spare.
@@ -54,6 +57,8 @@ pub struct CompleteAggregate {
     grouping: Arc<Grouping>,
     merging: Arc<Grouping>,
     radix: Radix,
+    /// While it exists, it has all groups. It is locked while they move to `pages`.
+    whole_table: Mutex<Option<GroupTable>>,
     /// Whoever appends to one partition of `pages` holds its lock here.
     partitions: Vec<Mutex<Partition>>,
     pages: Arc<PartitionedPages>,
@@ -102,8 +107,15 @@ impl CompleteAggregate {
             let table = GroupTable::new(&grouping, &context.reservation, limits);
             Mutex::new(Partition { table, buffer: RowBuffer::default() })
         };
+        let whole_limits = GrowthLimits {
+            max_slot_bytes: MAX_CACHED_BYTES,
+            expected_group_count: estimated_group_count.min(MAX_PRESIZED_GROUPS) as usize,
+            ..GrowthLimits::NONE
+        };
+        let create_whole_table = || GroupTable::new(&grouping, &context.reservation, whole_limits);
         context.register_holder(Self {
             context: context.clone(),
+            whole_table: Mutex::new((context.lane_count == 1).then(create_whole_table)),
             merging: Arc::new(grouping.build_merge_grouping()),
             radix,
             partitions: (0..radix.get_partition_count()).map(create_partition).collect(),
@@ -139,6 +151,26 @@ impl CompleteAggregate {
             Partition::get_reserved_bytes,
             |index, partition| self.flush_partition(index, partition),
         )
+    }
+
+    /// Returns the rows that the whole table has not taken.
+    fn update_whole_table(&self, batch: Batch) -> Result<Batch> {
+        let (whole_table, mut rows) = (&mut *self.whole_table.lock(), 0..batch.row_count);
+        let Some(table) = whole_table else { return Ok(batch) };
+        table.update(&self.grouping.prepare_input(&batch), &mut rows, &mut BlockBuffers::default())?;
+        if !rows.is_empty() || table.get_reserved_bytes() > 2 * MAX_CACHED_BYTES {
+            self.partition_whole_table(whole_table)?;
+        }
+        Ok(batch.slice(rows))
+    }
+
+    fn partition_whole_table(&self, whole_table: &mut Option<GroupTable>) -> Result<()> {
+        whole_table.take().map_or(Ok(()), |mut table| table.flush(|batch| self.append_state_rows(&batch)))
+    }
+
+    fn append_state_rows(&self, batch: &Batch) -> Result<()> {
+        let partitioning = self.radix.partition_rows(&self.merging.hash_keys(batch));
+        self.pages.append_guarded(batch, &partitioning, |index| self.partitions[index].lock())
     }
 
     fn update_tables(&self, batch: &Batch) -> Result<()> {
@@ -392,6 +424,10 @@ impl Operator for CompleteAggregate {
         self.has_input.store(true, Relaxed);
         self.grouping.record_string_lengths(&batch);
         let row_count = self.input_row_count.fetch_add(batch.row_count, Relaxed);
+        let batch = self.update_whole_table(batch)?;
+        if batch.row_count == 0 {
+            return Ok(());
+        }
         if !self.is_buffering.load(Relaxed) {
             return self.update_tables(&batch);
         }
@@ -408,10 +444,7 @@ impl Operator for CompleteAggregate {
         {
             self.flush_partitions(1);
         }
-        convert_to_state_rows(&self.grouping, &batch, |batch| {
-            let partitioning = self.radix.partition_rows(&self.merging.hash_keys(&batch));
-            self.pages.append_guarded(&batch, &partitioning, |index| self.partitions[index].lock())
-        })
+        convert_to_state_rows(&self.grouping, &batch, |batch| self.append_state_rows(&batch))
     }
 }
 
@@ -426,6 +459,11 @@ impl Source for CompleteAggregate {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         if self.grouping.spec.keys.is_empty() && !self.has_input.swap(true, Relaxed) {
             output.emit(self.build_empty_input_row())?;
+        }
+        let whole_table = self.whole_table.lock().take();
+        if let Some(mut table) = whole_table {
+            self.context.counters.completed_input_count.fetch_add(table.get_row_count() as u64, Relaxed);
+            return table.flush(|batch| self.emit_groups(batch, output)).map(|()| Step::Finished);
         }
         let partition = self.next_partition.fetch_add(1, Relaxed);
         if partition < self.partitions.len() {
@@ -447,6 +485,9 @@ impl Revocable for CompleteAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
+        if let Some(mut whole_table) = self.whole_table.try_lock() {
+            self.context.move_revoked_rows(|| self.partition_whole_table(&mut whole_table));
+        }
         self.flush_partitions(bytes);
     }
 }

@@ -16,11 +16,13 @@ mod slots;
 mod table;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use arrow::array::{Array, AsArray};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 pub use complete::CompleteAggregate;
 use parking_lot::{Mutex, MutexGuard};
@@ -33,6 +35,7 @@ use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use self::accumulator::Argument;
 use self::keys::KeyInput;
 use crate::Context;
+use crate::key_runs::KeyRuns;
 
 /// An aggregation and the types that it reads and writes.
 struct Grouping {
@@ -46,8 +49,18 @@ struct Grouping {
 /// The columns of one batch that a table reads.
 struct Input {
     keys: Vec<KeyInput>,
+    /// If many consecutive rows have equal keys, `keys` has one row for each run, and this the index of each row's run.
+    run_indexes: Option<ScalarBuffer<u32>>,
     /// By aggregate. `None` for `count(*)`.
     arguments: Vec<Option<Argument>>,
+}
+
+impl Input {
+    /// Returns the rows of [`Self::keys`] that belong to the non-empty `rows`.
+    fn get_key_rows(&self, rows: &Range<usize>) -> Range<usize> {
+        let Some(indexes) = &self.run_indexes else { return rows.clone() };
+        indexes[rows.start] as usize..indexes[rows.end - 1] as usize + 1
+    }
 }
 
 impl Grouping {
@@ -107,8 +120,14 @@ impl Grouping {
                 .map_or(0, |range| range.min.unsigned_abs().max(range.max.unsigned_abs()));
             Some(Argument { column, magnitude })
         });
-        let keys = self.spec.keys.iter().map(|&column| KeyInput::new(&batch.columns[column]));
-        Input { keys: keys.collect(), arguments: arguments.collect() }
+        let runs = KeyRuns::are_likely(batch, &self.spec.keys).then(|| KeyRuns::new(batch, &self.spec.keys));
+        let key_rows = runs.as_ref().map_or(batch, |runs| &runs.first_rows);
+        let keys = self.spec.keys.iter().map(|&column| KeyInput::new(&key_rows.columns[column]));
+        Input {
+            keys: keys.collect(),
+            run_indexes: runs.as_ref().map(KeyRuns::list_run_indexes),
+            arguments: arguments.collect(),
+        }
     }
 }
 

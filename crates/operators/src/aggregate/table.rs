@@ -138,7 +138,7 @@ impl GroupTable {
             *self = Self::with_codec(&self.grouping, &self.reservation, self.limits, codec);
         }
         let BlockBuffers { key_words, pending } = buffers;
-        let mut groups = [0; BLOCK_ROWS];
+        let (mut groups, mut run_groups) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
         let block_rows = (MAX_BATCH_BYTES / self.get_group_bytes() / 8).clamp(1, BLOCK_ROWS);
         while rows.start < rows.end {
             let block = rows.start..rows.end.min(rows.start + block_rows);
@@ -146,8 +146,16 @@ impl GroupTable {
                 break;
             }
             let groups = &mut groups[..block.len()];
-            self.codec.encode(&input.keys, block.clone(), key_words);
-            self.slots.find_or_insert(key_words, groups);
+            let key_rows = input.get_key_rows(&block);
+            self.codec.encode(&input.keys, key_rows.clone(), key_words);
+            if let Some(run_indexes) = &input.run_indexes {
+                self.slots.find_or_insert(key_words, &mut run_groups[..key_rows.len()]);
+                for (group, &run) in groups.iter_mut().zip(&run_indexes[block.clone()]) {
+                    *group = run_groups[(run as usize - key_rows.start) % BLOCK_ROWS];
+                }
+            } else {
+                self.slots.find_or_insert(key_words, groups);
+            }
             for (accumulator, argument) in self.accumulators.iter_mut().zip(&input.arguments) {
                 accumulator.update(pending, &mut self.slots.words, groups, block.start, argument.as_ref())?;
             }
@@ -214,7 +222,8 @@ impl GroupTable {
 
     /// Makes room for the case in which every row is a new group.
     fn try_reserve(&mut self, input: &Input, rows: Range<usize>) -> bool {
-        let (string_count, string_bytes) = self.codec.measure_long_strings(&input.keys, rows.clone());
+        let (string_count, string_bytes) =
+            self.codec.measure_long_strings(&input.keys, input.get_key_rows(&rows));
         let (mut word_count, mut heap_growth_bytes) =
             (self.word_count, self.codec.interner.bound_growth_bytes(string_count, string_bytes));
         for (accumulator, argument) in self.accumulators.iter().zip(&input.arguments) {

@@ -30,7 +30,7 @@ impl Source for HotBuildRows {
             rows.columns.truncate(side.get_input_types().len());
             output.emit(rows)
         };
-        let get_partition = |hash| join.radix.list_partitions(&[hash])[0] as usize;
+        let get_partition = |hash| join.get_radix().list_partitions(&[hash])[0] as usize;
         for hashes in self.hashes.chunk_by(|&left, &right| get_partition(left) == get_partition(right)) {
             let partition = get_partition(hashes[0]);
             let Some(resident) = self.phase.find_table(partition)? else {

@@ -105,7 +105,7 @@ pub struct HashSplit {
 }
 
 impl HashSplit {
-    /// Suits tables of about `row_count` rows whose hashes share `partition_bits`, which must be positive.
+    /// Suits tables of about `row_count` rows whose hashes share `partition_bits`.
     pub fn new(partition_bits: u32, row_count: u64, keeps_whole_hash: bool) -> Self {
         let bucket_bits = (row_count.div_ceil(MAX_ROWS_PER_BUCKET).next_power_of_two().ilog2())
             .clamp(1, (64 - SLOT_BITS - partition_bits).min(28));

@@ -8,17 +8,19 @@
 use std::hint::select_unpredictable;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use plimsoll_page::{prefetch, vectorize};
+use plimsoll_page::{collect_bits, list_set_bits, prefetch, vectorize};
 
 use super::layout::{HashSplit, MAX_COPIED_ROW_BYTES, RowLayout};
 use super::row::{Field, ROW_PADDING_BYTES, Row, RowWords};
 use super::table::{Bucket, Table};
+use crate::hot_keys::select_hashes;
 
 pub const BLOCK_ROWS: usize = 64;
 /// The most blocks between the first stage and the last.
 const MAX_STAGE_COUNT: usize = 5;
 /// The matched rows of larger tables would leave the cache before their columns are gathered.
 const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
+const MAX_CACHED_DIRECTORY_BYTES: usize = 1 << 20;
 /// No fingerprint has all 64 bits.
 const NO_FINGERPRINT: u64 = u64::MAX;
 
@@ -72,7 +74,7 @@ struct Stages<'a, 'b> {
 impl<'a> TableSet<'a> {
     #[inline(always)]
     pub fn get_table(&self, hash: u64) -> &'a Table {
-        self.tables[(hash >> (64 - self.layout.split.partition_bits)) as usize & (self.tables.len() - 1)]
+        self.tables[hash.rotate_left(self.layout.split.partition_bits) as usize & (self.tables.len() - 1)]
     }
 
     /// Returns whether a key has several rows in some table.
@@ -84,6 +86,46 @@ impl<'a> TableSet<'a> {
     ///
     /// If `copies` is given, single rows may be copied there while they are in cache. A copy has no flags.
     pub fn find_matches(
+        &self,
+        hashes: &[u64],
+        validity: Option<&NullBuffer>,
+        copies: Option<&'a mut Vec<u8>>,
+    ) -> Matches<'a> {
+        let Some((rows, hashes)) = self.select_candidates(hashes, validity) else {
+            return self.look_up_runs(hashes, validity, copies);
+        };
+        let mut matches = self.look_up_runs(&hashes, None, copies);
+        matches.probe_rows.iter_mut().for_each(|row| *row = rows[*row as usize]);
+        matches
+    }
+
+    /// If there is one table, whose directory is in cache and rejects most of the first `hashes`, returns the valid rows
+    /// that it does not reject, and their hashes.
+    fn select_candidates(
+        &self,
+        hashes: &[u64],
+        validity: Option<&NullBuffer>,
+    ) -> Option<(Vec<u32>, Vec<u64>)> {
+        let ([Table { directory, .. }], split) = (self.tables, self.layout.split) else { return None };
+        let directory = &directory[..];
+        let has_slot = move |hash: u64| {
+            // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
+            unsafe { directory.get_unchecked(split.get_bucket(hash)) }.has_slot(split.get_slot(hash))
+        };
+        let sample = hashes
+            .first_chunk::<BLOCK_ROWS>()
+            .filter(|_| size_of_val(directory) <= MAX_CACHED_DIRECTORY_BYTES)?;
+        if sample.iter().filter(|&&hash| has_slot(hash)).count() > BLOCK_ROWS / 2 {
+            return None;
+        }
+        let mask = select_hashes(hashes, has_slot);
+        let mask = validity.map_or(mask.clone(), |validity| &mask & validity.inner());
+        let rows = list_set_bits(&mask);
+        let hashes = rows.iter().map(|&row| hashes[row as usize]).collect();
+        Some((rows, hashes))
+    }
+
+    fn look_up_runs(
         &self,
         hashes: &[u64],
         validity: Option<&NullBuffer>,
@@ -140,6 +182,16 @@ impl<'a> TableSet<'a> {
         hashes: &[u64],
         validity: Option<&NullBuffer>,
     ) -> (BooleanBuffer, RowWords<'a>) {
+        let Some((rows, candidates)) = self.select_candidates(hashes, validity) else {
+            return self.look_up_rows(hashes, validity);
+        };
+        let (matches, words) = self.look_up_rows(&candidates, None);
+        let mut flags = vec![0; hashes.len()];
+        matches.set_indices().for_each(|index| flags[rows[index] as usize] = 1);
+        (collect_bits(flags), words)
+    }
+
+    fn look_up_rows(&self, hashes: &[u64], validity: Option<&NullBuffer>) -> (BooleanBuffer, RowWords<'a>) {
         let mut mask = Vec::<u64>::with_capacity(hashes.len().div_ceil(BLOCK_ROWS));
         let mut words = RowWords::with_capacity(&self.layout.word_offsets, hashes.len());
         self.run_stages::<false>(
@@ -249,9 +301,27 @@ pub fn list_indexes(mut bits: u64) -> impl Iterator<Item = usize> + Clone {
 impl<'a> Stages<'a, '_> {
     #[inline(always)]
     fn get_starts(self, hash: u64) -> (*const Bucket, Row<'a>) {
-        let index = (hash >> (64 - self.split.partition_bits)) as usize & (self.starts.len() - 1);
+        let index = hash.rotate_left(self.split.partition_bits) as usize & (self.starts.len() - 1);
         // SAFETY: `run_stages` checked that the length is a power of two.
         unsafe { *self.starts.get_unchecked(index) }
+    }
+
+    /// Calls `visit` with the index and the [`Self::starts`] of each hash. For one table, that loop vectorizes.
+    #[inline(always)]
+    fn visit_starts(
+        self,
+        hashes: &[u64; BLOCK_ROWS],
+        mut visit: impl FnMut(usize, (*const Bucket, Row<'a>)),
+    ) {
+        if let [starts] = *self.starts {
+            for index in 0..BLOCK_ROWS {
+                visit(index, starts);
+            }
+        } else {
+            for (index, &hash) in hashes.iter().enumerate() {
+                visit(index, self.get_starts(hash));
+            }
+        }
     }
 
     /// Starts the block with the leading `hashes`. If there are too few, it keeps older ones.
@@ -261,11 +331,15 @@ impl<'a> Stages<'a, '_> {
             Some(hashes) => block.hashes = *hashes,
             None => block.hashes[..hashes.len()].copy_from_slice(hashes),
         }
-        for (bucket, &hash) in block.bucket_addresses.iter_mut().zip(&block.hashes) {
-            let index = self.split.get_bucket(hash);
-            // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
-            *bucket = unsafe { &*self.get_starts(hash).0.add(index) };
-        }
+        self.visit_starts(
+            &block.hashes,
+            #[inline(always)]
+            |index, (directory, _)| {
+                // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
+                block.bucket_addresses[index] =
+                    unsafe { &*directory.add(self.split.get_bucket(block.hashes[index])) };
+            },
+        );
         block.bucket_addresses.iter().for_each(|&bucket| prefetch(bucket));
     }
 
@@ -315,9 +389,15 @@ impl<'a> Stages<'a, '_> {
             }
             return;
         }
-        for index in 0..BLOCK_ROWS {
-            block.rows[index] = get_row(index);
-        }
+        self.visit_starts(
+            &block.hashes,
+            #[inline(always)]
+            |index, (_, first_row)| {
+                let offset = block.runs[index] as usize * self.stride;
+                // SAFETY: as above, and every run is one row.
+                block.rows[index] = unsafe { Row::new(first_row.get_address().wrapping_add(offset)) };
+            },
+        );
         block.rows.iter().for_each(|row| row.prefetch_bytes(self.stride));
     }
 

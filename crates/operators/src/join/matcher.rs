@@ -17,6 +17,7 @@ use super::plan::{Condition, JoinPlan, Side, SideColumn, get_match_flags};
 use super::row::{Row, RowWords, Rows};
 use super::table::{Flag, get_run_row};
 use crate::Context;
+use crate::key_runs::KeyRuns;
 use crate::pipeline::Output;
 
 pub struct Matcher<'a> {
@@ -32,6 +33,10 @@ pub struct Matcher<'a> {
 /// Given hashes and their validity, returns which of them have a row, and those rows.
 pub type UniqueLookup<'table, 'a> =
     dyn FnMut(&[u64], Option<&NullBuffer>) -> (BooleanBuffer, RowWords<'table>) + 'a;
+
+/// Given a slice of streamed rows and its start, returns which of them are in a pair, and their hashed rows.
+type FindPairs<'table, 'a> =
+    dyn FnMut(&Batch, usize, &dyn Output) -> Result<(BooleanBuffer, RowWords<'table>)> + 'a;
 
 /// Returns how many pairs of `pair_bytes` fit in a batch.
 fn count_pairs(pair_bytes: usize) -> usize {
@@ -67,7 +72,7 @@ impl<'a> Matcher<'a> {
         let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
         let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
         let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
-        let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;
+        let has_outliers = self.has_outliers(&batch);
         if only_reads_rows && !has_outliers && !self.tables.has_runs() {
             let mut look_up =
                 |hashes: &_, validity: Option<&_>| self.tables.find_unique_matches(hashes, validity);
@@ -104,56 +109,109 @@ impl<'a> Matcher<'a> {
         look_up: &mut UniqueLookup<'a, '_>,
         output: &mut dyn Output,
     ) -> Result<Batch> {
-        let (mut flags, validity) =
-            (self.copy_flags(&batch), self.get_streamed_side().get_key_validity(&batch));
-        let slice_count = hashes.len().div_ceil(count_pairs(self.bound_gathered_bytes(&batch)));
-        let slice_rows = hashes.len().div_ceil(slice_count.max(1)).max(1);
-        for (hashes, start) in hashes.chunks(slice_rows).zip((0..).step_by(slice_rows)) {
-            let validity = validity.as_ref().map(|validity| validity.slice(start, hashes.len()));
-            let (mut mask, mut words) = look_up(hashes, validity.as_ref());
+        self.match_slices(batch, output, &mut |rows, start, output| {
+            self.find_unique_pairs(rows, &hashes[start..][..rows.row_count], look_up, output)
+        })
+    }
+
+    /// Whether [`Self::match_key_runs`] applies to `batch`, and is probably faster than [`Self::match_batch`].
+    pub fn prefers_key_runs(&self, batch: &Batch) -> bool {
+        self.plan.condition.as_ref().is_none_or(|condition| !condition.has_residual)
+            && !self.is_hashed_side_tracked()
+            && !self.tables.has_runs()
+            && KeyRuns::are_likely(batch, &self.get_streamed_side().keys)
+            && !self.has_outliers(batch)
+    }
+
+    /// Like [`Self::match_unique_rows`], but hashes, looks up and compares consecutive equal keys only once.
+    pub fn match_key_runs(&self, batch: Batch, output: &mut dyn Output) -> Result<Batch> {
+        let side = self.get_streamed_side();
+        let mut look_up =
+            |hashes: &_, validity: Option<&_>| self.tables.find_unique_matches(hashes, validity);
+        self.match_slices(batch, output, &mut |rows, _, output| {
+            let runs = KeyRuns::new(rows, &side.keys);
+            let hashes = side.hash_keys(&runs.first_rows);
+            let (mask, mut words) =
+                self.find_unique_pairs(&runs.first_rows, &hashes, &mut look_up, output)?;
+            words.repeat_rows(&mask, &runs.starts);
+            Ok((runs.expand_mask(&mask), words))
+        })
+    }
+
+    /// Emits the pairs that `find_pairs` returns for slices of `batch`, and updates its match flags.
+    fn match_slices(
+        &self,
+        batch: Batch,
+        output: &mut dyn Output,
+        find_pairs: &mut FindPairs<'a, '_>,
+    ) -> Result<Batch> {
+        let mut flags = self.copy_flags(&batch);
+        let slice_count = batch.row_count.div_ceil(count_pairs(self.bound_gathered_bytes(&batch)));
+        let slice_rows = batch.row_count.div_ceil(slice_count.max(1)).max(1);
+        for start in (0..batch.row_count).step_by(slice_rows) {
+            let rows = batch.slice(start..batch.row_count.min(start + slice_rows));
+            let (mask, words) = find_pairs(&rows, start, output)?;
             self.context.counters.pair_count.fetch_add(mask.count_set_bits() as u64, Relaxed);
-            let gather_pairs = |columns: &mut dyn Iterator<Item = &SideColumn>,
-                                mask: &BooleanBuffer,
-                                words: &RowWords| {
-                let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), batch.columns.len());
-                let select =
-                    |column: usize| filter.filter_array(&batch.columns[column].slice(start, hashes.len()));
-                Result::<_>::Ok(Batch::new(
-                    self.gather_columns(columns, words, select)?,
-                    filter.get_row_count(),
-                ))
-            };
-            let are_keys_equal = |(&hashed, &streamed): (&usize, &usize)| {
-                self.tables.layout.proves_equality(
-                    hashed,
-                    &words,
-                    &batch.columns[streamed].slice(start, hashes.len()),
-                    &mask,
-                )
-            };
-            let keys = self.plan.sides[self.hashed_side].keys.iter().zip(&self.get_streamed_side().keys);
-            if let Some(condition) = &self.plan.condition
-                && (condition.has_residual || !keys.take(condition.key_count).all(are_keys_equal))
-            {
-                let pairs = gather_pairs(&mut condition.inputs.iter(), &mask, &words)?;
-                if pairs.row_count > 0
-                    && let is_met = self.evaluate_condition(condition, &pairs, output)?
-                    && is_met.true_count() < pairs.row_count
-                {
-                    words.retain_rows(is_met.values());
-                    mask = narrow_mask(&mask, is_met.values());
-                }
-            }
             if !flags.is_empty() {
                 mask.set_slices().for_each(|(first, end)| flags[start + first..start + end].fill(1));
             }
             if self.plan.emits_pairs {
-                let pairs = gather_pairs(&mut self.plan.output.iter().flatten(), &mask, &words)?;
+                let pairs =
+                    self.gather_unique_pairs(&mut self.plan.output.iter().flatten(), &rows, &mask, &words)?;
                 drop(words);
                 output.emit(pairs)?;
             }
         }
         Ok(self.replace_flags(batch, flags))
+    }
+
+    /// Returns which of the streamed `rows` have a hashed row with which they meet the condition, and those rows.
+    fn find_unique_pairs(
+        &self,
+        rows: &Batch,
+        hashes: &[u64],
+        look_up: &mut UniqueLookup<'a, '_>,
+        output: &dyn Output,
+    ) -> Result<(BooleanBuffer, RowWords<'a>)> {
+        let (mut mask, mut words) = look_up(hashes, self.get_streamed_side().get_key_validity(rows).as_ref());
+        let are_keys_equal = |(&hashed, &streamed): (&usize, &usize)| {
+            self.tables.layout.proves_equality(hashed, &words, &rows.columns[streamed], &mask)
+        };
+        let keys = self.plan.sides[self.hashed_side].keys.iter().zip(&self.get_streamed_side().keys);
+        if let Some(condition) = &self.plan.condition
+            && (condition.has_residual || !keys.take(condition.key_count).all(are_keys_equal))
+        {
+            let pairs = self.gather_unique_pairs(&mut condition.inputs.iter(), rows, &mask, &words)?;
+            if pairs.row_count > 0
+                && let is_met = self.evaluate_condition(condition, &pairs, output)?
+                && let rejected_count @ 1.. = pairs.row_count - is_met.true_count()
+            {
+                self.context.counters.pair_count.fetch_add(rejected_count as u64, Relaxed);
+                words.retain_rows(is_met.values());
+                mask = narrow_mask(&mask, is_met.values());
+            }
+        }
+        Ok((mask, words))
+    }
+
+    /// Builds `columns` for the streamed `rows` in `mask`, whose hashed rows are `words`.
+    fn gather_unique_pairs(
+        &self,
+        columns: &mut dyn Iterator<Item = &SideColumn>,
+        rows: &Batch,
+        mask: &BooleanBuffer,
+        words: &RowWords,
+    ) -> Result<Batch> {
+        let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), rows.columns.len());
+        let columns =
+            self.gather_columns(columns, words, |column| filter.filter_array(&rows.columns[column]))?;
+        Ok(Batch::new(columns, filter.get_row_count()))
+    }
+
+    /// Whether pairs vary too much in size to be limited by their count.
+    fn has_outliers(&self, batch: &Batch) -> bool {
+        batch.bound_row_bytes() + self.max_hashed_row_bytes
+            > 4 * (batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes())
     }
 
     /// Returns an upper bound on the bytes of a pair: as words, as input of the condition, or as output.

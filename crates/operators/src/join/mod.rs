@@ -15,6 +15,7 @@
 //! repartitioning, role reversal and stripes, and a row is emitted only when it has met all its candidates.
 
 mod cache;
+mod decoded;
 mod dictionary;
 mod divisors;
 mod hot_rows;
@@ -33,8 +34,8 @@ mod strings;
 mod table;
 mod table_builder;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 pub use cache::CachingProbe;
 pub use hot_rows::HotBuildRows;
@@ -45,6 +46,7 @@ pub use resident::{ProbePhase, TablePhase};
 pub use rounds::list_final_sources;
 
 use self::cache::BuildSampler;
+use self::decoded::DecodedInput;
 use self::dictionary::DictionaryCollector;
 use self::divisors::DivisorCollector;
 use self::layout::{ColumnSummary, HashSplit, RowLayout};
@@ -58,7 +60,10 @@ use crate::pipeline::{Operator, Output};
 pub struct HashJoin {
     context: Arc<Context>,
     plan: Arc<JoinPlan>,
-    radix: Radix,
+    decoded: DecodedInput,
+    /// It becomes `planned_radix` if rows go to the pages before the input ends.
+    radix: OnceLock<Radix>,
+    planned_radix: Radix,
     /// The hash partitions, followed by one for the tracked rows whose NULL key matches nothing.
     build_pages: Arc<PartitionedPages>,
     dictionaries: DictionaryCollector,
@@ -75,21 +80,47 @@ impl HashJoin {
         estimated_build_row_count: u64,
     ) -> Arc<Self> {
         let radix = Radix::for_row_count(context, estimated_build_row_count);
-        Arc::new(Self {
+        let sampler = (spec.build_position_column.filter(|_| !plan.sides[BUILD].is_tracked()))
+            .map(|column| BuildSampler::new(context, column, estimated_build_row_count));
+        // A cache reads its rows from the pages.
+        let decoded_row_count = if sampler.is_some() { u64::MAX } else { estimated_build_row_count };
+        context.register_holder(Self {
             context: context.clone(),
+            decoded: DecodedInput::new(context, &plan.sides[BUILD], decoded_row_count),
             dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
             divisors: DivisorCollector::new(&plan.sides[BUILD].types),
-            sampler: (spec.build_position_column.filter(|_| !plan.sides[BUILD].is_tracked()))
-                .map(|column| BuildSampler::new(context, column, estimated_build_row_count)),
+            sampler,
             plan,
-            radix,
+            radix: OnceLock::new(),
+            planned_radix: radix,
             build_pages: PartitionedPages::new(context, radix.get_partition_count() + 1),
         })
     }
 
     /// Whether the build input alone shows that the join emits nothing, so that its probe input is not needed.
     pub fn is_output_empty(&self) -> bool {
-        self.build_pages.get_statistics().row_count == 0 && !self.plan.emits_unmatched_rows(plan::PROBE)
+        self.decoded.get_row_count() == 0
+            && self.build_pages.get_statistics().row_count == 0
+            && !self.plan.emits_unmatched_rows(plan::PROBE)
+    }
+
+    /// The build input must have ended.
+    fn get_radix(&self) -> Radix {
+        *self.radix.get_or_init(|| Radix::SINGLE_PARTITION)
+    }
+
+    fn append_build_rows(&self, batch: Batch) -> Result<()> {
+        let (side, radix) = (&self.plan.sides[BUILD], *self.radix.get_or_init(|| self.planned_radix));
+        let null_partition = radix.get_partition_count();
+        let hashes = side.hash_keys(&batch);
+        self.sampler.iter().try_for_each(|sampler| sampler.add_batch(&batch, &hashes))?;
+        let mut partitions = radix.list_partitions(&hashes);
+        let null_key_partition =
+            if self.plan.emits_unmatched_rows(BUILD) { null_partition } else { null_partition + 1 };
+        if let Some(validity) = side.get_key_validity(&batch) {
+            (!validity.inner()).set_indices().for_each(|row| partitions[row] = null_key_partition as u32);
+        }
+        self.build_pages.append_partitioned(&batch, &Partitioning::new(&partitions, null_partition + 1))
     }
 
     /// Counts probe rows that have met all their candidates.
@@ -98,7 +129,7 @@ impl HashJoin {
     }
 
     fn list_resident_partitions_first(&self) -> Vec<usize> {
-        let (mut resident, cold): (Vec<_>, Vec<_>) = (0..self.radix.get_partition_count())
+        let (mut resident, cold): (Vec<_>, Vec<_>) = (0..self.get_radix().get_partition_count())
             .partition(|&partition| !self.build_pages.is_cold(partition));
         resident.extend(cold);
         resident
@@ -144,15 +175,6 @@ impl Operator for HashJoin {
         self.plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
         self.dictionaries.add_batch(&batch)?;
         self.divisors.add_batch(&batch);
-        let null_partition = self.radix.get_partition_count();
-        let hashes = side.hash_keys(&batch);
-        self.sampler.iter().try_for_each(|sampler| sampler.add_batch(&batch, &hashes))?;
-        let mut partitions = self.radix.list_partitions(&hashes);
-        let null_key_partition =
-            if self.plan.emits_unmatched_rows(BUILD) { null_partition } else { null_partition + 1 };
-        if let Some(validity) = side.get_key_validity(&batch) {
-            (!validity.inner()).set_indices().for_each(|row| partitions[row] = null_key_partition as u32);
-        }
-        self.build_pages.append_partitioned(&batch, &Partitioning::new(&partitions, null_partition + 1))
+        if self.try_keep_decoded(&batch)? { Ok(()) } else { self.append_build_rows(batch) }
     }
 }

@@ -50,6 +50,10 @@ impl Pair {
         })
     }
 
+    pub fn has_rows(&self) -> bool {
+        [PROBE, BUILD].iter().any(|&side| self.get_size(side).0 > 0)
+    }
+
     fn get_size(&self, side: usize) -> (u64, u64) {
         self.pages[side].get_size(self.partition)
     }

@@ -72,7 +72,7 @@ pub struct TablePhase {
 
 impl TablePhase {
     pub fn new(join: Arc<HashJoin>) -> Arc<Self> {
-        let (context, partition_count) = (&join.context, join.radix.get_partition_count());
+        let (context, partition_count) = (&join.context, join.get_radix().get_partition_count());
         let order = join.list_resident_partitions_first();
         // Write buffers are a consumer of their own, so that they can displace tables.
         let reservation = context.memory.create_reservation(Usage::State);
@@ -99,15 +99,17 @@ impl TablePhase {
         let statistics = join.build_pages.get_statistics();
         let mut sizes: Vec<_> = order.iter().map(|&partition| join.build_pages.get_size(partition)).collect();
         let (_, &mut (median_row_count, median_bytes), _) = sizes.select_nth_unstable(order.len() / 2);
+        let median_row_count =
+            median_row_count.max(join.decoded.get_row_count() as u64 >> join.get_radix().bits);
         let layout =
-            join.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
+            join.create_layout(BUILD, &statistics.ranges, join.get_radix().get_used_bits(), median_row_count);
         let median_cost_bytes =
             TableCost::compute(&layout, median_row_count as usize, median_bytes as usize).get_total_bytes();
         let probe_phase = join.context.register_holder(ProbePhase {
             empty_table: Mutex::default(),
             layout,
             max_build_row_bytes: statistics.max_row_bytes,
-            tables: Mutex::new(vec![None; join.radix.get_partition_count()].into()),
+            tables: Mutex::new(vec![None; join.get_radix().get_partition_count()].into()),
             evicted: Mutex::default(),
             probe_pages,
             is_reloaded,
@@ -122,6 +124,28 @@ impl TablePhase {
             median_cost_bytes,
             is_mostly_cold,
         })
+    }
+
+    /// Builds the only table from the [decoded](super::decoded) input, or else moves that to the pages.
+    fn convert_decoded_input(&self, output: &mut dyn Output) -> Result<()> {
+        let (phase, join) = (&self.probe_phase, &self.probe_phase.join);
+        let (mut state, row_count) = (join.decoded.state.lock(), join.decoded.get_row_count());
+        let Some(kept) = &*state else { return Ok(()) };
+        let Some(reservations) =
+            phase.try_reserve_table(TableCost::compute(&phase.layout, row_count, kept.string_bytes))
+        else {
+            return join.pack_decoded(&mut state);
+        };
+        self.next_index.store(self.order.len(), Relaxed);
+        let kept = join.decoded.take_batches(&mut state);
+        drop(state);
+        let mut builder = TableBuilder::with_capacity(&phase.layout, row_count);
+        for batch in kept.iter().flat_map(|kept| &kept.batches) {
+            builder.push(batch, &join.plan.sides[BUILD].hash_keys(batch));
+        }
+        drop(kept);
+        phase.install_table(0, builder, reservations, 0);
+        output.yield_cpu()
     }
 
     /// Reserves a partition's table and the temporary memory to build it, spilling later partitions for them.
@@ -143,6 +167,7 @@ impl TablePhase {
 impl Source for TablePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let (join, pages) = (&self.probe_phase.join, &self.probe_phase.join.build_pages);
+        self.convert_decoded_input(output)?;
         // As memory fills, the lanes stop one by one, so that their temporary memory goes to tables.
         // In the first pass one lane stays, to spill the partitions that get no table.
         let may_stop_lane = self.probe_phase.is_reloaded || (self.is_mostly_cold && output.get_lane() > 0);
@@ -208,7 +233,7 @@ impl ProbePhase {
     pub(super) fn load_table(
         &self,
         partition: usize,
-        (mut reservation, mut temporary): (Reservation, Reservation),
+        reservations: (Reservation, Reservation),
         output: &mut dyn Output,
     ) -> Result<()> {
         let (plan, pages) = (&self.join.plan, &self.join.build_pages);
@@ -218,12 +243,22 @@ impl ProbePhase {
             builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
             output.yield_cpu()
         })?;
-        let table = builder.finish(plan, BUILD);
+        self.install_table(partition, builder, reservations, eviction_bytes);
+        Ok(())
+    }
+
+    fn install_table(
+        &self,
+        partition: usize,
+        builder: TableBuilder,
+        (mut reservation, mut temporary): (Reservation, Reservation),
+        eviction_bytes: usize,
+    ) {
+        let table = builder.finish(&self.join.plan, BUILD);
         reservation.shrink_to(table.get_allocated_bytes() + eviction_bytes);
         let empty_table = self.get_or_create_empty_table(&mut temporary);
         Arc::make_mut(&mut self.tables.lock())[partition] =
             Some(Arc::new(ResidentTable { table, reservation, empty_table }));
-        Ok(())
     }
 
     /// `temporary` is the memory in which a table was built, which exceeds a directory.
@@ -283,12 +318,13 @@ impl ProbePhase {
 
     /// Returns which rows belong to cold partitions and can match. `None` if no partition is cold.
     fn select_cold_rows(&self, batch: &Batch, hashes: &[u64], is_cold: &[bool]) -> Option<BooleanBuffer> {
-        let shift = 64 - self.join.radix.bits;
+        let shift = 32 - self.join.get_radix().bits;
         // A shift tests 64 partitions at once, and vectorizes as an array lookup would not.
         let select_group = |(is_cold, group): (&[bool], u64)| {
             let bits = is_cold.iter().rev().fold(0u64, |bits, &is_cold| bits << 1 | u64::from(is_cold));
-            let is_selected =
-                move |hash: u64| (hash >> shift >> 6 == group) & (bits >> (hash >> shift & 63) & 1 != 0);
+            let is_selected = move |hash: u64| {
+                (hash >> 32 >> shift >> 6 == group) & (bits >> (hash >> 32 >> shift & 63) & 1 != 0)
+            };
             (bits != 0).then(|| select_hashes(hashes, is_selected))
         };
         let rows =
@@ -332,7 +368,6 @@ impl Operator for ProbePhase {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
-        let hashes = ScalarBuffer::from(side.hash_keys(&batch));
         plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
         let resident = self.list_tables();
         let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
@@ -341,8 +376,10 @@ impl Operator for ProbePhase {
             .filter_map(|resident| resident.as_ref().map(|resident| &resident.table).or(empty_table))
             .collect();
         let is_cold: Vec<_> = resident.iter().map(Option::is_none).collect();
-        let cold_rows = self.select_cold_rows(&batch, &hashes, &is_cold);
         let matcher = self.create_matcher(&tables);
+        let has_key_runs = !is_cold.contains(&true) && matcher.prefers_key_runs(&batch);
+        let hashes = ScalarBuffer::from(if has_key_runs { Vec::new() } else { side.hash_keys(&batch) });
+        let cold_rows = self.select_cold_rows(&batch, &hashes, &is_cold);
         let select_rows = |mask: BooleanBuffer| batch.filter_rows(&BooleanArray::new(mask, None));
         let matched = match &cold_rows {
             // Only the rows with a NULL key are not cold.
@@ -353,6 +390,7 @@ impl Operator for ProbePhase {
                 let hashes = select_values(&hashes, &!cold_rows)?;
                 matcher.match_batch(rows, &hashes, output)?
             }
+            None if has_key_runs => matcher.match_key_runs(batch.clone(), output)?,
             _ => matcher.match_batch(batch.clone(), &hashes, output)?,
         };
         drop(resident);
@@ -361,7 +399,7 @@ impl Operator for ProbePhase {
         );
         self.try_write_evicted_tables()?;
         if let Some(cold_rows) = cold_rows {
-            let partitioning = self.join.radix.partition_rows(&select_values(&hashes, &cold_rows)?);
+            let partitioning = self.join.get_radix().partition_rows(&select_values(&hashes, &cold_rows)?);
             self.probe_pages.append_partitioned(&select_rows(cold_rows)?, &partitioning)?;
             self.promote_hot_partition(&is_cold, output)?;
         }
@@ -379,7 +417,7 @@ impl Source for ProbePhase {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[BUILD]);
         let emit = |batch| plan.emit_rows(BUILD, &batch, output);
         let Some(resident) = self.take_table()? else {
-            let null_key_partition = self.join.radix.get_partition_count();
+            let null_key_partition = self.join.get_radix().get_partition_count();
             return self
                 .join
                 .build_pages

@@ -30,7 +30,8 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         let is_suitable = |&partition: &usize| {
             (1..=probe_pages.get_size(partition).0).contains(&round_join.build_pages.get_size(partition).0)
         };
-        let partitions: Vec<_> = (0..round_join.radix.get_partition_count()).filter(is_suitable).collect();
+        let partitions: Vec<_> =
+            (0..round_join.get_radix().get_partition_count()).filter(is_suitable).collect();
         // A round that finishes one partition or none gains nothing over pairs.
         if partitions.is_empty()
             || partitions.len() + 2 > std::mem::replace(&mut previous_count, partitions.len())
@@ -42,14 +43,15 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         Some([table_phase as Arc<dyn Source>, Arc::new(Replay::new(phase.clone())), phase])
     });
     let pairs = std::iter::once_with(move || {
-        let pairs = Pair::list_partitions(pages, join.radix, u64::MAX).collect();
-        Arc::new(PairJoiner::new(join, pairs)) as Arc<dyn Source>
+        let pairs =
+            Vec::from_iter(Pair::list_partitions(pages, join.get_radix(), u64::MAX).filter(Pair::has_rows));
+        (!pairs.is_empty()).then(|| Arc::new(PairJoiner::new(join, pairs)) as Arc<dyn Source>)
     });
     // A table that was built during the first pass has not met the probe rows that were stored before.
     let has_stored_rows = (first_phase.list_tables().iter().enumerate())
         .any(|(partition, table)| table.is_some() && first_phase.probe_pages.get_size(partition).0 > 0);
     let replay = has_stored_rows.then(|| Arc::new(Replay::new(first_phase.clone())) as _);
-    replay.into_iter().chain([first_phase as Arc<dyn Source>]).chain(rounds.flatten()).chain(pairs)
+    replay.into_iter().chain([first_phase as Arc<dyn Source>]).chain(rounds.flatten()).chain(pairs.flatten())
 }
 
 /// Streams the stored probe rows of the partitions whose tables are resident.
@@ -65,7 +67,7 @@ struct Replay {
 
 impl Replay {
     fn new(phase: Arc<ProbePhase>) -> Self {
-        let partitions = 0..phase.join.radix.get_partition_count();
+        let partitions = 0..phase.join.get_radix().get_partition_count();
         let chunk_counts: Vec<_> =
             partitions.map(|partition| phase.probe_pages.count_chunks(partition)).collect();
         let position_count = chunk_counts.iter().copied().max().unwrap_or(0);

@@ -157,7 +157,11 @@ impl Case {
     }
 
     pub fn check(&self, mode: Mode, has_partial_phase: bool, seed: u64) -> NodeMetrics {
-        let harness = Harness::new(mode, 256 << 10, seed);
+        self.check_in_harness(Harness::new(mode, 256 << 10, seed), has_partial_phase, seed)
+    }
+
+    fn check_in_harness(&self, harness: Harness, has_partial_phase: bool, seed: u64) -> NodeMetrics {
+        let mode = harness.mode;
         let mut rows = list_rows(&self.run(&harness, has_partial_phase, seed).unwrap());
         for row in &mut rows {
             for (value, aggregate) in row[self.spec.keys.len()..].iter_mut().zip(&self.spec.aggregates) {
@@ -393,5 +397,23 @@ fn groups_by_strings_of_every_length() {
             row[0] = Scalar::Binary(bytes);
         }
         case.check(Mode::LargePool, first_max_length % 2 == 0, 800);
+    }
+}
+
+#[test]
+fn one_lane_aggregates_with_and_without_partitioning() {
+    for (mode, seed) in MODES.into_iter().zip(9000..) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let argument_types = [DataType::Int64, DataType::Utf8View];
+        // The last case outgrows the table of all partitions.
+        for (key_types, row_count, group_count) in [
+            (&[][..], 0, 1),
+            (&[], 9000, 1),
+            (&[DataType::Utf8View], 20_000, 3000),
+            (&[DataType::Int64], 120_000, 1 << 22),
+        ] {
+            let case = Case::draw(random, key_types, &argument_types, row_count, group_count);
+            case.check_in_harness(Harness::new(mode, 256 << 10, seed).with_one_lane(), false, seed);
+        }
     }
 }

@@ -146,6 +146,12 @@ impl Harness {
         }
     }
 
+    /// Runs operators as a loop over buckets does.
+    pub fn with_one_lane(mut self) -> Self {
+        Arc::get_mut(&mut self.context).unwrap().lane_count = 1;
+        self
+    }
+
     /// Pushes the batches on all lanes, and returns what the operator emits.
     pub fn push_batches(&self, operator: &dyn Operator, batches: &[Batch]) -> Result<Vec<Batch>> {
         let next_index = AtomicUsize::new(0);
@@ -182,7 +188,7 @@ impl Harness {
     fn run_lanes(&self, run: impl Fn(&mut dyn Output) -> Result<()> + Sync) -> Result<Vec<Batch>> {
         std::thread::scope(|scope| {
             let run = &run;
-            let lanes: Vec<_> = (0..LANE_COUNT)
+            let lanes: Vec<_> = (0..self.context.lane_count)
                 .map(|lane| {
                     scope.spawn(move || {
                         let mut collector = Collector { harness: self, lane, batches: Vec::new() };

@@ -1,6 +1,6 @@
 //! Every join type against a reference that tests each pair of rows with equal keys.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -298,7 +298,10 @@ fn create_join(
     probe_types: &[DataType],
     build_types: &[DataType],
 ) -> Arc<HashJoin> {
-    HashJoin::new(&harness.context, spec, Arc::new(JoinPlan::new(spec, probe_types, build_types).unwrap()), 0)
+    // With several lanes, the estimate makes the join partition its input from the start.
+    let estimated_row_count = if harness.context.lane_count == 1 { 0 } else { 3_000_000 };
+    let plan = Arc::new(JoinPlan::new(spec, probe_types, build_types).unwrap());
+    HashJoin::new(&harness.context, spec, plan, estimated_row_count)
 }
 
 #[test]
@@ -313,6 +316,43 @@ fn joins_every_type_in_every_mode() {
             }
         });
     }
+}
+
+#[test]
+fn joins_an_unpartitioned_build_input_in_every_mode() {
+    for (mode, base_seed) in MODES.into_iter().zip((9000..).step_by(100)) {
+        let spilled_count = AtomicUsize::new(0);
+        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
+            let key_type = [DataType::Int64, DataType::Utf8View].choose(random).unwrap().clone();
+            let mut case = Case { has_residual, ..Case::draw(random, &[key_type], [9000, 6000], 5000) };
+            if random.random_bool(0.7) {
+                case.build.retain(|row| row[FIRST_KEY] != Scalar::Null);
+            }
+            let harness = Harness::new(mode, 4 << 20, seed).with_one_lane();
+            let (metrics, _) = case.check_rounds(join_type, harness, seed);
+            spilled_count.fetch_add((metrics.spilled_bytes > 0).into(), Relaxed);
+        });
+        let is_memory_short = ![Mode::LargePool, Mode::SmallPool].contains(&mode);
+        assert_eq!(spilled_count.into_inner() > 0, is_memory_short, "{mode:?}");
+    }
+}
+
+#[test]
+fn joins_consecutive_probe_rows_with_equal_keys() {
+    for_each_join_type(9600, |random, join_type, nulls_match, seed| {
+        for key_count in [1, 1, 2] {
+            let key_types = Vec::from_iter((0..key_count).map(|_| TYPES.choose(random).unwrap().clone()));
+            let mut case = Case { nulls_match, ..Case::draw(random, &key_types, [6000, 400], 500) };
+            let mut build_keys = HashSet::<Row>::new();
+            case.build
+                .retain(|row| build_keys.insert(row[FIRST_KEY..].iter().map(normalize_value).collect()));
+            for row in (1..case.probe.len()).filter(|_| random.random_bool(0.9)) {
+                let keys = case.probe[row - 1][FIRST_KEY..].to_vec();
+                case.probe[row].splice(FIRST_KEY.., keys);
+            }
+            case.check(join_type, Mode::LargePool, seed);
+        }
+    });
 }
 
 #[test]

@@ -190,7 +190,7 @@ pub struct RangeScan {
     rows: Arc<RangeReader>,
     /// The scan selects among these by their hashes.
     mixed_rows: Option<Arc<RangeReader>>,
-    bucket_count: usize,
+    pub bucket_count: usize,
     /// The rows that a lane will probably need next. The first step starts their reads.
     pub successor: Mutex<Weak<Self>>,
 }

@@ -29,6 +29,7 @@ const MAX_UNSWEPT_BYTES: usize = 64 << 20;
 pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
 /// The slots of a batch are prefetched if they are spread over more than this.
 const MAX_CACHED_BYTES: usize = 256 << 10;
+const SAMPLED_ROW_DISTANCE: usize = 32;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
 /// A table that fails within its trial is given up if its dictionaries take more than this.
@@ -126,9 +127,11 @@ impl Generation {
 
 /// Estimates, from how often sampled rows share a segment, whether the slots of a batch exceed the cache.
 fn are_slots_scattered(slot_numbers: &[u32], word_count: usize) -> bool {
-    let sample = &slot_numbers[..slot_numbers.len().min(1024)];
+    // Neighbouring rows may be related although the batch is scattered.
+    let distance = SAMPLED_ROW_DISTANCE.min(slot_numbers.len() / 2);
+    let sample = &slot_numbers[distance..slot_numbers.len().min(1024)];
     let shared_count: u32 = vectorize! {
-        sample.iter().zip(&sample[1..]).map(|(left, right)| u32::from((left ^ right) >> SEGMENT_BITS == 0)).sum()
+        sample.iter().zip(slot_numbers).map(|(left, right)| u32::from((left ^ right) >> SEGMENT_BITS == 0)).sum()
     };
     sample.len() * get_segment_bytes(word_count) > shared_count as usize * MAX_CACHED_BYTES
 }

@@ -81,7 +81,7 @@ impl CachingProbe {
     /// Returns `None` if a cache cannot pay. Otherwise `table_phase` must not be run.
     pub fn try_new(table_phase: &Arc<TablePhase>, estimated_probe_row_count: u64) -> Option<Arc<Self>> {
         let ProbePhase { join, layout, promotion, .. } = &*table_phase.probe_phase;
-        let (context, partition_count) = (&join.context, join.radix.get_partition_count());
+        let (context, partition_count) = (&join.context, join.get_radix().get_partition_count());
         let cold_count =
             (0..partition_count).filter(|&partition| join.build_pages.is_cold(partition)).count();
         let row_count = join.build_pages.get_statistics().row_count as f64;

@@ -138,7 +138,7 @@ impl Segments {
 
     /// Appends the rows of a build partition to their segments, unless the memory for that is refused.
     fn convert_partition(&self, partition: usize, output: &mut dyn Output) -> Result<()> {
-        let HashJoin { context, plan, radix, build_pages, .. } = &*self.join;
+        let HashJoin { context, plan, build_pages, .. } = &*self.join;
         let (row_count, stride) = (build_pages.get_size(partition).0, self.layout.stride);
         let mut reservation = context.memory.create_reservation(Usage::Stream);
         let bytes = row_count as usize * (stride + CONVERSION_ROW_BYTES);
@@ -155,8 +155,12 @@ impl Segments {
             })?;
         }
         let (rows, hashes) = builder.into_rows();
-        (RunIndex::build(&hashes, HashSplit::new(radix.get_used_bits(), row_count, true), true)
-            .list_duplicate_rows())
+        (RunIndex::build(
+            &hashes,
+            HashSplit::new(self.join.get_radix().get_used_bits(), row_count, true),
+            true,
+        )
+        .list_duplicate_rows())
         .for_each(|&row| segments[row as usize] = self.count as u32);
         let (partitioning, record_bytes) =
             (Partitioning::new(&segments, self.count), stride + size_of::<Tag>());

@@ -22,11 +22,13 @@ use crate::execution::cache_scan::{CacheScan, RangeScan};
 use crate::execution::lanes::Lanes;
 use crate::execution::pipeline::Pipeline;
 
-/// The most stored rows of a range with several buckets. They bound its state whatever the planner has estimated.
-const MAX_RANGE_ROW_COUNT: u64 = 1 << 19;
-/// A range is not divided for the sake of its state or of idle lanes once it has this few stored rows.
+/// The most stored rows of a first range with several buckets. They bound its state whatever the planner has estimated.
+const MAX_FIRST_ROW_COUNT: u64 = 1 << 19;
+/// A range is not divided for the sake of its estimated state, or of idle lanes, once it has this few stored rows.
 const MIN_RANGE_ROW_COUNT: u64 = 1 << 15;
-const TARGET_RANGE_STATE_BYTES: u64 = 2 << 20;
+/// Later ranges grow until their measured state nears this, because larger ones take fewer reads and tasks.
+const TARGET_STATE_BYTES: usize = 4 << 20;
+const MAX_GROWTH_FACTOR: usize = 4;
 /// The ranges for each lane but the first, so that the lanes end at about the same time.
 const RANGES_PER_LANE: u64 = 8;
 
@@ -46,6 +48,8 @@ struct RangeQueue {
     /// The next ranges, whose reads may have started. Each has one element for each scan.
     opened: VecDeque<Vec<Arc<RangeScan>>>,
     unopened: BucketRanges,
+    /// Larger ranges would be too few for the lanes.
+    balanced_bucket_count: usize,
 }
 
 /// One lane's run over one range.
@@ -65,7 +69,7 @@ impl Iteration<'_> {
 
 impl BucketLoop {
     fn claim_range(&self) -> Option<Vec<Arc<RangeScan>>> {
-        let RangeQueue { opened, unopened } = &mut *self.queue.lock();
+        let RangeQueue { opened, unopened, .. } = &mut *self.queue.lock();
         let open_range = |buckets| self.scans.iter().map(|(_, scan)| scan.open_range(&buckets)).collect();
         opened.extend(unopened.take(self.lane_count + 1 - opened.len()).map(open_range));
         let sources = opened.pop_front()?;
@@ -74,6 +78,14 @@ impl BucketLoop {
         }
         sources.windows(2).for_each(|pair| *pair[0].successor.lock() = Arc::downgrade(&pair[1]));
         Some(sources)
+    }
+
+    /// Enlarges the unopened ranges, given that one of `bucket_count` buckets has had at most `state_bytes`.
+    fn grow_ranges(&self, bucket_count: usize, state_bytes: usize) {
+        let RangeQueue { unopened, balanced_bucket_count, .. } = &mut *self.queue.lock();
+        let factor = (TARGET_STATE_BYTES / state_bytes.max(1)).min(MAX_GROWTH_FACTOR);
+        unopened.max_bucket_count =
+            (factor * bucket_count).clamp(unopened.max_bucket_count, *balanced_bucket_count);
     }
 }
 
@@ -111,23 +123,28 @@ impl<'a> StageRunner<'a> {
         estimated_state_bytes: u64,
         output: &Pipeline,
     ) -> Result<()> {
-        let (execution, nodes) = (self.execution, body.list_pre_order());
+        let (execution, nodes) = (self.execution, &body.list_pre_order());
         let (buckets, lane_count) = (execution.list_owned_buckets(self.id)?, execution.config.thread_count);
         let (mut scans, mut row_count) = (Vec::new(), 0);
-        for leaf in &nodes {
+        for leaf in nodes {
             if let NodeKind::ReadCache(read) = leaf.node.kind {
                 scans.push((leaf.get_id(), CacheScan::new(execution, &leaf.context, read, &buckets)?));
                 row_count +=
                     self.estimate_stored_rows(read) * buckets.count_buckets() as u64 / BUCKET_COUNT as u64;
             }
         }
-        let range_count = (estimated_state_bytes / TARGET_RANGE_STATE_BYTES)
-            .max(RANGES_PER_LANE * (lane_count as u64 - 1))
-            .clamp(row_count / MAX_RANGE_ROW_COUNT, row_count / MIN_RANGE_ROW_COUNT)
-            .max(1);
-        let max_bucket_count = (buckets.count_buckets() / range_count as usize).max(1);
-        let queue =
-            RangeQueue { opened: VecDeque::new(), unopened: BucketRanges { buckets, max_bucket_count } };
+        let limit_count = |count: u64| count.min(row_count / MIN_RANGE_ROW_COUNT).max(1);
+        let min_range_count = limit_count(RANGES_PER_LANE * (lane_count as u64 - 1));
+        let range_count = limit_count(estimated_state_bytes / TARGET_STATE_BYTES as u64)
+            .max(row_count / MAX_FIRST_ROW_COUNT)
+            .max(min_range_count);
+        let [max_bucket_count, balanced_bucket_count] =
+            [range_count, min_range_count].map(|count| (buckets.count_buckets() / count as usize).max(1));
+        let queue = RangeQueue {
+            opened: VecDeque::new(),
+            unopened: BucketRanges { buckets, max_bucket_count },
+            balanced_bucket_count,
+        };
         let bucket_loop = &BucketLoop {
             scans,
             shared_values: Mutex::default(),
@@ -145,6 +162,10 @@ impl<'a> StageRunner<'a> {
                 let row_count = body.context.counters.output_row_count.load(Relaxed);
                 run.context.counters.output_row_count.fetch_max(row_count, Relaxed);
                 result?;
+                let operators = nodes.iter().filter(|node| !node.inputs.is_empty());
+                let state_bytes: usize =
+                    operators.map(|node| node.context.reservation.get_consumer_peak_bytes()).sum();
+                bucket_loop.grow_ranges(iteration.sources[0].bucket_count, state_bytes / lane_count);
             }
             Ok(())
         };
