@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, closing, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from pathlib import Path
 
 from faults.network import PrivateNetwork
@@ -177,41 +177,41 @@ def rotate_blocks(content: bytes) -> bytes:
     return content[offset:] + content[:offset]
 
 
+@contextmanager
+def pin_file(path: Path) -> Iterator[Path]:
+    """Yield a path that keeps naming the file, as another process's descriptor in /proc does not."""
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        yield Path(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
+
+
 def corrupt_files(paths: Iterable[Path], disk: Path, damage: Damage | None = overwrite_bytes) -> None:
     """Damage the start of each file that still exists on `disk`. Without `damage`, halve its length."""
     for path in paths:
-        with suppress(OSError):
-            # A path in /proc can come to name another file, so pin the file before checking its device.
-            descriptor = os.open(path, os.O_PATH)
-            try:
-                status = os.fstat(descriptor)
-                if status.st_dev == disk.stat().st_dev:
-                    with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
-                        if damage:
-                            os.pwrite(file.fileno(), damage(file.read(8 << 20)), 0)
-                        else:
-                            file.truncate(status.st_size // 2)
-            finally:
-                os.close(descriptor)
+        with suppress(OSError), pin_file(path) as pinned_path:
+            if (status := pinned_path.stat()).st_dev == disk.stat().st_dev:
+                with pinned_path.open("r+b", buffering=0) as file:
+                    if damage:
+                        os.pwrite(file.fileno(), damage(file.read(8 << 20)), 0)
+                    else:
+                        file.truncate(status.st_size // 2)
 
 
-def list_open_files(process: Process, directory: Path) -> list[Path]:
+def list_open_files(process: Process, directory: Path) -> dict[Path, os.stat_result]:
     """Return the descriptors for files below `directory`, also unlinked ones, apart from its cache."""
-    descriptors = []
+    statuses = {}
     try:
         candidates = list(Path(f"/proc/{process.pid}/fd").iterdir())
     except (FileNotFoundError, ProcessLookupError):
-        return []
+        return {}
     for descriptor in candidates:
-        with suppress(OSError):
-            path = descriptor.readlink()
-            if (
-                directory in path.parents
-                and directory / CACHE_PATH not in path.parents
-                and descriptor.stat().st_size
-            ):
-                descriptors.append(descriptor)
-    return descriptors
+        with suppress(OSError), pin_file(descriptor) as pinned_path:
+            parents, status = pinned_path.readlink().parents, pinned_path.stat()
+            if directory in parents and directory / CACHE_PATH not in parents and status.st_size:
+                statuses[descriptor] = status
+    return statuses
 
 
 def kill_minio(minio: Minio) -> Injection:

@@ -74,13 +74,8 @@ def list_stale_write_times(worker: Process, disk: Path, oldest_start_time: float
     """Return the mtimes of open files on `disk` last written before the monotonic `oldest_start_time`."""
     # The threshold is a timestamp, so the result does not depend on the duration of the listing.
     min_modification_time = time.time() - time.monotonic() + oldest_start_time
-    write_times = []
-    for descriptor in list_open_files(worker, disk):
-        with suppress(OSError):
-            status = descriptor.stat()
-            if status.st_dev == disk.stat().st_dev and status.st_mtime < min_modification_time:
-                write_times.append(status.st_mtime)
-    return write_times
+    statuses = list_open_files(worker, disk).values()
+    return [status.st_mtime for status in statuses if status.st_mtime < min_modification_time]
 
 
 def write_repeated_keys(data_directory: Path) -> None:
