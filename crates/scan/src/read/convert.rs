@@ -4,8 +4,8 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Float32Array, Int32Array, Int64Array,
-    IntervalMonthDayNanoArray, PrimitiveArray, StringViewArray, make_array, new_null_array,
+    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Float32Array, Int16Array, Int32Array,
+    Int64Array, IntervalMonthDayNanoArray, PrimitiveArray, StringViewArray, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{
@@ -73,6 +73,13 @@ pub fn build_array(
         }
         (Values::Narrow(values), DataType::Boolean) => {
             Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(row_count, |row| values[row] != 0), nulls))
+        }
+        // Unlike Arrow's checked cast, these two loops are vectorized.
+        (Values::Narrow(values), DataType::Int8 | DataType::UInt8 | DataType::Int16)
+            if *data_type == DataType::Int16
+                && values.iter().fold(true, |fits, &value| fits & i16::try_from(value).is_ok()) =>
+        {
+            Arc::new(Int16Array::new(values.iter().map(|&value| value as i16).collect(), nulls))
         }
         (Values::Narrow(values), stored_type) if stored_type.primitive_width() < Some(4) => {
             Arc::new(Int32Array::new(values.into(), nulls))
