@@ -3,13 +3,14 @@
 use std::any::Any;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::expr::Expr;
@@ -30,9 +31,10 @@ use crate::scheduler::{
 use crate::{Cluster, QueryHandle};
 
 /// Lists a scan's splits, without those in which the predicate cannot be true.
-type ListSplits = Box<dyn Fn(ScanId, Option<Expr>) -> BoxStream<'static, Result<Split>> + Send + Sync>;
+type ListSplits = Arc<dyn Fn(ScanId, Option<Expr>) -> BoxStream<'static, Result<Split>> + Send + Sync>;
 
 /// What the coordinator needs from the planner, which it does not depend on.
+#[derive(Clone)]
 pub struct ExecutablePlan {
     pub plan: Arc<QueryPlan>,
     /// The names and engine types of the result's columns.
@@ -148,15 +150,21 @@ impl Cluster {
             is_published: false,
             discardable_target: Some(submission.result.target),
         };
-        let (replan, is_first_plan) = (&replan, &AtomicBool::new(true));
+        // After a fill, only the plan's use of the cache is out of date.
+        let (replan, last_cold_plan) = (&replan, &Mutex::new(None));
         let replan = |shape, snapshot_index| {
-            replan(shape, snapshot_index).and_then(move |plan| {
-                let requester = Requester::Query {
-                    query_id,
-                    is_first_plan: is_first_plan.swap(false, Ordering::Relaxed),
-                };
-                apply_cache(shared, requester, shape, plan).map(Ok)
-            })
+            let last_plan: Option<(_, ExecutablePlan)> = last_cold_plan.lock().take();
+            let requester = Requester::Query { query_id, is_first_plan: last_plan.is_none() };
+            let planning = match last_plan.filter(|(arguments, _)| *arguments == (shape, snapshot_index)) {
+                Some((_, plan)) => std::future::ready(Ok(plan)).left_future(),
+                None => replan(shape, snapshot_index).right_future(),
+            };
+            async move {
+                let plan = planning.await?;
+                *last_cold_plan.lock() =
+                    plan.cacheable.is_some().then(|| ((shape, snapshot_index), plan.clone()));
+                Ok(apply_cache(shared, requester, shape, plan).await)
+            }
         };
         let Completion { attempt_id, parts, plan, member_index, node_metrics } =
             task.unit.execute_directives(directives, replan).await?;

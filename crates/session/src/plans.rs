@@ -29,7 +29,7 @@ pub fn build_executable_plan(planned: PlannedQuery, pool: &Pool, budget: Plannin
     ExecutablePlan {
         plan: plan.clone(),
         schema,
-        list_splits: Box::new(move |scan, predicate| {
+        list_splits: Arc::new(move |scan, predicate| {
             let _budget = &budget;
             match cached_scans.contains(&scan) {
                 true => tables[scan].check_cached_scan(&plan.scans[scan]),
@@ -54,7 +54,8 @@ fn build_cacheable_plan(
         plan_fill: Arc::new(|FillSpec { scan, assignment, fill, scanned_row_count, row_bytes }, shape| {
             plan_fill(FillRequest { scan, assignment, fill, scanned_row_count, row_bytes }, shape)
         }),
-        plan_with_cache: Box::new(move |coverages, shape| {
+        plan_with_cache: Arc::new(move |coverages, shape| {
+            let (plan, pool, budget) = (plan.clone(), pool.clone(), budget.clone());
             Box::pin(async move {
                 let planned = plan_with_cache(plan, coverages, shape, &budget).await?;
                 Ok(build_executable_plan(planned, &pool, budget))

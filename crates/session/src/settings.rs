@@ -76,7 +76,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Kind::Duration, false),
     define("max_identifier_length", "63", Kind::ReadOnly, false),
     define("max_index_keys", "32", Kind::ReadOnly, false),
-    define("partition_cache", "off", Kind::CacheMode, false),
+    define("partition_cache", "on", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),

@@ -108,6 +108,18 @@ impl State {
             return;
         };
         let manifest = &fill.source.segment.manifest;
+        tracing::debug!(
+            table_name = manifest.table_name,
+            column_count = fill.columns.len(),
+            ?error,
+            ?statistics,
+            "a fill ended"
+        );
+        if error.is_none()
+            && self.cache.fills.values().all(|other| other.source.scan.layout != manifest.layout)
+        {
+            self.scheduler.replan_uncached_queries(&manifest.layout, now);
+        }
         self.cache.totals.shuffled_bytes += statistics.shuffled_bytes;
         self.cache.totals.finished_count += u64::from(error.is_none());
         let Some(error) = error.filter(|error| error.kind != ErrorKind::Cancelled) else { return };
@@ -153,7 +165,7 @@ fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<E
     Ok(ExecutablePlan {
         plan: Arc::new((fill.planner)(spec, &shape)?),
         schema: Arc::new(Schema::empty()),
-        list_splits: Box::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
+        list_splits: Arc::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
         format_plan: |_, _, _| String::new(),
         mergeable: None,
         cacheable: None,

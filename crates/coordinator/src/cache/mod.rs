@@ -6,9 +6,10 @@
 //!                                    directory           └── fills ─────▶ wait, and plan again
 //! ```
 //!
-//! [`coverage`], [`directory`] and [`policy`] do no I/O. [`planning`] connects them for one plan, and [`scan`] for one of
-//! its scans. [`formation`] makes new segments, and [`fills`] runs their fills under the scheduler.
+//! [`coverage`], [`directory`] and [`policy`] do no I/O. [`planning`] connects them for one plan, and [`consultation`] for
+//! one [`scan`]. [`formation`] makes new segments, and [`fills`] runs their fills under the scheduler.
 
+mod consultation;
 mod coverage;
 mod directory;
 mod fills;

@@ -58,7 +58,7 @@ struct Backoff {
 }
 
 /// The fills that would complete a scan's coverage.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct FillProposal {
     /// In nanoseconds of CPU time.
     pub cost: f64,

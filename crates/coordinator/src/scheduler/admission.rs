@@ -92,12 +92,12 @@ impl Admission {
         Some((query_id, clock.convert_time(origin)))
     }
 
-    /// Returns the queued long queries that are `is_eligible` and could join one group, with users taking turns.
-    pub fn list_mergeable(&self, is_eligible: impl Fn(QueryId) -> bool) -> Vec<QueryId> {
-        self.queue.list_takeable(is_eligible)
+    /// Returns the queued queries of `class` that are `is_eligible` and could join one group, with users taking turns.
+    pub fn list_mergeable(&self, class: QueryClass, is_eligible: impl Fn(QueryId) -> bool) -> Vec<QueryId> {
+        self.queue.list_takeable(class, is_eligible)
     }
 
-    /// Admits a queued long query out of turn. Returns false if its user is at the limit.
+    /// Admits a queued query out of turn. Returns false if its user is at the limit.
     pub fn admit_for_merge(&mut self, query_id: QueryId, query: &Query, now: Duration) -> bool {
         self.queue.take_query(&query.submission.user_name, query_id, now)
     }

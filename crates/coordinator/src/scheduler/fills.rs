@@ -196,9 +196,14 @@ impl Scheduler {
         })
     }
 
-    /// Ends a fill for a fault, which interrupts its waiters.
+    /// Ends a fill for a fault, which counts as an interrupted attempt of each waiter.
     pub(super) fn interrupt_fill(&mut self, fill_id: QueryId, interruption: &Interruption) {
         let waiter_ids = self.list_waiters(fill_id);
+        for &waiter_id in &waiter_ids {
+            let waiter = self.workload.get_query_mut(waiter_id);
+            waiter.statistics = waiter.build_statistics(interruption.noticed_at);
+            waiter.statistics.attempt_count += 1;
+        }
         let attempt = Attempt { member_count: waiter_ids.len(), ..interruption.attempt };
         self.interrupt_queries(waiter_ids, Interruption { attempt, ..interruption.clone() });
         self.cancel_fill(fill_id, interruption.noticed_at);

@@ -1,6 +1,7 @@
 //! Decides when queries are offered to the planner for merging, and applies its answer.
 //!
-//! Only long queries and groups are merged. A [unit](Unit) that has all its slots, or has barely started, *leads* a merge with the
+//! Long queries and groups are merged with each other, and so are medium ones that read the partition cache, which need
+//! every worker. A [unit](Unit) that has all its slots, or has barely started, *leads* a merge with the
 //! compatible units that wait or have barely started. The planner chooses which of them run together next. They
 //! may go before the leader only if one was submitted before its deadline, so every wait is bounded.
 
@@ -86,6 +87,7 @@ impl MergeState {
 struct SharingProfile<'a> {
     submission: &'a Submission,
     plan: &'a Plan,
+    class: QueryClass,
     max_member_count: usize,
 }
 
@@ -100,8 +102,8 @@ impl<'a> SharingProfile<'a> {
         (max_member_count > 1
             && submission.sharing != SharingMode::Off
             && !plan.sharing_keys.is_empty()
-            && class == QueryClass::Long)
-            .then_some(Self { submission, plan, max_member_count })
+            && (class == QueryClass::Long || class == QueryClass::Medium && plan.cache.ownership.is_some()))
+        .then_some(Self { submission, plan, class, max_member_count })
     }
 
     fn from_query(query: &'a Query) -> Option<Self> {
@@ -118,7 +120,8 @@ impl<'a> SharingProfile<'a> {
     /// A query of a lower priority would slow the pass of a higher one.
     fn is_compatible(self, other: Option<Self>) -> bool {
         other.is_some_and(|other| {
-            self.submission.user_priority == other.submission.user_priority
+            self.class == other.class
+                && self.submission.user_priority == other.submission.user_priority
                 && self.submission.sharing == other.submission.sharing
                 && !self.plan.sharing_keys.is_disjoint(&other.plan.sharing_keys)
         })
@@ -162,17 +165,20 @@ fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
     })
 }
 
-/// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged.
+/// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged. It also waits
+/// for the merge that a compatible one leads: two merges would plan for the same units, and only one would get them.
 fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) -> bool {
     let unit = &execution.unit;
-    let may_wait = execution.run.is_none() && !is_overdue(workload, unit);
+    let may_wait = !is_overdue(workload, unit);
     workload.executions.values().any(|other| {
         let mut offered = other.unit.merging.pending.iter().flat_map(|(request, _)| &request.units);
+        let is_ahead = execution.run.is_none()
+            && is_saturating(other)
+            && other.unit.get_priority() < unit.get_priority();
         offered.any(|(id, _)| *id == unit.id)
             || may_wait
-                && is_saturating(other)
+                && (is_ahead || other.unit.merging.pending.is_some())
                 && profile.is_compatible(SharingProfile::from_execution(workload, other))
-                && other.unit.get_priority() < unit.get_priority()
     })
 }
 
@@ -311,8 +317,9 @@ fn list_offered_units(
             (unit.id, Vec::from_iter(unit.iterate_members()), requirements.max_member_count)
         },
     );
-    let queued_ids = admission
-        .list_mergeable(|id| profile.is_compatible(SharingProfile::from_query(&workload.queries[&id])));
+    let queued_ids = admission.list_mergeable(profile.class, |id| {
+        profile.is_compatible(SharingProfile::from_query(&workload.queries[&id]))
+    });
     let queued = (queued_ids.into_iter())
         .map(|id| (UnitId::Query(id), vec![id], workload.queries[&id].get_requirements().max_member_count));
     let mut units = vec![(leader.unit.id, Vec::from_iter(leader.unit.iterate_members()))];
@@ -401,6 +408,9 @@ fn build_group(
         user_id: UserId::from_name(&submission.user_name),
         merging: MergeState::default(),
     };
+    if units.clone().all(|unit| unit.priority_state.class == QueryClass::Medium) {
+        group.priority_state.make_medium(group.members.len() as u32);
+    }
     group.priority_state.reset_origin(clock.convert_time(now));
     for unit in units {
         group.priority_state.limit_deadline(unit.get_priority().deadline);

@@ -24,7 +24,7 @@ use super::placement::Candidates;
 pub struct CacheUsage {
     /// Where a plan that reads or fills the cache must run.
     pub ownership: Option<Arc<Ownership>>,
-    /// The layouts whose rows the plan shuffles because the cache lacks some.
+    /// The layouts whose rows the plan shuffles itself, but for whose fills its query would rather wait.
     pub uncached_layouts: Vec<Layout>,
 }
 

@@ -84,6 +84,11 @@ impl PriorityState {
         }
     }
 
+    /// Makes a group medium, for as long as its `member_count` members would be one after another.
+    pub fn make_medium(&mut self, member_count: u32) {
+        (self.class, self.duration_limit) = (QueryClass::Medium, MAX_MEDIUM_DURATION * member_count);
+    }
+
     /// Makes the deadline no later than `deadline`, until the query is ranked again.
     pub fn limit_deadline(&mut self, deadline: u64) {
         self.max_deadline = self.max_deadline.min(deadline);

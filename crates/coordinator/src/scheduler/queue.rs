@@ -144,12 +144,12 @@ impl FairQueue {
         Some((entry.query_id, origin))
     }
 
-    /// Returns the long queries that could leave the queue together, with users taking turns.
-    pub fn list_takeable(&self, is_eligible: impl Fn(QueryId) -> bool) -> Vec<QueryId> {
+    /// Returns the queries of `class` that could leave the queue together, with users taking turns.
+    pub fn list_takeable(&self, class: QueryClass, is_eligible: impl Fn(QueryId) -> bool) -> Vec<QueryId> {
         let mut takeable = Vec::new();
         for user in self.users.values() {
             let free_count = self.limits.max_running_queries_per_user.get() - user.running.len();
-            let entries = user.queues[QueryClass::Long as usize].entries.iter();
+            let entries = user.queues[class as usize].entries.iter();
             let entries = entries.filter(|entry| is_eligible(entry.query_id)).take(free_count);
             takeable.extend(entries.enumerate());
         }
@@ -157,19 +157,17 @@ impl FairQueue {
         takeable.into_iter().map(|(_, entry)| entry.query_id).collect()
     }
 
-    /// Like [`Self::pop`], for a long query that joins a group out of turn. Returns false if its user is at the limit.
+    /// Like [`Self::pop`], for a query that joins a group out of turn. Returns false if its user is at the limit.
     pub fn take_query(&mut self, user_name: &str, id: QueryId, now: Duration) -> bool {
         let is_allowed = self.find_reached_limit(user_name).is_none();
         if is_allowed {
             let user = self.users.get_mut(user_name).expect("a pushed query has a user");
-            let queue = &mut user.queues[QueryClass::Long as usize];
-            queue.last_turn_time = now;
-            user.running.extend(
-                queue
-                    .entries
-                    .extract_if(.., |entry| entry.query_id == id)
-                    .map(|entry| (id, entry.fingerprint)),
-            );
+            for queue in &mut user.queues {
+                for entry in queue.entries.extract_if(.., |entry| entry.query_id == id) {
+                    queue.last_turn_time = now;
+                    user.running.insert(id, entry.fingerprint);
+                }
+            }
         }
         is_allowed
     }

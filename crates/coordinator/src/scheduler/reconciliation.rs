@@ -83,6 +83,7 @@ impl Scheduler {
     fn revise_query(&mut self, query_id: QueryId, now: Duration) {
         let query = &self.workload.queries[&query_id];
         match query.phase {
+            Phase::Blocked(Obstacle::CacheFill | Obstacle::OtherFills) => {}
             Phase::Blocked(obstacle)
                 if self.find_obstacle(query, &self.list_candidates(query.get_requirements()), now)
                     != Some(obstacle) =>

@@ -406,7 +406,7 @@ impl Scheduler {
             query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_));
             // A fill is retried only for what is no fault: its waiters decide about the rest.
             if query.cache.is_fill && !matches!(symptom, Symptom::Preemption | Symptom::Shortage(_, None)) {
-                match symptom.causes_restart() && !symptom.is_file_error() {
+                match symptom.interrupts_waiters() {
                     true => self.interrupt_fill(query_id, &interruption),
                     false => self.end_query(query_id, Err(error.clone()), now),
                 }

@@ -17,6 +17,7 @@ use plimsoll_protocol::{Result, error};
 use rand::Rng;
 
 use crate::environment::{Environment, Fault, Upstream};
+use crate::fills::CacheModel;
 use crate::plans::{Rows, Statement, build_plan};
 use crate::store::{Outcome, Store};
 
@@ -41,6 +42,23 @@ pub struct QueryRecord {
     pub outcomes: Vec<Outcome>,
 }
 
+impl QueryRecord {
+    pub fn new(statement: Statement, now: Duration) -> Self {
+        Self {
+            statement,
+            submitted_at: now,
+            starts: Vec::new(),
+            priorities: Vec::new(),
+            attempt_ids: Default::default(),
+            ended_at: None,
+            statistics: Default::default(),
+            interruption: None,
+            response: None,
+            outcomes: Vec::new(),
+        }
+    }
+}
+
 pub type Records = BTreeMap<QueryId, QueryRecord>;
 
 pub struct Coordinator {
@@ -57,6 +75,7 @@ pub struct Coordinator {
     listings: BTreeMap<(ExecutionId, ScanId), VecDeque<Split>>,
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
+    cache: CacheModel,
     next_tick_time: Duration,
     /// While it is set, only the plans of `undelayed_query_ids` are ready.
     pub is_planning_delayed: bool,
@@ -75,6 +94,7 @@ impl Coordinator {
             splits: BTreeMap::new(),
             listings: BTreeMap::new(),
             commits: BTreeMap::new(),
+            cache: CacheModel::default(),
             next_tick_time: Duration::ZERO,
             is_planning_delayed: false,
             undelayed_query_ids: BTreeSet::new(),
@@ -131,6 +151,9 @@ impl Coordinator {
         if now >= self.next_tick_time {
             self.next_tick_time = now + TICK_INTERVAL;
             self.scheduler.handle_tick(now);
+            if self.live.is_empty() {
+                self.cache.cancel_fills(&mut self.scheduler, now);
+            }
             self.apply_effects(environment, records);
         }
         for id in environment.accepted[self.index].clone() {
@@ -206,12 +229,21 @@ impl Coordinator {
         unit_id: UnitId,
         directive: Directive,
         environment: &mut Environment,
-        records: &Records,
+        records: &mut Records,
     ) {
         let now = self.read_clock(environment.now);
         match directive {
             Directive::Plan { shape, .. } => {
                 let UnitId::Query(query_id) = unit_id else { panic!("a group is planned again") };
+                if self.cache.await_missing_segments(
+                    &mut self.scheduler,
+                    (query_id, shape),
+                    environment,
+                    records,
+                    now,
+                ) {
+                    return;
+                }
                 let statement = records[&query_id].statement;
                 let plan = self.plan_statements(unit_id, &[statement], shape.worker_count);
                 let sharing_keys = statement.table.map(u64::from).into_iter().collect();

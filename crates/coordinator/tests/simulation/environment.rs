@@ -103,6 +103,7 @@ pub struct Connection {
 }
 
 pub struct Environment {
+    pub has_partition_cache: bool,
     pub now: Duration,
     pub random: StdRng,
     /// The times at which each active fault began and ends.

@@ -8,6 +8,7 @@ mod coordinator;
 mod crashes;
 mod environment;
 mod executor;
+mod fills;
 mod noise;
 mod outages;
 mod plans;
@@ -33,6 +34,8 @@ use crate::world::{World, parse_limits};
 const FAULT_PHASE_STEP_COUNT: u32 = 6000;
 /// From this seed on, queries can share passes.
 const FIRST_SHARING_SEED: u64 = 1 << 32;
+/// From this seed on, they also wait for fills.
+const FIRST_FILL_SEED: u64 = 2 << 32;
 const MAX_FAULT_MS: u64 = 40_000;
 
 fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
@@ -78,6 +81,7 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
     let size = (random.random_range(1..=3), random.random_range(1..=6));
     let (fault_rate, query_rate) = (random.random_range(0.0..0.005), random.random_range(0.002..0.03));
     let mut world = World::start(seed, size, parse_limits(&[]), bug);
+    world.environment.has_partition_cache = seed >= FIRST_FILL_SEED;
     for _ in 0..FAULT_PHASE_STEP_COUNT {
         if random.random_bool(fault_rate) {
             let duration_ms = random.random_range(20..MAX_FAULT_MS) >> random.random_range(0..3);
@@ -138,6 +142,13 @@ fn promises_hold_for_groups_under_random_faults() {
     };
     let seeds = get_seeds().map(|seed| seed + FIRST_SHARING_SEED);
     assert!(seeds.filter(has_group).count() >= get_seeds().count() / 2);
+}
+
+#[test]
+fn promises_hold_with_fills_under_random_faults() {
+    for seed in get_seeds().map(|seed| seed + FIRST_FILL_SEED) {
+        run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+    }
 }
 
 #[test]

@@ -123,6 +123,7 @@ impl Worker {
         });
         WorkerStatus {
             node: NodeClaim { node_id: NodeId(self.index as u64), claimed_at: 0 },
+            cache: plimsoll_protocol::cache::piece::CacheStatus { used_bytes: 0, capacity_bytes: 1 },
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
             reserved_bytes: self.executions.values().map(|execution| execution.minimum_bytes).sum(),
             outages: outages.collect(),

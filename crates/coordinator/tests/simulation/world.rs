@@ -61,6 +61,7 @@ impl World {
             exchanges: Default::default(),
             statements: [].into(),
             worker_indexes: [].into(),
+            has_partition_cache: false,
         };
         let mut world = Self {
             environment,
@@ -114,19 +115,7 @@ impl World {
         self.environment.statements.insert(query_id, statement);
         let (coordinator, records) = self.find_coordinator(coordinator)?;
         coordinator.submit_query(query_id, user_name, now);
-        let record = QueryRecord {
-            statement,
-            submitted_at: now,
-            starts: Vec::new(),
-            priorities: Vec::new(),
-            attempt_ids: Default::default(),
-            ended_at: None,
-            statistics: Default::default(),
-            interruption: None,
-            response: None,
-            outcomes: Vec::new(),
-        };
-        records.insert(query_id, record);
+        records.insert(query_id, QueryRecord::new(statement, now));
         Some(query_id)
     }
 

@@ -73,8 +73,19 @@ impl Symptom {
     }
 
     /// Whether the query's next attempt is a [`Restart`].
-    pub fn causes_restart(self) -> bool {
+    fn causes_restart(self) -> bool {
         self.is_fault() || matches!(self, Self::Drain | Self::Slowness)
+    }
+
+    /// Whether a fill passes it on to its waiters. They may neither spill nor read the file at which it has failed.
+    pub fn interrupts_waiters(self) -> bool {
+        match self {
+            Self::Storage { resource: Resource::Location(_), .. } => !self.is_file_error(),
+            Self::Storage { resource, cause, .. } => {
+                (resource, cause) == (Resource::SpillDisk, Cause::Unresponsive)
+            }
+            _ => self.causes_restart(),
+        }
     }
 
     /// Whether it concerns one file, which only some members of a group may need, rather than a whole resource.

@@ -1,0 +1,136 @@
+//! Queries that first wait for fills of the partition cache. A fill's plan is an ordinary one here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plimsoll_coordinator::scheduler::Scheduler;
+use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::error;
+use plimsoll_protocol::execution::QueryId;
+use rand::Rng;
+
+use crate::coordinator::{QueryRecord, Records};
+use crate::environment::{Environment, Fault};
+use crate::plans::Statement;
+use crate::world::{World, parse_limits};
+
+const SEGMENT_COUNT: usize = 5;
+
+/// One coordinator's latest fill for each table, number of workers and segment.
+#[derive(Default)]
+pub struct CacheModel(BTreeMap<(u8, u32, usize), QueryId>);
+
+impl CacheModel {
+    /// Returns false if the query needs a plan instead.
+    pub fn await_missing_segments(
+        &mut self,
+        scheduler: &mut Scheduler,
+        (query_id, shape): (QueryId, ClusterShape),
+        environment: &mut Environment,
+        records: &mut Records,
+        now: Duration,
+    ) -> bool {
+        let statement = records[&query_id].statement;
+        let may_wait = environment.has_partition_cache
+            && scheduler.find_cache_access(Some(query_id), shape).is_some_and(|access| access.may_wait);
+        let Some(table) = statement.table.filter(|_| may_wait) else { return false };
+        let (cpu_time, mut fill_ids) = (Duration::from_millis(statement.estimated_cpu_ms), Vec::new());
+        for key in (0..SEGMENT_COUNT).map(|index| (table, shape.worker_count, index)) {
+            match self.0.get(&key) {
+                Some(fill_id) if records[fill_id].statistics.progress == 1.0 => {}
+                Some(fill_id) if records[fill_id].ended_at.is_none() => fill_ids.push(*fill_id),
+                _ => {
+                    let (fill_id, statement) =
+                        (QueryId(environment.random.random()), Statement { table: None, ..statement });
+                    let response = Some(Err(error!(Cancelled, "abandoned")));
+                    records.insert(
+                        fill_id,
+                        QueryRecord { response, ..QueryRecord::new(statement, environment.now) },
+                    );
+                    environment.statements.insert(fill_id, statement);
+                    scheduler.submit_fill(fill_id, query_id, cpu_time, now);
+                    self.0.insert(key, fill_id);
+                    fill_ids.push(fill_id);
+                }
+            }
+        }
+        (!fill_ids.is_empty())
+            .then(|| scheduler.await_fills(query_id, shape, fill_ids, cpu_time, now))
+            .is_some()
+    }
+
+    pub fn cancel_fills(&self, scheduler: &mut Scheduler, now: Duration) {
+        self.0.values().for_each(|fill_id| scheduler.cancel_fill(*fill_id, now));
+    }
+}
+
+const STATEMENT: Statement = Statement {
+    seed: 1,
+    minimum_bytes: 1 << 20,
+    estimated_cpu_ms: 100_000,
+    estimated_memory_bytes: 0,
+    straggling_duration: Duration::ZERO,
+    computing_duration: Duration::from_secs(4),
+    width: 4,
+    table: Some(0),
+    resource: None,
+};
+
+fn start_world(limit_arguments: &[&str]) -> World {
+    let mut world = World::start(1, (1, 4), parse_limits(limit_arguments), None);
+    world.environment.has_partition_cache = true;
+    world
+}
+
+fn list_fills(world: &World) -> Vec<&QueryRecord> {
+    world.records.values().filter(|record| record.statement.table.is_none()).collect()
+}
+
+#[test]
+fn queries_share_fills_and_their_cost_and_count_as_queued() {
+    let mut world = start_world(&["--max-queued-queries=2"]);
+    let query_ids = [(); 3].map(|()| {
+        world.run_for(Duration::from_millis(500));
+        world.submit_query(0, "ann", STATEMENT).unwrap()
+    });
+    world.run_for(Duration::from_secs(1));
+    assert!(world.records[&query_ids[2]].response.as_ref().is_some_and(Result::is_err));
+    assert_eq!(list_fills(&world).iter().filter(|fill| !fill.starts.is_empty()).count(), 3);
+    world.check_final_state();
+    let fills = list_fills(&world);
+    assert_eq!(fills.len(), SEGMENT_COUNT);
+    for waiter in query_ids[..2].iter().map(|query_id| &world.records[query_id]) {
+        assert!(fills.iter().all(|fill| fill.ended_at.unwrap() <= waiter.starts[0].0));
+        assert!(2 * waiter.statistics.cpu_ms > fills.iter().map(|fill| fill.statistics.cpu_ms).sum());
+        assert_eq!((&waiter.response, waiter.statistics.attempt_count), (&Some(Ok(())), 1));
+    }
+}
+
+#[test]
+fn a_fault_during_a_fill_restarts_its_waiter_in_time() {
+    let mut world = start_world(&[]);
+    let query_id = world
+        .submit_query(0, "ann", Statement { computing_duration: Duration::from_secs(100), ..STATEMENT })
+        .unwrap();
+    world.run_for(Duration::from_secs(80));
+    assert!(world.records[&query_id].starts.is_empty());
+    world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
+    world.run_for(Duration::from_secs(17));
+    assert_eq!(world.records[&query_id].starts.len(), 1);
+    world.check_final_state();
+    assert_eq!(world.records[&query_id].statistics.attempt_count, 2);
+}
+
+#[test]
+fn a_cheap_waiter_raises_the_priority_of_its_fills() {
+    let mut world = start_world(&[]);
+    let large = Statement { estimated_memory_bytes: 1 << 30, ..STATEMENT };
+    let blocker = Statement { table: None, computing_duration: Duration::from_secs(200), ..large };
+    let query_ids = [blocker, large, Statement { estimated_cpu_ms: 1000, ..STATEMENT }].map(|statement| {
+        world.run_for(Duration::from_secs(1));
+        world.submit_query(0, "high", statement).unwrap()
+    });
+    world.run_for(Duration::from_secs(45));
+    assert_eq!(query_ids.map(|query_id| world.records[&query_id].response.clone())[2], Some(Ok(())));
+    assert_eq!(world.records[&query_ids[0]].response, None);
+}

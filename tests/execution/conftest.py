@@ -1,0 +1,37 @@
+"""Keeps the partition cache out of the tests that need every query to shuffle its own rows."""
+
+import pytest
+
+# With the cache, what these modules measure would depend on the queries that ran before on the same cluster.
+UNCACHED_MODULES = {
+    "bucket_map",
+    "costly_queries",
+    "exchange",
+    "hot_keys",
+    "instruments",
+    "join_cache",
+    "ordering",
+    "priority",
+    "query_isolation",
+    "runtime_filters",
+    "scratch_retry",
+    "shared_joins",
+    "sharing",
+    "spilling",
+    "timeline",
+    "unequal_weights",
+    "unequal_workers",
+    "user_turns",
+    "wide_cluster",
+    "worker_limits",
+    "workload",
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def disable_partition_cache(request):
+    """A test of those modules can still pass `--partition-cache-size` to its workers."""
+    with pytest.MonkeyPatch.context() as patch:
+        if request.path.stem.removeprefix("test_") in UNCACHED_MODULES:
+            patch.setenv("PLIMSOLL_PARTITION_CACHE_SIZE", "0")
+        yield

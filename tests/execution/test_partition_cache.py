@@ -1,0 +1,263 @@
+"""Recurring keys are shuffled once, and the partition cache never changes an answer."""
+
+import random
+import re
+import shutil
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.reference import assert_same_rows, connect_duckdb
+from harness.session import fetch_with_id
+from harness.workload import QUERY_NAMES, VARIANT, draw_query
+
+FILE_COUNT, FILE_ROW_COUNT, KEY_COUNT = 100, 2000, 50_000
+JOIN_SQL = "SELECT grade, count(*), sum(amount) FROM facts JOIN keys USING (id) GROUP BY grade"
+FORCE = "-cpartition_cache=force -cforce_distribution=hash"
+
+
+class Usage(NamedTuple):
+    shuffled_bytes: int
+    partition_cache_read_bytes: int
+    attempt_count: int
+    shared_with_count: int
+
+
+def write_facts(directory, index, seed=0):
+    """A fifth of the rows have the key 7, and a tenth NULL."""
+    rng = np.random.default_rng([index, seed])
+    draws = rng.random(FILE_ROW_COUNT)
+    ids = np.where(draws < 0.2, 7, rng.integers(0, KEY_COUNT + 1000, FILE_ROW_COUNT))
+    columns = {name: rng.integers(0, 1000, FILE_ROW_COUNT) for name in ("amount", "weight")}
+    path = directory / f"facts/day={index // 10}/{index}.parquet"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    table = pa.table(
+        {"id": pa.array(ids, mask=draws > 0.9), "day": [index // 10] * FILE_ROW_COUNT, **columns}
+    )
+    pq.write_table(table, path.with_name(".staged"), row_group_size=1500)
+    path.with_name(".staged").replace(path)
+
+
+@pytest.fixture
+def tables(tmp_path):
+    directory = tmp_path / "data"
+    for index in range(FILE_COUNT):
+        write_facts(directory, index)
+    ids = np.arange(KEY_COUNT)
+    pq.write_table(pa.table({"id": ids, "grade": ids % 5}), directory / "keys.parquet")
+    return directory
+
+
+def start_cluster(data, state_directory, *worker_arguments, coordinator_count=1):
+    arguments = ["--reported-speed=1", *worker_arguments]
+    config = ClusterConfig(data, worker_count=4, thread_count=1, worker_arguments=arguments)
+    return Cluster(config, state_directory, coordinator_count)
+
+
+@pytest.fixture
+def cluster(tables, tmp_path):
+    with start_cluster(tables, tmp_path / "state", coordinator_count=2) as cluster:
+        wait_for_buckets(cluster, 4)
+        yield cluster
+        cluster.check_memory_cap()
+
+
+def wait_for_buckets(cluster, worker_count):
+    sql = "SELECT count(*), sum(bucket_count) FROM system.workers WHERE bucket_count > 0"
+    for coordinator in cluster.coordinators:
+        wait_until(
+            lambda endpoint=coordinator: endpoint.fetch_rows(sql) == [(worker_count, 16_384)],
+            f"{worker_count} workers share all buckets",
+        )
+
+
+def check_query(cluster, sql=JOIN_SQL, options=FORCE, coordinator_index=0):
+    """Compare the result of `sql` with DuckDB's."""
+    with cluster.coordinators[coordinator_index].connect(options=options) as connection:
+        query_id, rows = fetch_with_id(connection, sql)
+        usage_sql = f"SELECT {', '.join(Usage._fields)} FROM system.queries WHERE query_id = '{query_id}'"
+        usage = Usage(*connection.execute(usage_sql).fetchone())
+    assert_same_rows(rows, connect_duckdb(cluster.config.data).execute(sql).fetchall())
+    return usage
+
+
+def count_fills(cluster, state="finished"):
+    def read_count(coordinator):
+        with urllib.request.urlopen(f"http://127.0.0.1:{coordinator.http_port}/metrics") as response:
+            return int(re.search(rf'cache_fills_total{{state="{state}"}} (\d+)', response.read().decode())[1])
+
+    return sum(map(read_count, cluster.coordinators))
+
+
+def wait_for_complete_segments(endpoint, segment_count):
+    sql = "SELECT count(*) FROM system.partition_cache WHERE complete_column_count > 0"
+    wait_until(lambda: endpoint.fetch_value(sql) == segment_count, f"{segment_count} segments are complete")
+
+
+def list_piece_files(cluster, worker_index):
+    paths = (cluster.state_directory / f"cache/worker-{worker_index}").rglob("*")
+    return [path for path in paths if path.is_file() and path.stat().st_size > 1000]
+
+
+def test_a_warm_query_shuffles_only_its_groups(cluster):
+    uncached = check_query(cluster, options="-cpartition_cache=off -cforce_distribution=hash")
+    assert (uncached.partition_cache_read_bytes, count_fills(cluster)) == (0, 0)
+    filling, warm = check_query(cluster), check_query(cluster)
+    assert filling.shuffled_bytes > uncached.shuffled_bytes / 2 > 5 * warm.shuffled_bytes
+    assert warm.partition_cache_read_bytes > 0
+    assert (filling.attempt_count, warm.attempt_count, count_fills(cluster)) == (1, 1, 2)
+    assert cluster.fetch_rows(
+        """SELECT table_name, key_names, file_count, row_count, hot_key_count, complete_column_count
+        FROM system.partition_cache ORDER BY 1"""
+    ) == [("facts", "id", FILE_COUNT, FILE_COUNT * FILE_ROW_COUNT, 2, 2), ("keys", "id", 1, KEY_COUNT, 0, 2)]
+    disk_bytes = cluster.fetch_value("SELECT sum(disk_bytes) FROM system.partition_cache")
+    worker_sql = "SELECT sum(partition_cache_bytes) FROM system.workers"
+    wait_until(lambda: cluster.fetch_value(worker_sql) == disk_bytes, "the workers report their caches")
+
+
+def test_only_changed_files_and_new_columns_are_shuffled(cluster, tables):
+    full_bytes, warm_bytes = (check_query(cluster).shuffled_bytes for _ in range(2))
+    for change_table, fill_count in [
+        (lambda: write_facts(tables, FILE_COUNT), 3),
+        (lambda: write_facts(tables, 13, seed=1), 4),
+        ((tables / "facts/day=7/71.parquet").unlink, 4),
+    ]:
+        change_table()
+        assert check_query(cluster).shuffled_bytes - warm_bytes < 0.02 * full_bytes
+        assert count_fills(cluster) == fill_count
+    assert check_query(cluster, JOIN_SQL.replace("amount", "weight")).partition_cache_read_bytes > 0
+    fill_count = count_fills(cluster)
+    check_query(cluster)
+    assert count_fills(cluster) == fill_count
+
+
+def test_overlapping_ranges_and_columns_give_exact_answers(cluster):
+    rng = random.Random(1)
+    for _ in range(12):
+        first_day, column = rng.randrange(10), rng.choice(["amount", "weight", "amount * weight"])
+        sql = f"""SELECT grade, count(*), sum({column}) FROM facts LEFT JOIN keys USING (id)
+            WHERE day BETWEEN {first_day} AND {first_day + rng.randrange(6)} GROUP BY grade"""
+        usage = check_query(cluster, sql, coordinator_index=rng.randrange(2))
+        assert usage.partition_cache_read_bytes > 0
+        assert usage.attempt_count == 1
+
+
+def test_small_segments_are_merged(cluster, tables):
+    for index in range(9):
+        write_facts(tables, FILE_COUNT + index)
+        check_query(cluster)
+    sql = "SELECT 1 FROM system.partition_cache WHERE file_count = 8 AND complete_column_count = 2"
+    wait_until(lambda: cluster.fetch_rows(sql), "eight appended files form one segment")
+    assert check_query(cluster).attempt_count == 1
+
+
+def test_restarts_and_other_coordinators_need_no_fill(cluster):
+    check_query(cluster)
+    for process in [*cluster.workers, *cluster.coordinators]:
+        process.kill()
+        process.start()
+        cluster.wait_until_whole()
+    for index, coordinator in enumerate(cluster.coordinators):
+        wait_for_complete_segments(coordinator, 2)
+        assert check_query(cluster, coordinator_index=index).partition_cache_read_bytes > 0
+    assert count_fills(cluster) == 0
+
+
+def test_a_lost_or_added_worker_moves_only_its_share(cluster):
+    full_bytes = check_query(cluster).shuffled_bytes
+    cluster.add_worker()
+    wait_for_buckets(cluster, 5)
+    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
+    cluster.workers[0].kill()
+    wait_for_buckets(cluster, 4)
+    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
+    assert check_query(cluster).shuffled_bytes < 0.05 * full_bytes
+
+
+@pytest.mark.parametrize("damage", ["overwrite", "delete"])
+def test_a_damaged_piece_is_filled_again(cluster, damage):
+    check_query(cluster)
+    path = max(list_piece_files(cluster, 1), key=lambda path: path.stat().st_size)
+    if damage == "delete":
+        path.unlink()
+    else:
+        path.write_bytes(bytes(path.stat().st_size))
+    usage = check_query(cluster)
+    assert (usage.attempt_count, count_fills(cluster)) == (2, 3)
+    assert check_query(cluster).attempt_count == 1
+
+
+def test_a_shared_pass_reads_the_cache(cluster):
+    statements = [JOIN_SQL.replace("amount", column) for column in ("amount + weight", "amount", "weight")]
+    full_bytes = check_query(cluster, statements[0]).shuffled_bytes
+    with ThreadPoolExecutor(3) as executor:
+        for usage in executor.map(
+            lambda sql: check_query(cluster, sql, f"{FORCE} -cforce_group_size=3"), statements
+        ):
+            assert usage.partition_cache_read_bytes > 0
+            assert usage.shuffled_bytes < 0.1 * full_bytes
+    assert count_fills(cluster) == 2
+
+
+@pytest.mark.parametrize("size", ["0", "40KiB"])
+def test_a_query_does_without_a_cache_that_is_too_small(tables, tmp_path, size):
+    with start_cluster(tables, tmp_path / "state", f"--partition-cache-size={size}") as cluster:
+        assert check_query(cluster).shuffled_bytes > FILE_COUNT * FILE_ROW_COUNT
+
+
+def test_rows_that_the_filter_skips_do_not_fail_the_query(cluster, tables):
+    shutil.rmtree(tables / "facts")
+    path = tables / "facts.parquet"
+    pq.write_table(pa.table({"id": range(2000), "amount": range(2000)}), path, row_group_size=1000)
+    chunk = pq.read_metadata(path).row_group(1).column(1)
+    with path.open("r+b") as file:
+        file.seek(chunk.dictionary_page_offset)
+        file.write(b"\xff" * chunk.total_compressed_size)
+    check_query(cluster, JOIN_SQL.replace("GROUP", "WHERE amount < 1000 GROUP"))
+    assert count_fills(cluster, "failed") == 1
+
+
+def test_the_pieces_of_a_dropped_table_are_deleted(cluster):
+    cluster.execute("CREATE TABLE copied AS SELECT * FROM facts")
+    with cluster.connect(options=FORCE) as connection:
+        connection.execute(JOIN_SQL.replace("facts", "copied"))
+    assert len(list_piece_files(cluster, 0)) == 2
+    cluster.execute("DROP TABLE copied")
+    wait_until(lambda: len(list_piece_files(cluster, 0)) == 1, "the table's pieces are deleted")
+    wait_for_complete_segments(cluster, 1)
+
+
+def test_the_policy_caches_only_what_recurs(freight, tmp_path):
+    rng, options = random.Random(1), "-cpartition_cache=on -cforce_distribution=hash"
+    with start_cluster(freight, tmp_path) as cluster:
+        wait_for_buckets(cluster, 4)
+        for name in ["depot_day"] * 4 + ["route_day"]:
+            assert check_query(cluster, draw_query(name, rng).sql, options).partition_cache_read_bytes == 0
+        assert count_fills(cluster) == 0
+        usages = [check_query(cluster, draw_query("route_day", rng).sql, options) for _ in range(4)]
+        assert usages[-1].partition_cache_read_bytes > 0
+        assert usages[-1].shuffled_bytes < max(usage.shuffled_bytes for usage in usages) / 2
+        cluster.check_memory_cap()
+
+
+def test_a_varied_burst_is_exact_on_an_empty_and_a_warm_cache(freight, tmp_path):
+    rng = random.Random(2)
+    with start_cluster(freight, tmp_path, coordinator_count=2) as cluster, ThreadPoolExecutor(16) as executor:
+        for _ in range(2):
+            statements = [draw_query(name, rng).sql for name in [*QUERY_NAMES, *[VARIANT] * 10]]
+            futures = [
+                executor.submit(check_query, cluster, sql, "", index % 2)
+                for index, sql in enumerate(statements)
+            ]
+            usages = [future.result() for future in futures]
+        assert any(usage.partition_cache_read_bytes for usage in usages)
+        assert count_fills(cluster, "failed") == 0
+        cluster.check_memory_cap()
+        cluster.wait_until_released()
