@@ -13,8 +13,8 @@ use super::{Revision, TableVersion};
 use crate::directory::{Declaration, is_iceberg_metadata, open_directory};
 use crate::{MetadataStorage, TableSource};
 
-/// The files of all cached logs. One takes about 400 bytes.
-const CACHED_FILE_COUNT: u64 = 4 << 20;
+/// The files of all cached logs. One takes 0.5 to 1.3 KB.
+const CACHED_FILE_COUNT: u64 = 3 << 20;
 /// The weight of a table's schema and snapshots, in files.
 const TABLE_WEIGHT: u64 = 4096;
 /// A log is looked for once opening a directory has failed or taken this long, so other tables pay no request for it.
