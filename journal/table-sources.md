@@ -9,7 +9,7 @@ cache had nothing to plug into. Each statement listed its table twice, so 31 pla
 
 **A source is opened before it takes a snapshot.** Names are resolved before predicates are known, and listing everything at that point would make a one-partition query pay for
 the whole table. A snapshot is a list of interned groups of files, so filtering and comparing snapshots costs one step for each group. A `FieldId` is how files identify a
-column; Iceberg's numbers would be a further variant. Deleted rows belong in a group's entries, and then in `FileId`. Neither exists yet, since nothing would use them.
+column. Iceberg's numbers and deleted rows came later: see [table-formats.md](table-formats.md).
 
 The old snapshot listed further directories on demand, which two property tests relied on without saying so. An immutable one silently returned no rows for them, so freezing
 a table again for scans that its snapshot does not cover is now an error.

@@ -35,6 +35,7 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::equality_deletes::plan_anti_join;
+use crate::iceberg_schemas::is_reserved_name;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{build_version_error, copy_version, parse_revision, remove_version};
@@ -383,7 +384,7 @@ impl<'a> Resolver<'a> {
         if is_builtin && revision != Revision::Latest {
             return Err(build_version_error(remove_version(name)));
         }
-        let may_be_iceberg = !is_builtin && schema_id.is_none();
+        let may_be_iceberg = !is_builtin && schema_id.is_none() && !is_reserved_name(schema_name);
         if may_be_iceberg && self.schemas.schema(schema_name).is_none() {
             self.schemas
                 .register_schema(schema_name, Arc::new(MemorySchemaProvider::new()))

@@ -11,8 +11,6 @@ use tokio::sync::OnceCell;
 use super::equality_deletes::{DeleteFiles, DeleteKey};
 use crate::{Deletion, File, FileGroup, MetadataStorage};
 
-/// It bounds the cost of adding or removing one file.
-pub const MAX_GROUP_FILES: usize = 1024;
 /// For a file whose row count the log lacks.
 const ESTIMATED_ROW_BYTES: u64 = 32;
 const CONCURRENT_CHECKS: usize = 32;

@@ -15,6 +15,7 @@ mod files;
 mod iceberg;
 mod location;
 mod missing_files;
+mod nested_columns;
 mod source;
 
 use std::sync::Arc;

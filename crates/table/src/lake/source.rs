@@ -156,7 +156,15 @@ fn apply_declaration(version: &dyn TableVersion, declaration: &Declaration) -> R
                 version.get_url()
             )
         };
+        if !column.parts.is_empty() && column.data_type != data_type {
+            bail!(
+                TypeMismatch,
+                "nested column \"{name}\" is declared with another type than it has in {}",
+                version.get_url()
+            );
+        }
         *column = TableColumn {
+            parts: std::mem::take(&mut column.parts),
             type_source: column.type_source,
             statistics_index: column.statistics_index.filter(|_| column.data_type == data_type),
             ..TableColumn::new(column.id.clone(), name, data_type)

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use plimsoll_storage::FileEntry;
 
 use crate::file::Origin;
-use crate::lake::files::MAX_GROUP_FILES;
 use crate::partition::Partition;
 use crate::{FileGroup, FileRecord};
+
+/// It bounds the cost of adding or removing one file.
+const MAX_GROUP_FILES: usize = 1024;
 
 /// A hash of a file's path and deletion vector, by which the log identifies it.
 pub type FileKey = u128;

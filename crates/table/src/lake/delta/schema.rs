@@ -6,8 +6,10 @@ use delta_kernel::schema::{DataType as DeltaType, PrimitiveType, StructField};
 use delta_kernel::table_features::ColumnMappingMode;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::GroupKind;
 
 use crate::column::is_same_name;
+use crate::lake::nested_columns::build_nested_column;
 use crate::{FieldId, TableColumn};
 
 /// The kernel accepts the features that its own reader of data files implements, which this engine does not use.
@@ -40,15 +42,9 @@ impl DeltaSchema {
             }
         }
         let mode = configuration.column_mapping_mode();
-        let convert_field = |(index, field): (usize, &StructField)| {
-            Ok(TableColumn::from_log(
-                identify_field(field, mode)?,
-                field.name(),
-                convert_type(field.data_type()),
-                Some(index),
-            ))
-        };
-        let columns: Vec<_> = schema.fields().enumerate().map(convert_field).collect::<Result<_>>()?;
+        let columns =
+            schema.fields().enumerate().map(|(index, field)| convert_field(field, mode, Some(index)));
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
         let find_column = |name: &String| {
             let index = columns.iter().position(|column| is_same_name(&column.name, name));
             index.ok_or_else(|| error!(DataCorrupted, "partition column \"{name}\" is not in the schema"))
@@ -78,13 +74,42 @@ fn identify_field(field: &StructField, mode: ColumnMappingMode) -> Result<FieldI
     })
 }
 
-/// Returns the name of an unsupported type as the error.
-fn convert_type(data_type: &DeltaType) -> Result<DataType, &'static str> {
-    let primitive = match data_type {
-        DeltaType::Primitive(primitive) => primitive,
-        DeltaType::Variant(_) => return Err("variant"),
-        DeltaType::Array(_) | DeltaType::Struct(_) | DeltaType::Map(_) => return Err("list, map or struct"),
+fn convert_field(
+    field: &StructField,
+    mode: ColumnMappingMode,
+    statistics_index: Option<usize>,
+) -> Result<TableColumn> {
+    convert_column(identify_field(field, mode)?, field.name(), field.data_type(), mode, statistics_index)
+}
+
+fn convert_column(
+    id: FieldId,
+    name: &str,
+    data_type: &DeltaType,
+    mode: ColumnMappingMode,
+    statistics_index: Option<usize>,
+) -> Result<TableColumn> {
+    // Files identify elements, keys and values by their position.
+    let convert_part = |part_type| convert_column(id.clone(), name, part_type, mode, None);
+    let (kind, parts) = match data_type {
+        DeltaType::Primitive(primitive) => {
+            return Ok(TableColumn::from_log(id, name, convert_type(primitive), statistics_index));
+        }
+        DeltaType::Variant(_) => return Ok(TableColumn::from_log(id, name, Err("variant"), None)),
+        DeltaType::Array(array) => (GroupKind::Array, vec![convert_part(array.element_type())?]),
+        DeltaType::Map(map) => {
+            (GroupKind::Map, vec![convert_part(map.key_type())?, convert_part(map.value_type())?])
+        }
+        DeltaType::Struct(members) => (
+            GroupKind::Struct,
+            members.fields().map(|field| convert_field(field, mode, None)).collect::<Result<_>>()?,
+        ),
     };
+    Ok(build_nested_column(id, name, kind, parts))
+}
+
+/// Returns the name of an unsupported type as the error.
+fn convert_type(primitive: &PrimitiveType) -> Result<DataType, &'static str> {
     Ok(match primitive {
         PrimitiveType::Boolean => DataType::Boolean,
         PrimitiveType::Byte | PrimitiveType::Short => DataType::Int16,

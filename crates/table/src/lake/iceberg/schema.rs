@@ -2,11 +2,14 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use iceberg::spec::{
-    Literal, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, SchemaRef, TableMetadata, Type,
+    Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, SchemaRef,
+    TableMetadata, Type,
 };
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, error};
+use plimsoll_scan::GroupKind;
 
+use crate::lake::nested_columns::build_nested_column;
 use crate::{FieldId, TableColumn};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
@@ -41,32 +44,46 @@ impl IcebergSchema {
     }
 
     pub fn convert_field(&self, field: &NestedField, statistics_index: Option<usize>) -> TableColumn {
-        let mapped_names = self.name_mapping.as_ref().map(|mapping| {
-            let entries = mapping.fields().iter().filter(|entry| entry.field_id() == Some(field.id));
-            entries.flat_map(|entry| entry.names()).cloned().collect()
-        });
-        let (default_value, data_type) =
-            match convert_value(field.initial_default.as_ref(), &field.field_type) {
-                Some(value) => (value, convert_type(&field.field_type)),
-                None => (Scalar::Null, Err("a nested or nanosecond type with an initial-default")),
-            };
-        TableColumn::from_log(
-            FieldId::Number { id: field.id, mapped_names, default_value },
-            &field.name,
-            data_type,
-            statistics_index,
-        )
+        let mapping = self.name_mapping.as_ref().map(|mapping| Vec::from_iter(mapping.fields()));
+        convert_mapped_field(field, mapping.as_deref(), statistics_index)
     }
 }
 
-/// Returns the name of an unsupported type as the error.
-fn convert_type(field_type: &Type) -> Result<DataType, &'static str> {
-    let primitive = match field_type {
-        Type::Primitive(primitive) => primitive,
-        Type::Variant(_) => return Err("variant"),
-        Type::Struct(_) | Type::List(_) | Type::Map(_) => return Err("list, map or struct"),
+/// `mapping` has the name mapping's entries for the field and its siblings.
+fn convert_mapped_field(
+    field: &NestedField,
+    mapping: Option<&[&MappedField]>,
+    statistics_index: Option<usize>,
+) -> TableColumn {
+    let entries = mapping.map(|mapping| mapping.iter().filter(|entry| entry.field_id() == Some(field.id)));
+    let mapped_names =
+        entries.clone().map(|entries| entries.flat_map(|entry| entry.names()).cloned().collect());
+    let part_mapping =
+        entries.map(|entries| Vec::from_iter(entries.flat_map(|entry| entry.fields()).map(AsRef::as_ref)));
+    let default_value = convert_value(field.initial_default.as_ref(), &field.field_type);
+    let id = FieldId::Number {
+        id: field.id,
+        mapped_names,
+        default_value: default_value.clone().unwrap_or(Scalar::Null),
     };
-    Ok(match primitive {
+    let build_column =
+        |data_type| TableColumn::from_log(id.clone(), &field.name, data_type, statistics_index);
+    let (kind, parts) = match &*field.field_type {
+        _ if default_value.is_none() => {
+            return build_column(Err("a nested or nanosecond type with an initial-default"));
+        }
+        Type::Primitive(primitive) => return build_column(Ok(convert_type(primitive))),
+        Type::Variant(_) => return build_column(Err("variant")),
+        Type::List(list) => (GroupKind::Array, vec![&list.element_field]),
+        Type::Map(map) => (GroupKind::Map, vec![&map.key_field, &map.value_field]),
+        Type::Struct(members) => (GroupKind::Struct, members.fields().iter().collect()),
+    };
+    let parts = parts.into_iter().map(|part| convert_mapped_field(part, part_mapping.as_deref(), None));
+    build_nested_column(id, &field.name, kind, parts.collect())
+}
+
+fn convert_type(primitive: &PrimitiveType) -> DataType {
+    match primitive {
         PrimitiveType::Boolean => DataType::Boolean,
         PrimitiveType::Int => DataType::Int32,
         PrimitiveType::Long => DataType::Int64,
@@ -83,7 +100,7 @@ fn convert_type(field_type: &Type) -> Result<DataType, &'static str> {
         }
         PrimitiveType::String | PrimitiveType::Uuid => DataType::Utf8View,
         PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::BinaryView,
-    })
+    }
 }
 
 /// Like [`convert_primitive`], for a value that may be NULL.
