@@ -18,7 +18,9 @@ JOIN_SQL = "SELECT count(*), sum(a.x) FROM {0} a JOIN {0} b USING (id)"
 def fetch_with_metric(table, sql, option, metric):
     with table.cluster.connect(options=f"-c{option}") as connection:
         query_id, [row] = fetch_with_id(connection, sql)
-    return row, table.cluster.fetch_value(f"SELECT {metric} FROM system.queries WHERE query_id = '{query_id}'")
+    return row, table.cluster.fetch_value(
+        f"SELECT {metric} FROM system.queries WHERE query_id = '{query_id}'"
+    )
 
 
 def fetch_cached_row(table, clause=""):

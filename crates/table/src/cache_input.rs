@@ -77,10 +77,14 @@ impl CacheInput {
 
     pub fn compute_column_id(&self, column: &ScanColumn) -> ColumnId {
         let definition = &self.snapshot.definition;
-        let declared = definition.columns.iter().find(|other| other.name == column.name);
+        // A struct's field is named by its path, and identified by its column's parts.
+        let declared = definition.columns.iter().filter(|other| {
+            column.name.strip_prefix(&other.name).is_some_and(|path| path.is_empty() || path.starts_with('.'))
+        });
         // The debug format has every property of the column, also those that are added later.
-        let properties =
-            declared.map(|declared| TableColumn { other_names: BTreeSet::new(), ..declared.clone() });
+        let properties = Vec::from_iter(
+            declared.map(|declared| TableColumn { other_names: BTreeSet::new(), ..declared.clone() }),
+        );
         let time_zone = column.data_type.is_temporal().then_some(&definition.time_zone);
         ColumnId(Digest::from_value(&(column, format!("{properties:?}"), time_zone)))
     }
