@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.logs import list_retries
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
+from memory_fuzz.runner import AUDIT_ARGUMENT
 from sharing_fuzz.comparison import compare_groups
 
 EVENT_COUNT, PARCEL_COUNT, ROUTE_COUNT = 200_000, 70_000, 50
@@ -206,3 +207,17 @@ def test_only_queries_that_gain_read_a_full_cache(generate_freight, tmp_path):
         ]:
             plan = connection.execute(f"EXPLAIN ANALYZE {join} WHERE {condition} GROUP BY 1").fetchall()
             assert (LOOP in str(plan)) == is_cached, plan
+
+
+@pytest.mark.parametrize(
+    "template", ["max(parcel_id + {0}) a{0}", "sum(parcel_id + {0}) OVER (PARTITION BY parcel_id) a{0}"]
+)
+def test_empty_operators_of_every_lane_are_reserved(freight, tmp_path, template):
+    inner, outer = (", ".join(map(term.format, range(200))) for term in (template, "max(a{})"))
+    grouping = "" if "OVER" in template else "GROUP BY parcel_id"
+    sql = f"SELECT {outer} FROM (SELECT {inner} FROM scan_events WHERE depot_id = 300 {grouping}) t"
+    with Cluster(
+        ClusterConfig(freight, 1, 32, 2_000_000_000, worker_arguments=[AUDIT_ARGUMENT]), tmp_path
+    ) as cluster:
+        assert LOOP in run_cached_query(cluster, freight, sql, "off")
+        assert list_retries(cluster) == []

@@ -2,6 +2,7 @@
 //! expressions and its empty operators. The worker's memory audit verifies these sizes.
 
 use plimsoll_page::MIN_PARTITION_COUNT;
+use plimsoll_protocol::cache::plan::CachedInput;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Node, NodeKind, Stage};
 use plimsoll_protocol::runtime_filter::{FilterStep, MAX_SUMMARY_TEXT_BYTES, MAX_SUMMARY_VALUES};
@@ -24,12 +25,35 @@ const LIST_ELEMENT_BYTES: usize = 224;
 const STRING_COPY_COUNT: usize = 3;
 /// An empty partition of pages, or an empty table, without its columns.
 const PARTITION_BYTES: usize = 512;
+/// A cached segment in the plan, and its readers' references to its pieces.
+const SEGMENT_BYTES: usize = 1 << 10;
+const SEGMENT_COLUMN_BYTES: usize = 64;
 
-pub fn bound_fixed_bytes(stages: &[Stage], scans: &[ScanSpec], shape: &ClusterShape) -> u64 {
+pub fn bound_fixed_bytes(
+    stages: &[Stage],
+    scans: &[ScanSpec],
+    cached_inputs: &[CachedInput],
+    shape: &ClusterShape,
+) -> u64 {
+    let input_bytes: usize = cached_inputs.iter().map(|input| bound_cached_input_bytes(input, shape)).sum();
     let stage_bytes = stages
         .iter()
         .map(|stage| STAGE_BYTES + bound_node_bytes(&stage.root) + bound_table_bytes(&stage.root, shape));
-    (stage_bytes.sum::<usize>() + scans.iter().map(bound_scan_bytes).sum::<usize>()) as u64
+    (stage_bytes.sum::<usize>() + input_bytes + scans.iter().map(bound_scan_bytes).sum::<usize>()) as u64
+}
+
+fn bound_cached_input_bytes(input: &CachedInput, shape: &ClusterShape) -> usize {
+    let segment_bytes = input.coverage.segments.iter().map(|segment| {
+        SEGMENT_BYTES
+            + SEGMENT_COLUMN_BYTES * input.coverage.columns.len()
+            + size_of_val(&segment.excluded_files[..])
+            + size_of_val(&segment.hot_keys[..])
+    });
+    // Each lane reads one range of buckets, and has opened its next one.
+    segment_bytes.sum::<usize>()
+        + 2 * shape.max_thread_count as usize * NODE_BYTES
+        + size_of_val(&input.hot_hashes[..])
+        + bound_expression_bytes(input.keys.iter().map(|key| &key.value))
 }
 
 fn bound_scan_bytes(scan: &ScanSpec) -> usize {
@@ -44,6 +68,10 @@ fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
     let (lane_count, column_bytes) = (shape.max_thread_count as usize, COLUMN_BYTES * node.types.len());
     let partition_count = plimsoll_page::get_max_partition_count(shape.max_pool_bytes as usize);
     let own_bytes = match &node.kind {
+        // Each lane has operators of its own.
+        NodeKind::ForEachBucket { input, .. } => {
+            return lane_count * bound_table_bytes(input, &ClusterShape { max_thread_count: 1, ..*shape });
+        }
         NodeKind::Join { build, probe, spec } => {
             // Each partition has build pages, probe pages and a table. A cache adds segments, and each lane's misses.
             let cache_partition_count =

@@ -134,6 +134,7 @@ impl<'a> Distributor<'a> {
             fixed_memory_bytes: fixed_memory::bound_fixed_bytes(
                 &self.stages,
                 &self.scans,
+                &self.cached_inputs,
                 &self.cost_model.shape,
             ),
             estimated_memory_bytes: resources::estimate_memory_bytes(

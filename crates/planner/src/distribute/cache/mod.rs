@@ -23,8 +23,8 @@ use super::{Distributor, Shared};
 use crate::cost::Size;
 use crate::relation::{ColumnId, ColumnSet, Operator, PositionalExpr, Relation, Scan};
 
-/// What the operators of one run of a loop hold on a worker, unless one bucket needs more.
-const LOOP_STATE_BYTES: f64 = (8 << 20) as f64;
+/// What one lane of a loop holds, its reads included, unless one bucket needs more.
+const LANE_STATE_BYTES: f64 = (4 << 20) as f64;
 
 /// The branch of a region that is being planned.
 pub struct Branch {
@@ -163,7 +163,8 @@ impl Distributor<'_> {
         }
         let (state_bytes, row_count) = (self.state_bytes - outer_bytes, fragment.get_row_count());
         let bucket_bytes = state_bytes * f64::from(fragment.layout.width) / BUCKET_COUNT as f64;
-        self.state_bytes = outer_bytes + state_bytes.min(LOOP_STATE_BYTES).max(bucket_bytes);
+        let lane_count = f64::from(self.cost_model.shape.thread_count);
+        self.state_bytes = outer_bytes + state_bytes.min(lane_count * LANE_STATE_BYTES.max(bucket_bytes));
         fragment.add_node(row_count, |input| NodeKind::ForEachBucket {
             input,
             estimated_state_bytes: state_bytes as u64,
