@@ -179,6 +179,25 @@ def test_to_char_suffix_after_missing_fraction_digits(connection, postgres, type
     assert_matches_postgres(connection, postgres, sql)
 
 
+@pytest.mark.parametrize(
+    "term",
+    [
+        "q::numeric(38,25)",
+        "coalesce(p, 0) * q",
+        "(coalesce(p, 0) - CASE WHEN q > 3 THEN 0.125 WHEN q > 1 THEN 1 END) * coalesce(p, 1.0) + q",
+        "CASE WHEN coalesce(p, 0) * 2 > 5.001 THEN p ELSE 0 END",
+        "p ^ 2",
+        "power(p * p * p, 3)",
+    ],
+)
+def test_aggregates_keep_the_scales_of_their_terms(connection, postgres, term):
+    sql = f"""SELECT sum({term}), avg({term}), max({term})::float8, variance({term})
+        FROM (SELECT nullif(n % 5, 2) AS q, (nullif(n % 3, 0) * (n - 9) / 7.0)::numeric(10,2) AS p, n
+            FROM generate_series(1, 40) AS n) AS t
+        GROUP BY ROLLUP (n % 15)"""
+    assert_matches_postgres(connection, postgres, sql)
+
+
 USING_KEYS = ["2", "x + 1", "2.0", "2::numeric(6,3)", "2::numeric(9,4)", "2 / x"]
 
 

@@ -114,14 +114,12 @@ REFUSED_QUERIES = {
     "fraction": ("SELECT percentile_cont(2) WITHIN GROUP (ORDER BY f) FROM a", "22003", "between 0 and 1"),
     "ungrouped column": ("SELECT id FROM a GROUP BY n", "42803", "GROUP BY"),
     "sum of text": ("SELECT sum(s) FROM a", "42883", "sum(text)"),
-    "aggregate": ("SELECT approx_distinct(k) FROM a", "0A000", "approx_distinct"),
+    "aggregate": ("SELECT bit_xor(k) FROM a", "0A000", "bit_xor"),
     "recursion": (
         "WITH RECURSIVE r AS (SELECT 1 AS x UNION SELECT x FROM r) SELECT * FROM r",
         "0A000",
         "RECURSIVE",
     ),
-    "sample": ("SELECT id FROM a TABLESAMPLE BERNOULLI (10)", "0A000", "TABLESAMPLE"),
-    "ties": ("SELECT id FROM a ORDER BY n FETCH FIRST 2 ROWS WITH TIES", "0A000", "WITH TIES"),
     "distinct window": (
         "SELECT count(DISTINCT k) OVER (ORDER BY id ROWS 2 PRECEDING) FROM a",
         "0A000",

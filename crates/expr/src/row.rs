@@ -192,18 +192,23 @@ impl<'a> Row<'a> {
 }
 
 /// The rows of a call that a function sees.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Rows<'a> {
     skipped: Option<NullBuffer>,
     /// The row of each result, if the results are not in the order of the rows.
     order: Option<&'a [u32]>,
+    /// Whether a data exception makes its row NULL.
+    ignores_errors: bool,
 }
 
 impl RowFunction {
     /// With `is_strict`, a row with a NULL argument gives NULL, and the function does not see it.
     pub fn build_kernel(self, is_strict: bool) -> Kernel {
         Box::new(move |call| {
-            self.evaluate(call, Rows { skipped: call.combine_nulls().filter(|_| is_strict), order: None })
+            self.evaluate(
+                call,
+                Rows { skipped: call.combine_nulls().filter(|_| is_strict), ..Rows::default() },
+            )
         })
     }
 
@@ -211,17 +216,25 @@ impl RowFunction {
     pub fn build_grouping_kernel(self, argument: usize) -> Kernel {
         Box::new(move |call| {
             if call.arguments[argument].is_scalar {
-                return self.evaluate(call, Rows { skipped: call.combine_nulls(), order: None });
+                return self.evaluate(call, Rows { skipped: call.combine_nulls(), ..Rows::default() });
             }
             let hashes = hash_rows([&call.arguments[argument].array], call.row_count);
             let mut order = Vec::from_iter(0..call.row_count as u32);
             order.sort_unstable_by_key(|&row| hashes[row as usize]);
             drop(hashes);
-            let results = self.evaluate(call, Rows { skipped: call.combine_nulls(), order: Some(&order) })?;
+            let results = self.evaluate(
+                call,
+                Rows { skipped: call.combine_nulls(), order: Some(&order), ..Rows::default() },
+            )?;
             let mut positions = vec![0; call.row_count];
             order.iter().zip(0..).for_each(|(&row, position)| positions[row as usize] = position);
             Ok(take(&results, &UInt32Array::from(positions), None)?)
         })
+    }
+
+    /// Like the kernel of a strict function, but a row that causes a data exception gives NULL.
+    pub fn evaluate_or_null(self, call: &Call) -> Result<ArrayRef> {
+        self.evaluate(call, Rows { skipped: call.combine_nulls(), order: None, ignores_errors: true })
     }
 
     fn evaluate(self, call: &Call, rows: Rows) -> Result<ArrayRef> {
@@ -310,7 +323,7 @@ fn collect_rows<'a, T: Default>(
 /// Calls `visit` for each row, with `None` for a skipped row. Returns the rows whose result is NULL.
 fn visit_rows<'a>(
     call: &'a Call,
-    Rows { mut skipped, order }: Rows,
+    Rows { mut skipped, order, ignores_errors }: Rows,
     mut visit: impl FnMut(Option<&Row<'a>>) -> Result<()>,
 ) -> Result<Option<NullBuffer>> {
     if let (Some(nulls), Some(order)) = (&mut skipped, order) {
@@ -326,7 +339,15 @@ fn visit_rows<'a>(
             report_steps(scalar_bytes)?;
         }
         row.index = order.map_or(index, |order| order[index] as usize);
-        visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))?;
+        if let Err(error) =
+            visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))
+        {
+            if !ignores_errors || !error.kind.get_sqlstate().starts_with("22") {
+                return Err(error);
+            }
+            row.is_result_null.set(true);
+            visit(None)?;
+        }
         if row.is_result_null.take() {
             validity.get_or_insert_with(|| vec![true; call.row_count])[index] = false;
         }

@@ -23,6 +23,7 @@ mod optimize;
 mod projection;
 mod relation;
 mod scalar;
+mod scale_separation;
 mod simplify;
 mod sql;
 mod table;

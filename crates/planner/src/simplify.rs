@@ -13,6 +13,7 @@ use crate::expression::{
 };
 use crate::guard::is_partial;
 use crate::relation::Expr;
+use crate::scale_separation::convert_to_decimals;
 
 /// A longer computed string stays an expression, because every worker holds a copy of the plan.
 const MAX_FOLDED_BYTES: usize = 4096;
@@ -63,6 +64,9 @@ fn simplify_call(
             simplify_call(mirrored, arguments, data_type, types)
         }
         (function, Some(_)) if let Some(range) = compare_timestamp(&function, &arguments, types) => range,
+        (function, Some(_)) if let Some(decimals) = convert_to_decimals(&arguments, types) => {
+            simplify_expr(build_predicate(function, decimals), types)
+        }
         (function @ Function::In, _) | (function, Some(_)) => {
             build_predicate(function, narrow_operands(arguments, types))
         }

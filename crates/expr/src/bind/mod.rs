@@ -22,6 +22,7 @@ use crate::types::{
 };
 use crate::values::calendar::MICROSECONDS_PER_DAY;
 use crate::values::unit::Unit;
+use crate::values::wide_powers::SIGNIFICANT_DIGITS;
 
 /// Other names for functions of the allowlist.
 const ALIASES: &[(&str, &str)] = &[
@@ -40,7 +41,7 @@ const ALIASES: &[(&str, &str)] = &[
 ];
 
 /// The functions that the binder composes from others.
-const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", "|/"];
+const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "try", "+", "-", "|/"];
 
 fn resolve_alias(name: &str) -> &str {
     ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name)
@@ -127,6 +128,18 @@ impl Binder<'_> {
                     self.get_known_type(&arguments[1])?,
                 ))
             }
+            ("try", 1) => {
+                let data_type = self.find_common_type(&arguments, "TRY")?;
+                Ok(Expr::build_call(Function::Try, self.convert_all(arguments, &data_type)?, data_type))
+            }
+            ("get sketch cell", 1) => {
+                let data_type = self.find_common_type(&arguments, name)?;
+                let value = self.cast(arguments[0].clone(), &data_type)?;
+                self.bind_overload(name, vec![build_equality_key(value, self.input_types)])
+            }
+            ("power", 2) if let Some(product) = self.expand_power(&arguments[0], &arguments[1])? => {
+                Ok(product)
+            }
             ("row key", 1..) => self.bind_row_key(arguments),
             ("concat" | "concat_ws" | "format", _) => self.bind_overload(
                 name,
@@ -176,6 +189,45 @@ impl Binder<'_> {
             arguments.insert(0, build_text_literal(self.time_zone));
         }
         Ok(build_named_call(name, arguments, data_type))
+    }
+
+    /// Returns a power of a decimal as a product, if `exponent` is a small constant and the result needs no rounding.
+    fn expand_power<C: ColumnReference>(
+        &self,
+        base: &Expr<C>,
+        exponent: &Expr<C>,
+    ) -> Result<Option<Expr<C>>> {
+        let (
+            DataType::Decimal128(_, base_scale),
+            &Expr::Literal(Scalar::Integer(count @ 1..=4), DataType::Int32),
+        ) = (self.get_known_type(base)?, exponent)
+        else {
+            return Ok(None);
+        };
+        if i32::from(base_scale) * count as i32 > SIGNIFICANT_DIGITS {
+            return Ok(None);
+        }
+        let product = (1..count)
+            .try_fold(base.clone(), |product, _| self.bind_call("*", vec![product, base.clone()]))?;
+        self.cast(product, &build_static_scale_type(None, SIGNIFICANT_DIGITS)).map(Some)
+    }
+
+    /// Binds a conversion of `value` that gives NULL where `cast` fails. An error in `value` itself is reported.
+    pub fn try_cast(&self, mut value: Expr, cast: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
+        if let Expr::Literal(_, DataType::Utf8) = value {
+            value = self.cast(value, &DataType::Utf8View)?;
+        }
+        let converted = cast(value.clone())?;
+        let Expr::Call { function, arguments, data_type } = converted.clone() else { return Ok(converted) };
+        if function == Function::Cast
+            && self.get_known_type(&arguments[0])? == DataType::Utf8View
+            && !data_type.is_string()
+        {
+            return Ok(build_named_call("try parse", arguments, data_type));
+        }
+        let attempt = Expr::build_call(Function::Try, vec![converted], data_type.clone());
+        let null = Expr::Literal(Scalar::Null, data_type);
+        self.bind_call("case", vec![self.bind_call("is not null", vec![value])?, attempt, null])
     }
 
     fn convert_numerics_to_floats<C: ColumnReference>(&self, values: Vec<Expr<C>>) -> Result<Vec<Expr<C>>> {

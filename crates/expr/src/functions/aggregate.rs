@@ -8,12 +8,13 @@ use num_bigint::BigInt;
 use plimsoll_page::{unwrap_tagged_array, wrap_tagged_array};
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType, Numeric, Tagged};
+use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType, Numeric, Tagged, Text};
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
 use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, parse_narrow, round_narrow_ratio, round_ratio};
 use crate::kernels::arithmetic::check_float;
+use crate::kernels::cast::parse_or_null;
 use crate::operand::Call;
 use crate::ranking::{find_tile, interpolate_percentile};
 use crate::row::Row;
@@ -60,6 +61,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         Ok(interpolate_percentile(row.get_float(0), row.get_float(1), row.get_float(2)))
     })
     .mark_overflowing(),
+    // The binder gives the call its result type.
+    define_vectorized("try parse", &[Text], Text, parse_or_null).mark_overflowing(),
     define_vectorized("check_single_row", &[Bigint], Boolean, |call| {
         let counts = call.arguments[0].array.as_primitive::<Int64Type>();
         if arrow::compute::max(counts).is_some_and(|count| count > 1) {

@@ -28,6 +28,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_numeric("join_word_sums", &[Fixed; 4], |row| Ok(join_word_sums(row)))
         .with_optional(3)
         .mark_infallible(),
+    define_vectorized("get_sum_scale", &[Integer, Integer], Integer, |call| map_scales(call, i32::max))
+        .mark_infallible(),
+    define_vectorized("get_product_scale", &[Integer, Integer], Integer, |call| {
+        map_scales(call, i32::wrapping_add)
+    })
+    .mark_infallible(),
     // The scale holds every digit of the value.
     define_numeric("set_scale", &[NumericType, Integer], |row| {
         Ok(row.get_numeric(0).round(row.get_integer(1) as i32))
@@ -40,6 +46,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     )
     .mark_overflowing(),
 ];
+
+fn map_scales(call: &Call, combine: impl Fn(i32, i32) -> i32) -> Result<ArrayRef> {
+    call.map_binary(|left, right| (combine(left, right), true), |left, right| Ok(combine(left, right)))
+}
 
 /// Returns the word at `index` of the last argument.
 fn map_to_word(call: &Call, index: i64) -> Result<ArrayRef> {

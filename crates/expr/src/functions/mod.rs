@@ -14,8 +14,11 @@ mod nested;
 mod number_template;
 mod numeric;
 mod object_id;
+mod percent_formats;
 mod regex;
+mod sketch;
 mod string;
+mod time_units;
 
 use std::sync::LazyLock;
 
@@ -288,6 +291,9 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         numeric::OVERLOADS,
         numeric::PRIVATE_OVERLOADS,
         regex::OVERLOADS,
+        percent_formats::OVERLOADS,
+        sketch::OVERLOADS,
+        time_units::OVERLOADS,
     ];
     for overload in groups.into_iter().flatten() {
         overloads.entry(overload.name).or_default().push(overload);

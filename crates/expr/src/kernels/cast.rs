@@ -277,6 +277,14 @@ fn round_to_result(row: &Row, value: Numeric) -> Result<Numeric> {
     Ok(get_static_scale(row.result_type).map(|scale| value.round(scale)).unwrap_or(value))
 }
 
+/// Casts text, and gives NULL for the rows that are no value of the result type.
+pub(crate) fn parse_or_null(call: &Call) -> Result<ArrayRef> {
+    match select_row_cast(&Utf8View, call.data_type) {
+        Some(function) => function.evaluate_or_null(call),
+        None => bail!(Unsupported, "try_cast to {} is not supported", get_type_name(call.data_type)),
+    }
+}
+
 fn select_parser(target: &DataType) -> Option<RowFunction> {
     Some(match target {
         Boolean => RowFunction::Boolean(|row| text::parse_boolean(row.get_text(0))),

@@ -11,5 +11,5 @@ pub(crate) mod numeric;
 pub(crate) mod text;
 pub(crate) mod unit;
 pub(crate) mod wide_decimal;
-mod wide_powers;
+pub(crate) mod wide_powers;
 pub(crate) mod zone;

@@ -14,7 +14,7 @@ use super::wide_decimal::{
 };
 use crate::kernels::arithmetic::build_division_error;
 
-const SIGNIFICANT_DIGITS: i32 = 16;
+pub(crate) const SIGNIFICANT_DIGITS: i32 = 16;
 /// The scale of a power follows from a logarithm of this many digits, which matters if the power is near one of ten.
 const ESTIMATE_DIGITS: i32 = 8;
 const GUARD_BITS: usize = 128;

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
 use plimsoll_expr::{is_deterministic, is_exact_number};
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Scalar, get_static_scale};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
@@ -91,8 +91,11 @@ impl Binder<'_> {
             return Ok(vec![]);
         }
         let convert = |mut argument: Expr| {
-            if matches!(name, "sum" | "avg" | "count") {
-                argument = remove_widening_cast(&argument, &self.types).clone();
+            // The scale of the terms decides the digit at which an average is rounded.
+            let narrow = remove_widening_cast(&argument, &self.types);
+            let get_scale = |term: &Expr| get_static_scale(&term.get_type(&self.types));
+            if matches!(name, "sum" | "count") || name == "avg" && get_scale(narrow) == get_scale(&argument) {
+                argument = narrow.clone();
             }
             if let Some(filter) = &filter {
                 argument = build_conditional(filter.clone(), argument, &self.types);

@@ -4,19 +4,17 @@
 //! otherwise as 64-bit words. Only the other terms need the slower state of a per-value `numeric`.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use plimsoll_expr::{Numeric, get_exact_digits};
+use plimsoll_expr::{get_exact_digits, is_exact_number};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{
-    Function, Scalar, build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
+    Function, build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type,
 };
 use plimsoll_protocol::plan::AggregateFunction::{Count, Max, NumericSum, Sum};
 
 use super::aggregate::Accumulate;
-use crate::expression::{
-    build_bigint, build_boolean, build_cast, build_conditional, build_named_call, build_null,
-    build_predicate, get_call,
-};
+use crate::expression::{build_bigint, build_boolean, build_cast, build_named_call, get_call};
 use crate::relation::{ColumnTypes, Expr, Relation};
+use crate::scale_separation::separate_scale;
 use crate::simplify::simplify_expr;
 
 /// Any 10^13 values of this many digits add up without overflow, in any order.
@@ -43,7 +41,12 @@ pub fn derive_sum_type(term_type: &DataType) -> DataType {
 /// read become columns of `input`.
 pub fn prepare_term(term: Expr, types: &mut ColumnTypes, input: &mut Relation) -> Expr {
     let data_type = term.get_type(types);
-    if let Some([value, scale]) = separate_scale(&term, types) {
+    if let Some(operand) = get_padded_operand(&term, types) {
+        build_cast(prepare_term(operand.clone(), types, input), &data_type, types)
+    } else if data_type == build_numeric_type()
+        && let Some(parts) = separate_scale(&term, types)
+    {
+        let [value, scale] = parts.map(|part| simplify_expr(part, types));
         build_named_call("set_scale", [prepare_term(value, types, input), scale], data_type)
     } else if let Some(factors) = get_wide_factors(&term, types) {
         let columns = types.compute_columns(input, factors.into());
@@ -55,62 +58,23 @@ pub fn prepare_term(term: Expr, types: &mut ColumnTypes, input: &mut Relation) -
     }
 }
 
+/// Returns the operand of `term`, if that is a cast to a per-value `numeric` that only appends zeros.
+fn get_padded_operand<'a>(term: &'a Expr, types: &[DataType]) -> Option<&'a Expr> {
+    let (Function::Cast, [operand]) = get_call(term)? else { return None };
+    let target = term.get_type(types);
+    let is_scaled = is_numeric_type(&target) && get_static_scale(&target).is_some();
+    let pads = |source: DataType| {
+        is_exact_number(&source)
+            && get_static_scale(&source).is_some_and(|scale| Some(scale) <= get_static_scale(&target))
+    };
+    (is_scaled && pads(operand.get_type(types))).then_some(operand)
+}
+
 /// Returns the factors of `term`, if they are decimals and their product is none.
 fn get_wide_factors<'a>(term: &'a Expr, types: &[DataType]) -> Option<&'a [Expr]> {
     let (Function::Multiply, factors) = get_call(term)? else { return None };
     let are_decimals = factors.iter().all(|factor| factor.get_type(types).is_decimal());
     (are_decimals && is_numeric_type(&term.get_type(types))).then_some(factors)
-}
-
-/// If `term` only chooses among values of static scales, as `CASE WHEN is_late THEN price ELSE 0 END` does, returns its value
-/// as a decimal, and its scale.
-fn separate_scale(term: &Expr, types: &[DataType]) -> Option<[Expr; 2]> {
-    let (mut max_digits, mut max_scale) = (1, 0);
-    let scale = map_choices(term, &DataType::Int32, &mut |choice| {
-        let (digits, scale) = get_exact_digits(&choice.get_type(types))?;
-        (max_digits, max_scale) = (max_digits.max(digits), max_scale.max(scale));
-        let scale = Expr::Literal(Scalar::Integer(scale.into()), DataType::Int32);
-        Some(build_conditional(build_predicate(Function::IsNotNull, [choice]), scale, types))
-    })?;
-    let precision =
-        Some(max_digits as u8 + max_scale as u8).filter(|&digits| digits <= DECIMAL128_MAX_PRECISION)?;
-    let decimal_type = DataType::Decimal128(precision, max_scale);
-    let value =
-        map_choices(term, &decimal_type, &mut |choice| Some(build_cast(choice, &decimal_type, types)))?;
-    Some([value, scale].map(|expr| simplify_expr(expr, types)))
-}
-
-/// Rebuilds the conditionals of `term` with `data_type`. `map` gets each of their results, as it is before its conversion to a
-/// per-value `numeric`.
-fn map_choices(term: &Expr, data_type: &DataType, map: &mut dyn FnMut(Expr) -> Option<Expr>) -> Option<Expr> {
-    match term {
-        Expr::Literal(_, term_type) | Expr::Call { data_type: term_type, .. }
-            if *term_type != build_numeric_type() =>
-        {
-            None
-        }
-        Expr::Literal(Scalar::Binary(bytes), _) => {
-            let (unscaled, scale) = Numeric::decode(bytes).to_small()?;
-            let precision = unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1;
-            map(Expr::Literal(
-                Scalar::Integer(unscaled),
-                DataType::Decimal128(precision.max(scale as u8), scale),
-            ))
-        }
-        Expr::Literal(..) => Some(build_null(data_type)),
-        Expr::Call { function: Function::Cast, arguments, .. } => map(arguments[0].clone()),
-        Expr::Call { function: function @ (Function::Case | Function::Coalesce), arguments, .. } => {
-            let is_condition = |index: usize| {
-                *function == Function::Case && index.is_multiple_of(2) && index + 1 < arguments.len()
-            };
-            let arguments = arguments.iter().enumerate().map(|(index, argument)| match is_condition(index) {
-                true => Some(argument.clone()),
-                false => map_choices(argument, data_type, map),
-            });
-            Some(Expr::build_call(function.clone(), arguments.collect::<Option<_>>()?, data_type.clone()))
-        }
-        _ => None,
-    }
 }
 
 /// Returns the sum of `term`, as a `numeric` of either representation.
@@ -122,6 +86,9 @@ pub fn compose_sum(term: &Expr, types: &mut ColumnTypes, accumulate: &mut Accumu
             let arguments =
                 [compose_sum(value, types, accumulate), accumulate(types, Max, Some(scale.clone()))];
             return build_named_call(name, arguments, term_type);
+        }
+        _ if let Some(operand) = get_padded_operand(term, types) => {
+            return build_cast(compose_sum(operand, types, accumulate), &term_type, types);
         }
         _ if let Some(factors) = get_wide_factors(term, types) => {
             let precision = factors.iter().filter_map(|factor| get_precision(&factor.get_type(types))).sum();

@@ -6,6 +6,7 @@ use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
+use super::as_of::is_as_of_condition;
 use super::subquery::{has_subquery, is_single_row};
 use super::unnest::try_expand_laterally;
 use super::window::add_row_number;
@@ -34,6 +35,14 @@ impl Binder<'_> {
             }
             other => bail!(Unsupported, "{other} join is not supported"),
         };
+        if let Some(condition) = join.filter.as_ref().filter(|filter| is_as_of_condition(filter)) {
+            if is_lateral {
+                bail!(Unsupported, "ASOF JOIN is not supported with LATERAL");
+            }
+            let scope =
+                Scope { schema: join.schema.clone(), columns: [&left.columns[..], &right.columns].concat() };
+            return self.bind_as_of_join(kind, condition, &scope, [left, right]);
+        }
         let equality = match join.null_equality {
             NullEquality::NullEqualsNothing => Function::Equal,
             NullEquality::NullEqualsNull => Function::IsNotDistinctFrom,

@@ -1,6 +1,7 @@
 //! DataFusion's analyzed logical plan to a [`Query`] without subqueries.
 
 mod aggregate;
+mod as_of;
 mod constant;
 mod decorrelate;
 mod exact_aggregate;
@@ -36,7 +37,7 @@ use crate::expression::build_cast;
 use crate::relation::{
     ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
 };
-use crate::scalar::get_engine_type;
+use crate::scalar::{WITH_TIES, get_engine_type};
 use crate::{ParquetTable, convert_error};
 
 /// Decorrelation copies the correlated relations around a subquery, so nesting grows a plan exponentially.
@@ -158,8 +159,14 @@ impl Binder<'_> {
             }
             LogicalPlan::Limit(limit) => {
                 let offset = self.evaluate_row_count("OFFSET", limit.skip.as_deref())?;
-                let count = self.evaluate_row_count("LIMIT", limit.fetch.as_deref())?;
+                let mut count = self.evaluate_row_count("LIMIT", limit.fetch.as_deref())?;
                 let mut bound = self.bind_plan(&limit.input)?;
+                if matches!(limit.fetch.as_deref(), Some(logical::Expr::ScalarFunction(call)) if call.name() == WITH_TIES)
+                    && let Some(count) = count.take_if(|count| *count > 0)
+                {
+                    let max_rank = count.saturating_add(offset.unwrap_or(0));
+                    window::limit_rank(&mut bound.relation, bound.order.clone(), max_rank, &mut self.types);
+                }
                 match (offset, count) {
                     (None, None) => {}
                     (Some(0), None) => bound.relation.add_barrier(),

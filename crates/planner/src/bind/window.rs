@@ -1,13 +1,15 @@
 //! Window functions, and the clauses that are expressed with `row_number`.
 
-use datafusion::logical_expr::expr::WindowFunctionParams;
+use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
 use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::frame::split_range_offsets;
 use super::inlining::collect_derived_columns;
+use super::ordered::is_ordered_aggregate;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{
@@ -53,6 +55,18 @@ impl Window {
         &mut windows[index]
     }
 
+    /// Extends `relation` with `function`, and returns its column.
+    pub fn apply_function(
+        mut self,
+        function: WindowFunction,
+        relation: &mut Relation,
+        types: &mut ColumnTypes,
+    ) -> ColumnId {
+        let column = self.add_function(function, types);
+        self.apply(relation, &[]);
+        column
+    }
+
     /// Extends `relation` with the functions, partitioned by `extra_keys` as well.
     pub fn apply(mut self, relation: &mut Relation, extra_keys: &[ColumnId]) {
         self.spec.partition_keys.extend(extra_keys);
@@ -67,10 +81,8 @@ pub fn add_row_number(
     order: Vec<SortKey>,
     types: &mut ColumnTypes,
 ) -> Expr {
-    let mut window = Window::new(keys.to_vec(), [order, types.compute_tie_breakers(relation, keys)].concat());
-    let column = window.add_function(WindowFunction::RowNumber, types);
-    window.apply(relation, &[]);
-    Expr::Column(column)
+    let window = Window::new(keys.to_vec(), [order, types.compute_tie_breakers(relation, keys)].concat());
+    Expr::Column(window.apply_function(WindowFunction::RowNumber, relation, types))
 }
 
 /// Applies OFFSET and LIMIT to each set of rows that agree on `keys`.
@@ -91,6 +103,13 @@ pub fn limit_groups(
         build_predicate(function, [number.clone(), build_bigint(bound.try_into().unwrap_or(i64::MAX))])
     };
     relation.add_filter(bounds.map(compare).collect());
+}
+
+/// Keeps the rows of `relation` whose rank by `order` is at most `max_rank`.
+pub fn limit_rank(relation: &mut Relation, order: Vec<SortKey>, max_rank: u64, types: &mut ColumnTypes) {
+    let rank = Expr::Column(Window::new(vec![], order).apply_function(WindowFunction::Rank, relation, types));
+    let max_rank = build_bigint(max_rank.try_into().unwrap_or(i64::MAX));
+    relation.add_filter(vec![build_predicate(Function::LessOrEqual, [rank, max_rank])]);
 }
 
 fn counts_rows(frame: &Frame) -> bool {
@@ -178,10 +197,30 @@ impl Binder<'_> {
             let mut frame =
                 self.bind_frame(&call.params.window_frame, range_offsets, &order_keys, &mut relation)?;
             // DataFusion orders a RANGE frame without ORDER BY by a constant.
-            if order_by.iter().all(|key| key.expr.as_literal().is_some())
-                && !order.is_empty()
-                && depends_on_input_order(call.fun.name(), &frame)
+            let is_unordered = order_by.iter().all(|key| key.expr.as_literal().is_some());
+            if matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))
+                && is_ordered_aggregate(call.fun.name())
             {
+                let is_edge =
+                    |bound| bound == FrameBound::Unbounded || is_unordered && bound == FrameBound::Groups(0);
+                if !is_edge(frame.start) || !is_edge(frame.end) {
+                    bail!(
+                        Unsupported,
+                        "{} is supported in a window only if the frame is the whole partition",
+                        call.fun.name()
+                    );
+                }
+                let order = if is_unordered { &order } else { &order_keys };
+                results.push(self.bind_ordered_window(
+                    &call,
+                    partition_keys,
+                    order,
+                    &scope,
+                    &mut relation,
+                )?);
+                continue;
+            }
+            if is_unordered && !order.is_empty() && depends_on_input_order(call.fun.name(), &frame) {
                 order_keys.clone_from(&order);
                 let bounds = [&mut frame.start, &mut frame.end].into_iter();
                 bounds
@@ -222,6 +261,29 @@ impl Binder<'_> {
         windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
         columns.extend(self.types.compute_columns(&mut relation, results));
         Ok(Bound { relation, columns, order })
+    }
+
+    /// Binds an ordered aggregate whose frame is the whole partition.
+    fn bind_ordered_window(
+        &mut self,
+        call: &logical::expr::WindowFunction,
+        partition_keys: Vec<ColumnId>,
+        order: &[SortKey],
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Expr> {
+        let WindowFunctionParams { args, distinct, filter, null_treatment, .. } = call.params.clone();
+        let parameters = AggregateFunctionParams { args, distinct, filter, order_by: vec![], null_treatment };
+        let order = if distinct { &[] } else { order };
+        let (function, order) =
+            self.bind_ordered_aggregate(call.fun.name(), &parameters, order, scope, input)?;
+        let first =
+            Window::new(partition_keys.clone(), order).apply_function(function, input, &mut self.types);
+        let spread = WindowFunction::Aggregate {
+            aggregate: Aggregate { function: AggregateFunction::Min, column: Some(first) },
+            frame: Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded },
+        };
+        Ok(Expr::Column(Window::new(partition_keys, vec![]).apply_function(spread, input, &mut self.types)))
     }
 
     /// Returns `value` in the first row of each partition that has it, and NULL in the later ones.

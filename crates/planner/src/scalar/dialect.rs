@@ -205,6 +205,18 @@ impl Dialect for SqlDialect {
         self.has_table_version
     }
 
+    fn supports_select_wildcard_exclude(&self) -> bool {
+        true
+    }
+
+    fn supports_select_wildcard_replace(&self) -> bool {
+        true
+    }
+
+    fn supports_select_wildcard_rename(&self) -> bool {
+        true
+    }
+
     /// A sign after an operator belongs to the operand, as in `x<>-1`, and a slash to a comment.
     fn is_custom_operator_part(&self, character: char) -> bool {
         !matches!(character, '+' | '-' | '/') && PostgreSqlDialect {}.is_custom_operator_part(character)

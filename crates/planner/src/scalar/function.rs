@@ -27,6 +27,10 @@ pub const RANGE_OFFSETS: &str = "range offsets";
 pub const COUNT_OFFSETS: &str = "count offsets";
 /// Stands for each element of its argument in turn. A projection of it becomes an operator.
 pub const ARRAY_ELEMENT: &str = "array element";
+/// Starts the condition of an ASOF join.
+pub const AS_OF_MARK: &str = "as of";
+/// Encloses the row count of `FETCH ... WITH TIES`.
+pub const WITH_TIES: &str = "with ties";
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
@@ -51,8 +55,11 @@ const SYNTAX_NAMES: &[&str] = &[
     "overlaps",
     "simple case",
     "statement now",
+    "try cast",
     "variable",
     ARRAY_ELEMENT,
+    AS_OF_MARK,
+    WITH_TIES,
     COUNT_OFFSETS,
     PARAMETER,
     RANGE_OFFSETS,
@@ -102,12 +109,21 @@ impl SqlFunction {
                 Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type()))
             }
             (PARAMETER, _) => Ok(Expr::Literal(Scalar::Null, DataType::Null)),
-            (RANGE_OFFSETS | COUNT_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
             (ARRAY_ELEMENT, [array])
                 if let Some(element_type) =
                     SqlType::from_arrow(&array.get_type(input_types))?.get_element_type() =>
             {
                 Ok(Expr::Literal(Scalar::Null, element_type.get_physical_type()))
+            }
+            (RANGE_OFFSETS | COUNT_OFFSETS | AS_OF_MARK, _) => {
+                Ok(Expr::Literal(Scalar::Null, DataType::Boolean))
+            }
+            (WITH_TIES, [_]) => binder.cast(arguments.remove(0), &DataType::Int64),
+            // The last argument names the cast, which takes the others.
+            ("try cast", [value, parameters @ .., Expr::Literal(Scalar::Text(name), _)]) => {
+                let cast = Self { name: name.clone(), ..self.clone() };
+                binder
+                    .try_cast(value.clone(), |value| cast.bind([&[value], parameters].concat(), input_types))
             }
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
             ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {

@@ -26,6 +26,9 @@ const POLYMORPHIC_CALLS: &[&str] = &[
     "let",
     "numeric",
     "row key",
+    "get sketch cell",
+    "try",
+    "try cast",
     "variable",
 ];
 

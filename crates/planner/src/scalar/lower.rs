@@ -12,7 +12,7 @@ use plimsoll_expr::{Binder, evaluate_constant, get_engine_type, get_scalar, is_d
 use plimsoll_protocol::expr::{Expr, Function, Scalar, is_numeric_type};
 use plimsoll_protocol::{Result, bail};
 
-use super::function::SqlFunction;
+use super::function::{AS_OF_MARK, SqlFunction};
 use super::operators::convert_operator;
 use super::parameters::get_placeholder;
 use crate::convert_error;
@@ -73,6 +73,9 @@ impl Lowering<'_> {
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
                 self.lower_logic("and", &[left, right])
+            }
+            LogicalExpr::ScalarFunction(call) if call.name() == AS_OF_MARK => {
+                bail!(Unsupported, "OR is not supported in the condition of ASOF JOIN")
             }
             LogicalExpr::ScalarFunction(ScalarFunction { func: function, args: arguments }) => {
                 match function.inner().downcast_ref::<SqlFunction>().filter(|function| !function.is_clock()) {

@@ -37,7 +37,9 @@ pub use common_type::{
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::{ALL_FIELDS, SqlDialect};
-pub use function::{ARRAY_ELEMENT, COUNT_OFFSETS, RANGE_OFFSETS, build_call as build_logical_call};
+pub use function::{
+    ARRAY_ELEMENT, AS_OF_MARK, COUNT_OFFSETS, RANGE_OFFSETS, WITH_TIES, build_call as build_logical_call,
+};
 pub use implicit_casts::add_implicit_casts;
 pub use in_list::type_in_list;
 pub use literals::type_integer;
@@ -48,7 +50,7 @@ pub use parameters::{contains_parameter, infer_parameter_types, prepend_ctes};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use series::scan_table_function;
-pub use syntax::{build_call, list_arguments, rewrite_statement};
+pub use syntax::{build_call, get_function_name, has_clause, list_arguments, rewrite_statement};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {

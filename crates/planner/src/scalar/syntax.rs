@@ -133,6 +133,13 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             array: false,
             format: None,
         } => build_cast(*expr, data_type)?,
+        Expr::Cast {
+            kind: CastKind::TryCast | CastKind::SafeCast,
+            expr,
+            data_type,
+            array: false,
+            format: None,
+        } => build_try_cast(build_cast(Expr::Identifier(Ident::new("operand")), data_type)?, *expr),
         Expr::TypedString(literal) => build_cast(Expr::Value(literal.value), literal.data_type)?,
         Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
             bail!(Unsupported, "bit strings are not supported; write bytes as '\\x1f'::bytea")
@@ -182,6 +189,16 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain)?,
         other => rewrite_string_syntax(other),
     })
+}
+
+/// Applies `cast`, which is a chain of calls around a placeholder, to `operand`. Each conversion gives NULL if it fails.
+fn build_try_cast(cast: Expr, operand: Expr) -> Expr {
+    let Expr::Function(call) = &cast else { return operand };
+    let (Some(name), Some(mut arguments)) = (get_function_name(&call.name), list_arguments(call)) else {
+        return operand;
+    };
+    let value = build_try_cast(arguments.remove(0), operand);
+    build_call("try cast", [value].into_iter().chain(arguments).chain([build_text(name)]))
 }
 
 fn type_condition(condition: Expr) -> Expr {
@@ -300,7 +317,7 @@ fn rewrite_like(
 }
 
 /// Returns the name of a built-in object, with or without its schema.
-pub(super) fn get_function_name(name: &ObjectName) -> Option<String> {
+pub fn get_function_name(name: &ObjectName) -> Option<String> {
     let normalize = |part: &Ident| {
         if part.quote_style.is_some() { part.value.clone() } else { part.value.to_lowercase() }
     };
@@ -384,7 +401,7 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
     })
 }
 
-fn has_clause(function: &Function) -> bool {
+pub fn has_clause(function: &Function) -> bool {
     let Function {
         name: _,
         uses_odbc_syntax: _,

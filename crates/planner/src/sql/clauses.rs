@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_number, normalize_name};
+use crate::scalar::{WITH_TIES, build_call};
 
 const MARKER_CTE: &str = "?set operation?";
 
@@ -112,15 +113,17 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         bail!(Syntax, "{clause} is not supported");
     }
     if let Some(ast::Fetch { with_ties, percent, quantity }) = query.fetch.take() {
-        if with_ties || percent {
-            bail!(Unsupported, "FETCH with PERCENT or WITH TIES is not supported");
+        refuse_clauses([("FETCH with PERCENT", percent)])?;
+        if with_ties && query.order_by.is_none() {
+            bail!(Syntax, "WITH TIES cannot be specified without ORDER BY clause");
         }
         let offset = match query.limit_clause.take() {
             None => None,
             Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
             Some(_) => bail!(Syntax, "a query cannot have both LIMIT and FETCH"),
         };
-        let limit = quantity.or_else(|| Some(build_number(1)));
+        let count = quantity.unwrap_or_else(|| build_number(1));
+        let limit = Some(if with_ties { build_call(WITH_TIES, [count]) } else { count });
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
     merge_parenthesized_query(query)

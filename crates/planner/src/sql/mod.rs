@@ -1,5 +1,6 @@
 //! SQL text to DataFusion's logical plan. Names are resolved here, by PostgreSQL's rules.
 
+mod as_of;
 mod clauses;
 mod expression;
 mod from;
@@ -8,6 +9,7 @@ mod insertion;
 mod key_forms;
 mod key_identity;
 mod limits;
+mod macros;
 mod object_ids;
 mod outputs;
 mod parentheses;
@@ -19,8 +21,10 @@ mod set_functions;
 mod spellings;
 mod subqueries;
 mod syntax;
+mod table_modifiers;
 mod targets;
 mod unnest;
+mod wildcards;
 mod windows;
 
 use std::sync::Arc;
@@ -63,7 +67,7 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
         let tokens = parentheses::add_parentheses(clauses::mark_set_operations(limits::tokenize(sql)?));
         limits::check_nesting(&tokens)?;
-        let tokens = expand_table_commands(tokens);
+        let tokens = as_of::mark_joins(expand_table_commands(tokens))?;
         let dialect = SqlDialect::new(sql);
         let mut parser =
             Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);

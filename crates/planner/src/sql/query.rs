@@ -28,6 +28,7 @@ use super::spellings::Spellings;
 use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
+use crate::projection::build_projection;
 use crate::scalar::{build_logical_cast, build_values, contains_parameter, prepend_ctes, unify_plans};
 
 /// The schemas in the names of the marks of [`Planner::mark_shared`].
@@ -151,6 +152,31 @@ fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> 
         fetch: count.map(Box::new),
         input: Arc::new(plan),
     })
+}
+
+/// Gives both `operands` the columns of either, with NULL for those that one lacks.
+fn align_by_name(operands: [NamedPlan; 2]) -> Result<[NamedPlan; 2]> {
+    let mut known_names = HashSet::new();
+    let names = operands.iter().flat_map(|operand| &operand.names);
+    let names = Vec::from_iter(names.filter(|&name| known_names.insert(name)).cloned());
+    let [left, right] = operands.map(|operand| {
+        let mut columns = HashMap::new();
+        for (name, column) in operand.names.iter().zip(operand.plan.schema().columns()) {
+            if columns.insert(name, Expr::Column(column)).is_some() {
+                bail!(
+                    DuplicateColumn,
+                    "column \"{name}\" appears more than once in a query of UNION BY NAME"
+                );
+            }
+        }
+        let values = names
+            .iter()
+            .enumerate()
+            .map(|(index, name)| columns.remove(name).unwrap_or_default().alias(index.to_string()));
+        let plan = build_projection(values.collect(), Arc::new(operand.plan)).map_err(convert_error)?;
+        Ok(NamedPlan::new(plan, names.clone()))
+    });
+    Ok([left?, right?])
 }
 
 impl<'a> Planner<'a> {
@@ -355,6 +381,20 @@ impl<'a> Planner<'a> {
         quantifier: SetQuantifier,
         mut right: NamedPlan,
     ) -> Result<NamedPlan> {
+        let quantifier = match (operator, quantifier) {
+            (
+                SetOperator::Union,
+                SetQuantifier::ByName | SetQuantifier::DistinctByName | SetQuantifier::AllByName,
+            ) => {
+                [left, right] = align_by_name([left, right])?;
+                if quantifier == SetQuantifier::AllByName {
+                    SetQuantifier::All
+                } else {
+                    SetQuantifier::Distinct
+                }
+            }
+            _ => quantifier,
+        };
         let (names, right_count) = (left.names.clone(), right.names.len());
         if names.len() != right_count {
             bail!(Syntax, "the queries of {operator} have {} and {right_count} columns", names.len());

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, VisitMut, Visi
 use plimsoll_protocol::{Error, Result};
 
 use super::syntax::{convert_to_flow, remove_parentheses};
-use super::{clauses, key_identity, outputs, set_functions, unnest, windows};
+use super::{clauses, key_identity, macros, outputs, set_functions, table_modifiers, unnest, windows};
 use crate::scalar;
 
 pub fn rewrite_statement(statement: &mut ast::Statement) -> Result<()> {
@@ -54,6 +54,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        convert_to_flow(table_modifiers::rewrite_factor(factor))?;
         convert_to_flow(set_functions::convert_lateral_call(factor))?;
         convert_to_flow(clauses::check_table_factor(factor))
     }
@@ -63,7 +64,8 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
-        convert_to_flow(unnest::rewrite_array_subquery(expr))
+        convert_to_flow(unnest::rewrite_array_subquery(expr))?;
+        convert_to_flow(macros::expand_macro(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {

@@ -31,13 +31,12 @@ impl Planner<'_> {
             plan = self.add_filter(plan, condition)?;
         }
         self.get_level().key_forms = has_grouping_sets(&mut select.group_by).then(KeyForms::default);
-        let mut outputs = Vec::new();
         for item in select.projection {
             plimsoll_budget::check_budget();
-            outputs.extend(self.plan_item(item)?);
-            check_output_count(outputs.len())?;
+            let outputs = self.plan_item(item)?;
+            self.get_level().outputs.extend(outputs);
+            check_output_count(self.get_level().outputs.len())?;
         }
-        self.get_level().outputs = outputs;
         let mut having = select.having.map(|condition| self.plan_expr(condition)).transpose()?;
         if having.as_ref().is_some_and(|condition| reads_definition(condition, &self.get_level().windows)) {
             bail!(Windowing, "window functions are not allowed in HAVING");
@@ -85,7 +84,6 @@ impl Planner<'_> {
 
     /// Returns the output columns of `item`, which [`super::outputs::name_item`] has named.
     fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
-        let is_plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
         let (value, name) = match item {
             SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), .. }
                 if call.name == vec![quote_name(ALL_FIELDS)].into()
@@ -98,18 +96,19 @@ impl Planner<'_> {
                 (self.plan_expr(expr)?, super::normalize_name(&alias))
             }
             SelectItem::UnnamedExpr(ast::Expr::Subquery(query)) => self.plan_scalar_subquery(*query)?,
-            SelectItem::Wildcard(options) if is_plain(&options) => match self.get_level().scopes.first() {
-                Some(scope) => return Ok(scope.columns.clone()),
-                None => bail!(Syntax, "SELECT * needs a FROM clause"),
-            },
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
-                if is_plain(&options) =>
-            {
+            SelectItem::Wildcard(options) => {
+                match self.get_level().scopes.first().map(|scope| scope.columns.clone()) {
+                    Some(columns) => return self.apply_wildcard_options(columns, options),
+                    None => bail!(Syntax, "SELECT * needs a FROM clause"),
+                }
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident().cloned()));
                 let columns = convert_name(name).and_then(|name| Ok(self.resolve_relation(&name)?.to_vec()));
-                return columns.or_else(|error| {
+                let columns = columns.or_else(|error| {
                     self.resolve_path(&parts).ok().as_ref().and_then(list_fields).ok_or(error)
-                });
+                })?;
+                return self.apply_wildcard_options(columns, options);
             }
             _ => bail!(Unsupported, "{item} is not supported in a SELECT list"),
         };

@@ -102,10 +102,20 @@ impl Planner<'_> {
             sort_keys
         {
             refuse_clauses([("WITH FILL", with_fill.is_some())])?;
-            let column = build_target_column(self.resolve_key(expr, "ORDER BY", &mut values)?);
+            let indexes = match expr {
+                ast::Expr::Identifier(name)
+                    if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("all") =>
+                {
+                    0..output_count
+                }
+                _ => self.resolve_key(expr, "ORDER BY", &mut values).map(|index| index..index + 1)?,
+            };
             let is_ascending = asc.unwrap_or(true);
-            if order.iter().all(|key| key.expr != column) {
-                order.push(column.sort(is_ascending, nulls_first.unwrap_or(!is_ascending)));
+            for column in indexes.map(build_target_column) {
+                plimsoll_budget::check_budget();
+                if order.iter().all(|key| key.expr != column) {
+                    order.push(column.sort(is_ascending, nulls_first.unwrap_or(!is_ascending)));
+                }
             }
         }
         let distinct = match distinct {

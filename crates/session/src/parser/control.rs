@@ -13,6 +13,8 @@ const VERBS: &[&str] = &[
     "set",
     "reset",
     "show",
+    "describe",
+    "desc",
     "begin",
     "start transaction",
     "commit",
@@ -40,6 +42,8 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
         "show" if tokens.take_words("tables") => Command::Query(parse_query(
             "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = ANY(current_schemas(false)) ORDER BY 1",
         )?),
+        "describe" | "desc" => parse_describe(tokens)?,
+        "show" if tokens.take_words("columns from") => parse_describe(tokens)?,
         "show" => Command::Show(Some(parse_setting_name(tokens)?)),
         "declare" => Command::Connection(parse_declare(tokens)?),
         "fetch" | "move" => Command::Connection(parse_fetch(tokens, verb == "move")?),
@@ -83,6 +87,20 @@ fn take_setting_phrase(tokens: &mut Tokens) -> Option<&'static str> {
 fn parse_setting_name(tokens: &mut Tokens) -> Result<String> {
     take_setting_phrase(tokens)
         .map_or_else(|| Ok(tokens.parse_qualified_name()?.join(".")), |name| Ok(name.into()))
+}
+
+fn parse_describe(tokens: &mut Tokens) -> Result<Command> {
+    if ["select", "with", "values", "("].iter().any(|word| tokens.starts_with(word)) {
+        bail!(Unsupported, "DESCRIBE of a query is not supported: name a table or a view");
+    }
+    tokens.take_words("table");
+    let quote = |part: String| format!("\"{}\"", part.replace('"', "\"\"").replace('\'', "''"));
+    let name = Vec::from_iter(tokens.parse_qualified_name()?.into_iter().map(quote)).join(".");
+    let sql = format!(
+        "SELECT attname AS column_name, format_type(atttypid, atttypmod) AS column_type FROM pg_catalog.pg_attribute \
+         WHERE attrelid = '{name}'::regclass AND attnum > 0 ORDER BY attnum"
+    );
+    parse_query(&sql).map(Command::Query)
 }
 
 fn parse_set(tokens: &mut Tokens) -> Result<Command> {

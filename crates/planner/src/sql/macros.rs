@@ -1,0 +1,127 @@
+//! The functions that are defined in SQL, in terms of others. Most are the spellings of Trino, Snowflake and DuckDB.
+//!
+//! A definition has the placeholder `$n` for argument `n`, and its largest one is its argument count.
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Value,
+};
+use plimsoll_protocol::{Result, bail};
+
+use super::syntax::{fill_template, normalize_name, take_expr};
+use crate::scalar::{get_function_name, has_clause};
+
+/// Each name with a definition.
+const SCALAR_MACROS: &[(&str, &str)] = &[
+    ("contains", "strpos($1, $2) > 0"),
+    ("date_add", "($1) + CAST($2 AS interval)"),
+    ("date_add", r#""add units"($1, $2, $3)"#),
+    ("date_format", r#"to_char($1, "translate mysql format"($2))"#),
+    ("dateadd", r#""add units"($1, $2, $3)"#),
+    ("datediff", r#""count boundaries"($1, $2, $3)"#),
+    ("day", "extract(day FROM $1)::bigint"),
+    ("day_of_month", "extract(day FROM $1)::bigint"),
+    ("day_of_week", "extract(isodow FROM $1)::bigint"),
+    ("day_of_year", "extract(doy FROM $1)::bigint"),
+    ("dayofmonth", "extract(day FROM $1)::bigint"),
+    ("dayofweek", "extract(dow FROM $1)::bigint"),
+    ("dayofyear", "extract(doy FROM $1)::bigint"),
+    ("ends_with", "starts_with(reverse($1), reverse($2))"),
+    ("epoch", "date_part('epoch', $1)"),
+    ("from_unixtime", "to_timestamp($1)"),
+    ("hour", "extract(hour FROM $1)::bigint"),
+    ("if", "CASE WHEN $1 THEN $2 END"),
+    ("if", "CASE WHEN $1 THEN $2 ELSE $3 END"),
+    ("iff", "CASE WHEN $1 THEN $2 ELSE $3 END"),
+    ("ifnull", "coalesce($1, $2)"),
+    ("minute", "extract(minute FROM $1)::bigint"),
+    ("month", "extract(month FROM $1)::bigint"),
+    ("nvl", "coalesce($1, $2)"),
+    ("nvl2", "CASE WHEN ($1) IS NOT NULL THEN $2 ELSE $3 END"),
+    ("quarter", "extract(quarter FROM $1)::bigint"),
+    ("regexp_extract", "regexp_substr($1, $2)"),
+    ("regexp_extract", "regexp_substr($1, $2, 1, 1, '', $3)"),
+    ("second", "trunc(extract(second FROM $1))::bigint"),
+    ("strftime", r#"to_char($1, "translate c format"($2))"#),
+    ("to_unixtime", "date_part('epoch', $1)"),
+    ("week", "extract(week FROM $1)::bigint"),
+    ("year", "extract(year FROM $1)::bigint"),
+];
+
+/// Each name with an aggregate, which receives the clauses of the call, and an expression of that aggregate.
+const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
+    ("approx_count_distinct", r#"count(DISTINCT "get sketch cell"($1))"#, r#""estimate cardinality"($1)"#),
+    ("approx_distinct", r#"count(DISTINCT "get sketch cell"($1))"#, r#""estimate cardinality"($1)"#),
+    ("approx_percentile", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
+    ("approx_quantile", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
+    ("arbitrary", "any_value($1)", "$1"),
+    ("count_if", "count(CASE WHEN $1 THEN true END)", "$1"),
+    ("listagg", "string_agg($1, '')", "$1"),
+    ("listagg", "string_agg($1, $2)", "$1"),
+    ("quantile_disc", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
+];
+
+/// The macros whose first argument is a unit, which needs no quotes.
+const UNIT_MACROS: &[&str] = &["dateadd", "datediff"];
+
+fn count_parameters(definition: &str) -> usize {
+    (1..).take_while(|number| definition.contains(&format!("${number}"))).count()
+}
+
+/// Replaces `expr` by its definition, if it calls a macro.
+pub fn expand_macro(expr: &mut Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    let Some(name) = get_function_name(&call.name) else { return Ok(()) };
+    let scalars = SCALAR_MACROS.iter().map(|&(name, definition)| (name, definition, None));
+    let aggregates =
+        AGGREGATE_MACROS.iter().map(|&(name, aggregate, result)| (name, aggregate, Some(result)));
+    let mut overloads = scalars.chain(aggregates).filter(|overload| overload.0 == name).peekable();
+    if overloads.peek().is_none() {
+        return Ok(());
+    }
+    let arguments = take_arguments(call, &name)?;
+    let expand =
+        |definition, arguments: &[Expr]| fill_template(definition, |parser| parser.parse_expr(), arguments);
+    *expr = match overloads.find(|overload| count_parameters(overload.1) == arguments.len()) {
+        None => bail!(UndefinedFunction, "function {name} does not exist with {} arguments", arguments.len()),
+        Some((_, _, None)) if has_clause(call) => {
+            bail!(WrongObjectType, "{name} is not an aggregate or window function")
+        }
+        Some((_, definition, None)) => expand(definition, &arguments)?,
+        Some((_, definition, Some(result))) => {
+            let Expr::Function(mut aggregate) = expand(definition, &arguments)? else {
+                bail!(Internal, "the definition of {name} is not a call");
+            };
+            move_clauses(call, &mut aggregate);
+            expand(result, &[Expr::Function(aggregate)])?
+        }
+    };
+    Ok(())
+}
+
+fn take_arguments(call: &mut Function, name: &str) -> Result<Vec<Expr>> {
+    let FunctionArguments::List(list) = &mut call.args else { return Ok(vec![]) };
+    let take_argument = |(index, argument): (usize, &mut FunctionArg)| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(unit)))
+            if index == 0 && UNIT_MACROS.contains(&name) =>
+        {
+            Ok(Expr::value(Value::SingleQuotedString(normalize_name(unit))))
+        }
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(take_expr(argument)),
+        _ => bail!(Syntax, "{name} takes only positional arguments"),
+    };
+    list.args.iter_mut().enumerate().map(take_argument).collect()
+}
+
+fn move_clauses(source: &mut Function, target: &mut Function) {
+    (target.filter, target.over) = (source.filter.take(), source.over.take());
+    (target.null_treatment, target.parameters) = (source.null_treatment, source.parameters.clone());
+    if let (FunctionArguments::List(source_list), FunctionArguments::List(list)) =
+        (&mut source.args, &mut target.args)
+    {
+        list.duplicate_treatment = list.duplicate_treatment.or(source_list.duplicate_treatment);
+        list.clauses.append(&mut source_list.clauses);
+        if !source.within_group.is_empty() {
+            list.clauses.push(FunctionArgumentClause::OrderBy(std::mem::take(&mut source.within_group)));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The options of `*`: EXCLUDE, REPLACE and RENAME.
+
+use datafusion::sql::sqlparser::ast::{self, ExcludeSelectItem, RenameSelectItem};
+use plimsoll_protocol::{Result, bail};
+
+use super::clauses::refuse_clauses;
+use super::query::Planner;
+use super::scope::{NamedValue, format_case_hint};
+use super::syntax::normalize_name;
+
+impl Planner<'_> {
+    /// Applies `options` to the `columns` of a wildcard.
+    pub fn apply_wildcard_options(
+        &mut self,
+        mut columns: Vec<NamedValue>,
+        options: ast::WildcardAdditionalOptions,
+    ) -> Result<Vec<NamedValue>> {
+        let ast::WildcardAdditionalOptions {
+            wildcard_token: _,
+            opt_ilike,
+            opt_exclude,
+            opt_except,
+            opt_replace,
+            opt_rename,
+            opt_alias,
+        } = options;
+        refuse_clauses([
+            ("ILIKE after *", opt_ilike.is_some()),
+            ("EXCEPT after *", opt_except.is_some()),
+            ("an alias of *", opt_alias.is_some()),
+        ])?;
+        let excluded_names = match opt_exclude {
+            None => vec![],
+            Some(ExcludeSelectItem::Single(name)) => vec![name],
+            Some(ExcludeSelectItem::Multiple(names)) => names,
+        };
+        for name in excluded_names {
+            let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident().cloned()));
+            if let [name] = &parts[..] {
+                let name = self.find_wildcard_name(&columns, name, "EXCLUDE")?;
+                columns.retain(|column| column.name != name);
+            } else {
+                let value = self.plan_expr(ast::Expr::CompoundIdentifier(parts))?;
+                let Some(index) = columns.iter().position(|column| column.value == value) else {
+                    bail!(UndefinedColumn, "column {name} of EXCLUDE is not among those of the wildcard");
+                };
+                columns.remove(index);
+            }
+        }
+        for replacement in opt_replace.into_iter().flat_map(|list| list.items) {
+            let name = self.find_wildcard_name(&columns, &replacement.column_name, "REPLACE")?;
+            let value = self.plan_expr(replacement.expr)?;
+            columns
+                .iter_mut()
+                .filter(|column| column.name == name)
+                .for_each(|column| column.value = value.clone());
+        }
+        let renames = match opt_rename {
+            None => return Ok(columns),
+            Some(RenameSelectItem::Single(rename)) => vec![rename],
+            Some(RenameSelectItem::Multiple(renames)) => renames,
+        };
+        let mut renamed = columns.clone();
+        for ast::IdentWithAlias { ident, alias } in renames {
+            let name = self.find_wildcard_name(&columns, &ident, "RENAME")?;
+            for (_, column) in columns.iter().zip(&mut renamed).filter(|(original, _)| original.name == name)
+            {
+                column.name = normalize_name(&alias);
+            }
+        }
+        Ok(renamed)
+    }
+
+    /// Returns the name that `identifier` has among `columns`, several of which may have it.
+    fn find_wildcard_name(
+        &self,
+        columns: &[NamedValue],
+        identifier: &ast::Ident,
+        option: &str,
+    ) -> Result<String> {
+        let name = normalize_name(identifier);
+        if columns.iter().any(|column| column.name == name) {
+            return Ok(name);
+        }
+        match self.spellings.find_column(columns, &name)? {
+            Some(column) => Ok(column.name.clone()),
+            None => bail!(
+                UndefinedColumn,
+                "column \"{name}\" of {option} does not exist{}",
+                format_case_hint(columns, &name)
+            ),
+        }
+    }
+}
