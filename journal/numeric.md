@@ -74,7 +74,12 @@ Milliseconds for 4 million rows on one worker, the best of five, on the same loa
 | `sum(coalesce(p, 0) * q)` | 39 | 160 |
 | `sum(p ^ 2)` | 31 | 458 |
 
-The last five are slower. Two remedies are untried:
+The last five are slower. Three were then fixed, each by one change. These times are for `numeric(10,2)`, on two threads:
 
-- `separate_scale` splits a sum's conditional into a decimal and a scale. Extend it over `+`, `-` and `*`, and use its decimal wherever only the value is read, as in a comparison.
-- `power` has no 128-bit path for a small integer exponent. edab888 made it a product, which has the wrong scale.
+| Aggregate | Change | Before | After |
+|---|---|---|---|
+| `sum(coalesce(p, 0) * q)` | `separate_scale` also splits `+`, `-` and `*` into a decimal and a scale | 212 | 46 |
+| `count(*) FILTER (WHERE coalesce(p, 0) > 5)` | A comparison reads only that decimal | 89 | 58 |
+| `sum(p ^ 2)` | A product, which is padded to 16 decimals after it is summed | 458 | 46 |
+
+A grouped `sum(CASE WHEN d > 14400 THEN p ELSE 0 END)` already summed decimals: it takes 67 to 72 ms, and 67 to 73 with `ELSE 0.00`.

@@ -12,10 +12,13 @@ TABLES = {
     "events": """SELECT n::int AS id, nullif(n * n % 7, 4)::int AS k, nullif(n * 37 % 5, 0) * n AS x,
             CASE WHEN n % 7 < 3 THEN 'tag ' || n * 31 % 101 END AS tag,
             (n * 131 % 4000 / 100)::decimal(10,2) AS price, (n * 7919 % 3001) / 8 AS weight,
-            ['12', ' 7 ', 'n/a', '', '99999999999', '2026-02-30', '2026-02-03', 'true', NULL][n % 9 + 1] AS raw,
-            CASE WHEN n % 53 <> 0 THEN timestamp '2023-11-05' + to_minutes(n * n * 7919 % 900001) END AS moment
+            ['12', ' 7 ', 'n/a', '', '99999999999', '2026-02-30', '2026-02-03', 'true', NULL][n % 9 + 1]
+                AS raw,
+            CASE WHEN n % 53 <> 0 THEN timestamp '2023-11-05' + to_minutes(n * n * 7919 % 900001)
+                END AS moment
         FROM range(3000) AS r (n)""",
-    "rates": """SELECT nullif(n % 4, 3)::int AS k, nullif(n * 15 + 100, 130) AS valid_from, 'rate ' || n AS name
+    "rates": """SELECT nullif(n % 4, 3)::int AS k, nullif(n * 15 + 100, 130) AS valid_from,
+            'rate ' || n AS name
         FROM range(150) AS r (n)""",
 }
 UNITS = ["millisecond", "second", "minute", "hour", "day", "week", "month", "quarter", "year"]
@@ -64,8 +67,23 @@ EXPRESSIONS = [
         ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)""",
     "* EXCLUDE (tag, x) REPLACE (id + 1 AS k) RENAME (price AS cost)",
     "events.* EXCLUDE tag",
+    "split(raw, '-')::text = '' OR array_length(split(raw, '-')) = 1",
+    *(
+        f"{call} IGNORE NULLS) OVER ({window} ORDER BY id {frame})"
+        for window in ["", "PARTITION BY k"]
+        for call, frame in [
+            ("lag(tag", ""),
+            ("lag(x, 3, -1", ""),
+            ("lead(tag, 2", "DESC"),
+            ("last_value(moment", ""),
+            ("first_value(tag", "ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING"),
+            ("nth_value(x, 3", "RANGE BETWEEN 9 PRECEDING AND 2 FOLLOWING"),
+        ]
+    ),
 ]
 AGGREGATES = [
+    "arg_max(tag, x), arg_min(moment, x) FILTER (WHERE id > 70)",
+    ("max_by(tag, x), min_by(price, -id / 7.0)", "arg_max_null(tag, x), arg_min_null(price, -id)"),
     "count_if(x > 900), count_if(x > 900) FILTER (WHERE id < 2000)",
     ("listagg(tag, ';') WITHIN GROUP (ORDER BY id DESC)", "listagg(tag, ';' ORDER BY id DESC)"),
     (
@@ -85,7 +103,7 @@ QUERIES = [
     """SELECT id, (SELECT count(*) FROM events e ASOF JOIN rates r ON e.x >= r.valid_from WHERE r.k = o.id)
         FROM events o WHERE id < 5""",
     "SELECT * EXCLUDE (r.k, tag) FROM events e JOIN rates r ON id = valid_from",
-    "SELECT * FROM (SELECT k, raw, price FROM events) PIVOT (sum(price) FOR raw IN ('12', 'n/a' AS na, 'none'))",
+    "SELECT * FROM (SELECT k, raw, price FROM events) PIVOT (sum(price) FOR raw IN ('12', 'n/a' AS na, 'z'))",
     "SELECT * FROM (SELECT k, x FROM events) PIVOT (max(x) AS top, count(*) AS n FOR k IN (0, 1)) AS p",
     "SELECT * FROM (SELECT id, k, x FROM events) UNPIVOT (v FOR name IN (k, x))",
     "SELECT u.* FROM (SELECT id, tag, raw FROM events) UNPIVOT INCLUDE NULLS (v FOR name IN (tag, raw)) u",
@@ -162,7 +180,8 @@ def test_approx_distinct_is_close_and_independent_of_the_plan(connection, value)
 
 
 def test_approx_distinct_counts_equal_values_once(connection):
-    sql = """SELECT approx_distinct(f), approx_distinct(n), approx_distinct(i), approx_distinct(f) FILTER (WHERE false)
+    sql = """SELECT approx_distinct(f), approx_distinct(n), approx_distinct(i),
+            approx_distinct(f) FILTER (WHERE false)
         FROM (VALUES (0::float8, 1.0, interval '1 day'), ('-0', 1.00, '24 hours')) AS v (f, n, i)"""
     assert connection.execute(sql).fetchone() == (1, 1, 1, 0)
 

@@ -198,6 +198,13 @@ def test_aggregates_keep_the_scales_of_their_terms(connection, postgres, term):
     assert_matches_postgres(connection, postgres, sql)
 
 
+def test_cast_to_real_rounds_once(connection, postgres):
+    sql = """SELECT x::numeric::real, x::numeric(38,16)::real, x::numeric::bigint::real
+        FROM (VALUES ('1.0000001788139343'), ('-16777217.0000000001'), ('1152921573326323713'), ('0.1'))
+            AS v (x)"""
+    assert_matches_postgres(connection, postgres, sql)
+
+
 USING_KEYS = ["2", "x + 1", "2.0", "2::numeric(6,3)", "2::numeric(9,4)", "2 / x"]
 
 

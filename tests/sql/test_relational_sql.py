@@ -126,13 +126,7 @@ REFUSED_QUERIES = {
         "DISTINCT",
     ),
     "exclusion": ("SELECT sum(k) OVER (ROWS 2 PRECEDING EXCLUDE TIES) FROM a", "0A000", "EXCLUDE"),
-    "series beside a window": (
-        "SELECT generate_series(1, 3), row_number() OVER ()",
-        "42883",
-        "generate_series",
-    ),
     "array": ("SELECT array_agg(k) OVER () FROM a", "0A000", "array_agg"),
-    "series": ("SELECT * FROM generate_series(1, (SELECT max(k) FROM a))", "0A000", "generate_series"),
     "length": (f"SELECT '{'x' * 2**20}'", "54000", "1048576"),
     "parentheses": (f"SELECT {'(' * 100_000}1{')' * 100_000}", "54001", "nesting"),
     "subqueries": (f"{'SELECT * FROM (' * 5000}SELECT 1{') s' * 5000}", "54001", "nesting"),

@@ -2,6 +2,10 @@
 SELECT count(*) FROM scan_events WHERE dwell_seconds BETWEEN 100 AND 5000 AND event_type IN ('delivered', 'exception') AND depot_id <> 7
 -- case
 SELECT sum(CASE WHEN dwell_seconds < 60 THEN 1 WHEN dwell_seconds < 600 THEN depot_id ELSE dwell_seconds % 60 END) FROM scan_events
+-- max_by
+SELECT depot_id, max_by(parcel_id % 7, parcel_id) FROM scan_events GROUP BY 1
+-- time_bucket
+SELECT time_bucket(INTERVAL '6 hours', scanned_at), count(*) FROM scan_events GROUP BY 1
 -- decimal_arithmetic
 SELECT sum(price * 1.19 + weight_grams * 0.001) FROM parcels
 -- decimal_division

@@ -16,6 +16,7 @@ TIMESTAMPS = (
     "2024-02-29 23:59:59.999999;2026-03-08 02:30;2026-11-01 01:30;2026-01-31 12:00:00.5;2021-01-03;"
     "1969-12-31 23:59:59.25;0001-01-01;0044-03-15 10:00 BC;12000-12-31 01:02:03"
 )
+DOCUMENTS = 'null;true;1.50;-2e2;"a";[];{};["a", {"a":1}];{"b":null,"a":1, "a":[1.5,"ab"]};{"a":[1.50]}'
 # A domain's name in a template stands for its SQL type and its values.
 DOMAINS: dict[str, tuple[str, list[str]]] = {
     "bool": ("boolean", list_values("t;f")),
@@ -67,6 +68,9 @@ DOMAINS: dict[str, tuple[str, list[str]]] = {
             r"[a-];\.;(a+)(b*?);[[:<:]]b;a(?i)B;\141;(?s)a.b"
         ),
     ),
+    "json": ("json", list_values(DOCUMENTS)),
+    "jsonb": ("jsonb", list_values(DOCUMENTS)),
+    "path": ("text[]", list_values("{};{a};{0};{a,-1};{1,a};{a,NULL}")),
     "flags": ("text", list_values(";g;i;n;gi;x;w;p")),
     "layout": (
         "text",
@@ -151,6 +155,22 @@ TEMPLATES = [
         "{number} ?", "=ANY(ARRAY[0.1,2.5]) <>ALL(ARRAY[0.1,16777217]) <ANY(ARRAY[0.1,0]) IN(0.1)"
     ),
     *expand_template("{number} ?", "IN(0.1,16777217) =ANY('{{0.1,1}}') IN('0.1','1') ='0.1' =0.1 *0.1 +1 /3"),
+    *(
+        f"{{{document}}} {operator}{suffix} {{{selector}}}"
+        for document in ["json", "jsonb"]
+        for operator, selector in [("->", "text"), ("->", "count"), ("#>", "path")]
+        for suffix in ["", ">"]
+    ),
+    *expand_template("{jsonb} ? {jsonb}", "= < @> <@ ||"),
+    *expand_template("{jsonb} ? {text}", "? -"),
+    *expand_template("{jsonb} ? {path}", "?| ?& - #-"),
+    *expand_template("?({jsonb})", "jsonb_typeof jsonb_array_length jsonb_strip_nulls"),
+    *expand_template("?({any})", "to_json to_jsonb json_build_array"),
+    *expand_template("CAST({jsonb} AS ?)", "json text boolean integer numeric float8"),
+    *expand_template("CAST({input} AS ?)", "json jsonb"),
+    *expand_template("?({subject}, {regex})", "regexp_match regexp_split_to_array"),
+    "jsonb_set({jsonb}, {path}, {jsonb}, {bool})",
+    "json_build_object({any}, {text})",
     "{number} IN ({real}, {number})",
     "{number} = ANY (ARRAY[{real}, {number}])",
     "{number} BETWEEN SYMMETRIC {real} AND {numeric}",

@@ -47,6 +47,7 @@ pub use values::array_input::parse_array;
 pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
 pub use values::datetime_input::FieldOrder;
 pub use values::interval::generate_timestamps;
+pub use values::jsonb::convert_json_to_text;
 pub use values::numeric::Numeric;
 pub use values::zone::Zone;
 

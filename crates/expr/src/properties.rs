@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use plimsoll_page::Strings;
 use plimsoll_protocol::expr::{
-    ColumnReference, Expr, Function, Scalar, is_nested_type, is_numeric_type, is_tagged_type,
+    ColumnReference, Expr, Function, Scalar, is_json_type, is_nested_type, is_numeric_type, is_tagged_type,
 };
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
@@ -70,7 +70,10 @@ fn is_partial_cast(source: &DataType, target: &DataType) -> bool {
     let is_widest = matches!(target, DataType::Decimal128(38, _)) && get_exact_digits(source).is_some()
         || *target == DataType::Float64
         || is_numeric_type(target);
-    (source.is_string() || is_nested_type(source) || is_number(source) && is_number(target) && !is_widest)
+    (source.is_string()
+        || is_nested_type(source)
+        || is_json_type(source)
+        || is_number(source) && is_number(target) && !is_widest)
         && !target.is_string()
         && !is_lossless_cast(source, target)
 }

@@ -271,6 +271,33 @@ impl<'a> TextWriter<'a> {
         Ok(())
     }
 
+    /// Returns what has been written of the current value.
+    pub fn get_value(&self) -> &[u8] {
+        &self.data[self.value_start..]
+    }
+
+    /// Calls `write`, which may allocate `bytes` beside the output.
+    pub fn reserve_temporary(
+        &mut self,
+        bytes: usize,
+        write: &mut dyn FnMut(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        check_budget(self.data.capacity() + bytes, self.budget.get_remaining_bytes())?;
+        self.budget.remaining_bytes.update(|remaining_bytes| remaining_bytes - bytes);
+        let result = write(self);
+        self.budget.remaining_bytes.update(|remaining_bytes| remaining_bytes + bytes);
+        result
+    }
+
+    /// Replaces the current value, which is text, by what `convert` writes for it.
+    pub fn convert_value(&mut self, convert: fn(&str, &mut TextWriter) -> Result<()>) -> Result<()> {
+        self.reserve_temporary(self.get_value().len(), &mut |output| {
+            let text = String::from_utf8_lossy(output.get_value()).into_owned();
+            output.data.truncate(output.value_start);
+            convert(&text, output)
+        })
+    }
+
     /// Ends the current value.
     #[inline]
     pub fn finish_value(&mut self) {

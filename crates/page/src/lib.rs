@@ -43,5 +43,5 @@ pub use simd::prefetch;
 pub use simd::prefetch_for_write;
 pub use tagged::{
     KeyLayout, NUMERIC_SCALE_BYTES, build_value_keys, split_details, unwrap_tagged_array, wrap_tagged_array,
-    write_details,
+    write_details, write_details_length,
 };

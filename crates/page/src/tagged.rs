@@ -64,10 +64,16 @@ impl KeyLayout {
 #[inline]
 pub fn write_details(output: &mut Vec<u8>, details: &[u8]) {
     output.extend_from_slice(details);
-    if details.len() >= u8::MAX.into() {
-        output.extend_from_slice(&(details.len() as u32).to_le_bytes());
+    write_details_length(output, details.len());
+}
+
+/// Ends a value whose key and details are in `output`.
+#[inline]
+pub fn write_details_length(output: &mut Vec<u8>, length: usize) {
+    if length >= u8::MAX.into() {
+        output.extend_from_slice(&(length as u32).to_le_bytes());
     }
-    output.push(details.len().min(u8::MAX.into()) as u8);
+    output.push(length.min(u8::MAX.into()) as u8);
 }
 
 /// Returns the key and the details of a value that [`write_details`] ended. Both are empty for the placeholder of a NULL.

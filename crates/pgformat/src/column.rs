@@ -5,9 +5,9 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
-use plimsoll_expr::{MICROSECONDS_PER_DAY, Numeric, Zone, format};
+use plimsoll_expr::{MICROSECONDS_PER_DAY, Numeric, Zone, convert_json_to_text, format};
 use plimsoll_page::unwrap_tagged_array;
-use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
+use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
@@ -15,6 +15,9 @@ use crate::cells::{Cells, format_dates, format_numbers};
 use crate::nested::format_nested_values;
 use crate::numeric::{write_binary_decimal, write_binary_numeric, write_numeric_text};
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
+
+/// The first byte of the binary format.
+pub(crate) const JSONB_VERSION: u8 = 1;
 
 pub(crate) struct Column {
     nulls: Option<NullBuffer>,
@@ -88,6 +91,9 @@ impl Column {
         let postgres_type = get_postgres_type(array.data_type());
         let values = match (&postgres_type, array.data_type()) {
             (_, DataType::Dictionary(_, values)) => return Self::new(&cast_array(array, values)?, time_zone),
+            (_, data_type) if is_json_type(data_type) => {
+                return Self::new(&convert_json_to_text(array)?, time_zone);
+            }
             (_, data_type) if is_nested_type(data_type) => {
                 return Self::new(&format_nested_values(array, ValueFormat::Text, time_zone)?, time_zone);
             }
@@ -140,6 +146,12 @@ impl Column {
 
     /// Like [`Self::new`], for a column that is only written in the binary format.
     pub fn from_binary_values(array: &dyn Array, time_zone: Zone) -> Result<Self> {
+        if get_postgres_type(array.data_type()) == Type::JSONB {
+            let texts = convert_json_to_text(array)?;
+            let values =
+                texts.as_string_view().iter().map(|text| Some([&[JSONB_VERSION], text?.as_bytes()].concat()));
+            return Self::new(&arrow::array::BinaryViewArray::from_iter(values), time_zone);
+        }
         match is_nested_type(array.data_type()) {
             true => Self::new(&format_nested_values(array, ValueFormat::Binary, time_zone)?, time_zone),
             false => Self::new(array, time_zone),

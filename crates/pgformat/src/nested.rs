@@ -7,7 +7,9 @@ use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::Result;
 use postgres_types::Type;
 
-use crate::column::{write_array_header, write_binary_date, write_binary_interval, write_binary_timestamp};
+use crate::column::{
+    JSONB_VERSION, write_array_header, write_binary_date, write_binary_interval, write_binary_timestamp,
+};
 use crate::numeric::{write_binary_decimal, write_binary_numeric};
 use crate::types::get_array_type;
 use crate::{ValueFormat, get_postgres_type};
@@ -20,6 +22,8 @@ pub(crate) fn get_nested_type(sql_type: &SqlType) -> Type {
         _ if is_sent_as_json(sql_type) => Type::JSON,
         SqlType::Array(element_type) => get_array_type(&get_nested_type(element_type)),
         SqlType::Struct(_) => Type::RECORD,
+        SqlType::Json => Type::JSON,
+        SqlType::Jsonb => Type::JSONB,
         _ => get_postgres_type(&sql_type.get_physical_type()),
     }
 }
@@ -91,8 +95,7 @@ fn write_binary(formatter: &mut TextFormatter, value: Value, sql_type: &SqlType)
         }
         SqlType::Interval => write_binary_interval(output, value.get_interval()),
         SqlType::Jsonb => {
-            // The version of the format.
-            output.push(1);
+            output.push(JSONB_VERSION);
             formatter.write_text(value, sql_type)?;
         }
         SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Bytes | SqlType::Json => {

@@ -161,7 +161,10 @@ fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u
             format::write_interval(output, months, days, microseconds);
         }
         Type::BYTEA => format::write_bytea(output, std::mem::take(content)),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+        Type::JSONB => {
+            output.extend_from_slice(std::mem::take(content).strip_prefix(&[crate::column::JSONB_VERSION])?)
+        }
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::JSON | Type::NAME | Type::CHAR | Type::UNKNOWN => {
             output.extend_from_slice(std::mem::take(content))
         }
         _ => match value_type.kind() {

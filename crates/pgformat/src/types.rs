@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::SqlType;
-use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
+use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use postgres_types::Type;
 
 use crate::nested::get_nested_type;
@@ -30,7 +30,7 @@ pub fn get_postgres_type(data_type: &DataType) -> Type {
         Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Type::BYTEA,
         Dictionary(_, values) => get_postgres_type(values),
         List(element) => get_array_type(&get_postgres_type(element.data_type())),
-        _ if is_nested_type(data_type)
+        _ if (is_nested_type(data_type) || is_json_type(data_type))
             && let Ok(sql_type) = SqlType::from_arrow(data_type) =>
         {
             get_nested_type(&sql_type)

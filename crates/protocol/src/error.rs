@@ -57,6 +57,7 @@ define_error_kinds! {
     ArraySubscript = "2202E",
     InvalidText = "22P02",
     InvalidBinary = "22P03",
+    UntranslatableCharacter = "22P05",
     InvalidCopyFormat = "22P04",
     NotNullViolation = "23502",
     ActiveTransaction = "25001",

@@ -40,6 +40,10 @@ pub fn is_nested_type(data_type: &DataType) -> bool {
     get_type_tag(data_type).is_some_and(|tag| tag.ends_with('>'))
 }
 
+pub fn is_json_type(data_type: &DataType) -> bool {
+    matches!(get_type_tag(data_type), Some("json" | "jsonb"))
+}
+
 /// Returns the text of the static scale, which may be empty, if `data_type` is a per-value `numeric`.
 fn get_scale_text(data_type: &DataType) -> Option<&str> {
     get_type_tag(data_type)?.strip_prefix(NUMERIC_TAG)

@@ -428,6 +428,8 @@ fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
         Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
         Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR => DataType::Text,
         Type::BOOL => DataType::Boolean,
+        Type::JSON => DataType::JSON,
+        Type::JSONB => DataType::JSONB,
         Type::INT2 => DataType::SmallInt(None),
         Type::INT4 => DataType::Integer(None),
         Type::INT8 | Type::OID => DataType::BigInt(None),

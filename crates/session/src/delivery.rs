@@ -16,7 +16,7 @@ use plimsoll_budget::{Cached, Charge, Pool};
 use plimsoll_expr::Numeric;
 use plimsoll_page::unwrap_tagged_array;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
-use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
+use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Error, Result, error};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
@@ -222,7 +222,10 @@ fn count_string_bytes(batch: &RecordBatch) -> usize {
             |bytes| Numeric::measure_encoded(bytes?).map(|(digits, scale)| (digits + scale) as usize);
         unwrap_tagged_array(column).iter().filter_map(count_digits).sum()
     });
-    let nested = batch.columns().iter().filter(|column| is_nested_type(column.data_type()));
+    let nested = batch
+        .columns()
+        .iter()
+        .filter(|column| is_nested_type(column.data_type()) || is_json_type(column.data_type()));
     let nested_bytes = nested
         .map(|column| 2 * unwrap_tagged_array(column).lengths().map(|length| length as usize).sum::<usize>());
     views.flatten().map(|&view| view as u32 as usize).chain(digit_counts).chain(nested_bytes).sum()

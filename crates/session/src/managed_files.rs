@@ -8,6 +8,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use plimsoll_planner::{ParquetTable, build_casting_view};
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::is_json_type;
 use plimsoll_store::{Catalog, Column, ColumnType, DataFile, DataFiles, RelationId};
 use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
@@ -55,12 +56,18 @@ impl Service {
             };
             search.boxed()
         };
-        let is_interval = |column: &Column| column.sql_type == ColumnType::Interval;
+        let is_stored_as_text = |column: &Column| {
+            column.sql_type == ColumnType::Interval || is_json_type(&get_data_type(column.sql_type.clone()))
+        };
         let convert_column = |column: &Column| {
             TableColumn::new(
                 FieldId::ExactName(column.stored_name.clone()),
                 &column.name,
-                get_data_type(if is_interval(column) { ColumnType::Text } else { column.sql_type.clone() }),
+                get_data_type(if is_stored_as_text(column) {
+                    ColumnType::Text
+                } else {
+                    column.sql_type.clone()
+                }),
             )
         };
         let table = ManagedTable {
@@ -79,7 +86,7 @@ impl Service {
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
         let table =
             Arc::new(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()));
-        if !columns.iter().any(is_interval) {
+        if !columns.iter().any(is_stored_as_text) {
             return Ok(table);
         }
         build_casting_view(

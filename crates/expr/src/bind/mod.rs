@@ -6,6 +6,7 @@
 
 mod conversion;
 mod date_input;
+mod json;
 mod nested;
 mod operators;
 
@@ -52,6 +53,7 @@ pub fn list_function_names() -> Vec<&'static str> {
     let aliases = ALIASES.iter().map(|(alias, _)| *alias);
     list_public_names()
         .chain(aliases)
+        .chain(json::PACKING_FUNCTIONS.iter().map(|(name, _)| *name))
         .chain(COMPOSED_NAMES.iter().chain(nested::NESTED_NAMES).copied())
         .collect()
 }
@@ -105,6 +107,14 @@ impl Binder<'_> {
     pub fn bind_call<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let name = resolve_alias(name);
         match (name, arguments.len()) {
+            _ if let Some(call) = self.bind_json_call(name, &arguments)? => Ok(call),
+            ("generate_series list", _)
+                if let Ok(common_type) = self.find_common_type(&arguments, name)
+                    && common_type.is_integer() =>
+            {
+                let target = if common_type == DataType::Int64 { common_type } else { DataType::Int32 };
+                self.bind_overload(name, self.convert_all(arguments, &target)?)
+            }
             _ if self.is_nested_call(name, &arguments) => self.bind_nested_call(name, arguments),
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),

@@ -8,6 +8,7 @@ mod datetime_template;
 mod exact_aggregate;
 pub(crate) mod fields;
 mod format_1_scale;
+pub(crate) mod json;
 pub(crate) mod like;
 mod math;
 mod nested;
@@ -16,6 +17,7 @@ mod numeric;
 mod object_id;
 mod percent_formats;
 mod regex;
+mod series;
 mod sketch;
 mod string;
 mod time_units;
@@ -26,7 +28,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 pub(crate) use datetime_template::TokenCache;
 use hashbrown::HashMap;
-use plimsoll_protocol::expr::{Expr, build_numeric_type, is_tagged_type};
+use plimsoll_protocol::expr::{Expr, Function, build_numeric_type, is_json_type, is_tagged_type};
 use plimsoll_protocol::{Result, error};
 pub use regex::clear_pattern_cache;
 
@@ -253,6 +255,10 @@ impl Type {
                 if argument_type.is_integer() { 3 } else { 0 },
             ));
         }
+        // As an extension, JSON in a text column needs no cast.
+        if is_json_type(&target) && *argument_type == DataType::Utf8View {
+            return Some((target, 8));
+        }
         let cost = match self {
             Self::Text => 1,
             // One `numeric` argument outweighs the preference of all integer arguments for floats.
@@ -284,6 +290,11 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         exact_aggregate::OVERLOADS,
         fields::OVERLOADS,
         format_1_scale::OVERLOADS,
+        json::building::OVERLOADS,
+        json::editing::OVERLOADS,
+        json::reading::OVERLOADS,
+        json::reading::VALIDATING_OVERLOADS,
+        series::OVERLOADS,
         like::OVERLOADS,
         math::OVERLOADS,
         nested::OVERLOADS,
@@ -349,7 +360,12 @@ pub(crate) fn select_overload(
         OVERLOADS.get(name).into_iter().flatten().filter_map(match_overload).min_by_key(|(_, _, cost)| *cost);
     best.map(|(overload, types, _)| (overload, types)).ok_or_else(|| {
         let type_names: Vec<_> = argument_types.iter().map(get_type_name).collect();
-        error!(UndefinedFunction, "function {name}({}) does not exist", type_names.join(", "))
+        error!(
+            UndefinedFunction,
+            "function {}({}) does not exist",
+            name.trim_end_matches(" list"),
+            type_names.join(", ")
+        )
     })
 }
 
@@ -357,8 +373,16 @@ pub(crate) fn plan_call<'a>(
     name: &str,
     arguments: &'a [Expr],
     argument_types: &[DataType],
+    input_types: &[DataType],
 ) -> Result<Plan<'a>> {
     let (overload, types) = select_overload(name, argument_types, false)?;
+    let mut arguments = Vec::from_iter(arguments.iter().zip(types));
+    if let Some(&(Expr::Call { function: Function::Cast, arguments: operands, .. }, _)) = arguments.first()
+        && operands[0].get_type(input_types).is_string()
+        && json::reading::VALIDATING_OVERLOADS.iter().any(|other| other.name == name)
+    {
+        arguments[0] = (&operands[0], DataType::Utf8View);
+    }
     let kernel = match overload.implementation {
         Implementation::Row(function) if regex::compiles_pattern(overload) => {
             function.build_grouping_kernel(1)
@@ -366,6 +390,7 @@ pub(crate) fn plan_call<'a>(
         Implementation::Row(function) => function.build_kernel(!overload.is_variadic),
         Implementation::Vector(function) => Box::new(function),
     };
-    let is_repeatable = types.first() == Some(&DataType::Utf8View) && overload.behavior != Behavior::Volatile;
-    Ok(Plan::new(if is_repeatable { skip_repeated_strings(kernel) } else { kernel }, arguments, types))
+    let is_repeatable =
+        matches!(arguments.first(), Some((_, DataType::Utf8View))) && overload.behavior != Behavior::Volatile;
+    Ok(Plan { kernel: Some(if is_repeatable { skip_repeated_strings(kernel) } else { kernel }), arguments })
 }

@@ -115,6 +115,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
         Ok(find_text(text, row.get_text(1)).map_or(0, |start| count_characters(&text[..start]) + 1))
     })
     .mark_infallible(),
+    define_boolean("contains", &[Text, Text], |row| Ok(row.get_text(0).contains(row.get_text(1))))
+        .mark_infallible(),
+    define_boolean("ends_with", &[Text, Text], |row| Ok(row.get_text(0).ends_with(row.get_text(1))))
+        .mark_infallible(),
     define_boolean("starts_with", &[Text, Text], |row| Ok(row.get_text(0).starts_with(row.get_text(1))))
         .mark_infallible(),
     define_integer("ascii", &[Text], |row| Ok(row.get_text(0).chars().next().map_or(0, u32::from).into()))

@@ -2,6 +2,8 @@
 //!
 //! These casts treat `timestamp with time zone` as UTC. The binder adds the session's time zone.
 
+use std::str::FromStr;
+
 use arrow::array::{ArrayRef, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, *};
@@ -159,21 +161,45 @@ pub(crate) fn try_round_words(call: &Call, divisor: i128, limit: i128) -> Option
     )
 }
 
-fn cast_exact_to_float<S: Word, T: ArrowNativeType>(call: &Call) -> Result<ArrayRef>
+/// Whether every number whose nearest double is `nearest` has the same nearest `T`. A tie between two `real`s does not.
+#[inline(always)]
+fn is_rounded_once<T>(nearest: f64) -> bool {
+    const EXTRA_BITS: u32 = f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS;
+    size_of::<T>() == size_of::<f64>()
+        || (nearest.to_bits() % (1 << EXTRA_BITS) != 1 << (EXTRA_BITS - 1)) & !(nearest as f32).is_subnormal()
+}
+
+fn cast_exact_to_float<S: Word, T: ArrowNativeType + num_traits::Float + FromStr>(
+    call: &Call,
+) -> Result<ArrayRef>
 where
     f64: AsPrimitive<T>,
 {
     let scale = get_source_scale(call);
-    let exact = |value: S| Ok(Decimal::new(value.to_wide(), scale).to_float().as_());
+    let exact = |value: S| match Decimal::new(value.to_wide(), scale).to_float() {
+        nearest if is_rounded_once::<T>(nearest) => Ok(nearest.as_()),
+        _ => text::parse_float(&Numeric::from_decimal(value.to_wide(), scale).to_string(), call.data_type),
+    };
     if size_of::<S>() <= size_of::<i64>() {
-        return call.map_unary(|value: S| ((value.to_word().0 as f64).as_(), true), exact);
+        return call.map_unary(
+            |value: S| {
+                (
+                    (value.to_word().0 as f64).as_(),
+                    size_of::<S>() < 8
+                        || value.to_word().0.unsigned_abs() < 1 << 53
+                        || is_rounded_once::<T>(value.to_word().0 as f64),
+                )
+            },
+            exact,
+        );
     }
     // A quotient of two exactly represented numbers is correctly rounded.
     let divisor = get_power_of_ten(scale.into()).filter(|_| scale <= 22).map(|power| power as f64);
     let fast = move |value: S| {
         let (word, fits) = value.to_word();
         let is_exact = fits & divisor.is_some() & ((scale == 0) | (word.unsigned_abs() < 1 << 53));
-        ((word as f64 / divisor.unwrap_or(1.0)).as_(), is_exact)
+        let nearest = word as f64 / divisor.unwrap_or(1.0);
+        (nearest.as_(), is_exact & is_rounded_once::<T>(nearest))
     };
     call.map_unary(fast, exact)
 }
@@ -236,7 +262,7 @@ fn select_temporal_cast(source: &DataType, target: &DataType) -> Option<Convert>
 fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> {
     Some(match (source, target) {
         _ if [source, target].into_iter().any(|side| is_tagged_type(side) && !is_numeric_type(side)) => {
-            return None;
+            return crate::functions::json::select_cast(source, target);
         }
         (Utf8View, _) => return select_parser(target),
         (_, Utf8View) => return select_formatter(source),
@@ -264,12 +290,16 @@ fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> 
     })
 }
 
-fn cast_numeric_to_float<T: num_traits::Float + 'static>(row: &Row) -> Result<T>
+fn cast_numeric_to_float<T: num_traits::Float + FromStr + 'static>(row: &Row) -> Result<T>
 where
     f64: AsPrimitive<T>,
 {
     let value = row.get_numeric(0);
-    check_float(value.to_float().as_(), !value.is_finite(), value.is_zero())
+    let nearest = value.to_float();
+    if !is_rounded_once::<T>(nearest) {
+        return text::parse_float(&value.to_string(), row.result_type);
+    }
+    check_float(nearest.as_(), !value.is_finite(), value.is_zero())
 }
 
 /// Rounds `value` to the static scale of the result type, if there is one.

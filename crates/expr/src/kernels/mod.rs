@@ -63,7 +63,7 @@ pub(crate) fn plan_call<'a>(
         }
         (Function::Named(name), _) => {
             let types = types.iter().map(get_engine_type).collect::<Result<Vec<_>>>()?;
-            functions::plan_call(name, arguments, &types)
+            functions::plan_call(name, arguments, &types, input_types)
         }
         (Function::Cast, [argument]) => {
             Ok(Plan { kernel: None, arguments: vec![(argument, data_type.clone())] })

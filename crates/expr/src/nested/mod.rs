@@ -28,6 +28,7 @@ pub use decoder::ElementDecoder;
 pub(crate) use decoder::decode_in_budget;
 pub use encoder::ElementEncoder;
 pub use text_output::TextFormatter;
+pub(crate) use text_output::write_json_escape;
 pub use value::{Parts, Value};
 pub use writer::ValueWriter;
 

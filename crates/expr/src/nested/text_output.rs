@@ -63,7 +63,11 @@ impl TextFormatter<'_> {
                 self.check_length(2 * value.key.len())?;
                 format::write_bytea(self.output, &value.get_bytes())
             }
-            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Json | SqlType::Jsonb => {
+            SqlType::Jsonb => {
+                self.check_length(value.details.len())?;
+                self.output.extend_from_slice(plimsoll_page::split_details(value.details).1)
+            }
+            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Json => {
                 self.check_length(value.key.len())?;
                 self.output.extend_from_slice(&value.get_bytes())
             }
@@ -201,7 +205,7 @@ fn needs_quotes(text: &[u8], brackets: &[u8; 2]) -> bool {
             .any(|byte| brackets.contains(byte) || matches!(byte, b',' | b'"' | b'\\' | b' ' | b'\t'..=b'\r'))
 }
 
-fn write_json_escape(byte: u8, output: &mut Vec<u8>) {
+pub(crate) fn write_json_escape(byte: u8, output: &mut Vec<u8>) {
     match byte {
         b'"' | b'\\' => output.extend([b'\\', byte]),
         0x08..=0x0a | 0x0c | 0x0d => output.extend([b'\\', b"btnvfr"[usize::from(byte) - 0x08]]),

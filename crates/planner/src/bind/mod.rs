@@ -8,6 +8,7 @@ mod exact_aggregate;
 mod expression;
 mod frame;
 mod grouping;
+mod ignore_nulls;
 mod inlining;
 mod join;
 mod named_subquery;

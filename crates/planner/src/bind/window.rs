@@ -1,6 +1,6 @@
 //! Window functions, and the clauses that are expressed with `row_number`.
 
-use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunctionParams};
+use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
@@ -8,8 +8,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::frame::split_range_offsets;
+use super::ignore_nulls::bind_ignoring_nulls;
 use super::inlining::collect_derived_columns;
-use super::ordered::is_ordered_aggregate;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{
@@ -112,7 +112,7 @@ pub fn limit_rank(relation: &mut Relation, order: Vec<SortKey>, max_rank: u64, t
     relation.add_filter(vec![build_predicate(Function::LessOrEqual, [rank, max_rank])]);
 }
 
-fn counts_rows(frame: &Frame) -> bool {
+pub fn counts_rows(frame: &Frame) -> bool {
     [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)))
 }
 
@@ -198,9 +198,7 @@ impl Binder<'_> {
                 self.bind_frame(&call.params.window_frame, range_offsets, &order_keys, &mut relation)?;
             // DataFusion orders a RANGE frame without ORDER BY by a constant.
             let is_unordered = order_by.iter().all(|key| key.expr.as_literal().is_some());
-            if matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))
-                && is_ordered_aggregate(call.fun.name())
-            {
+            if matches!(call.fun.name(), "median" | "string_agg") {
                 let is_edge =
                     |bound| bound == FrameBound::Unbounded || is_unordered && bound == FrameBound::Groups(0);
                 if !is_edge(frame.start) || !is_edge(frame.end) {
@@ -226,6 +224,18 @@ impl Binder<'_> {
                 bounds
                     .filter(|bound| **bound == FrameBound::Groups(0))
                     .for_each(|bound| *bound = FrameBound::Unbounded);
+            }
+            if call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
+                let function =
+                    self.bind_window_function(call.fun.name(), &call.params, frame, &scope, &mut relation)?;
+                results.push(bind_ignoring_nulls(
+                    function,
+                    partition_keys,
+                    order_keys,
+                    &mut relation,
+                    &mut self.types,
+                )?);
+                continue;
             }
             let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
             let result_type = get_engine_type(field.data_type())?;

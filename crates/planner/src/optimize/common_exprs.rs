@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use plimsoll_expr::is_deterministic;
-use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::expr::{Function, is_json_type};
 
 use crate::estimate::Estimator;
 use crate::expression::{collect_columns, get_call};
@@ -33,7 +33,10 @@ pub fn share_common_exprs(map: &mut Relation, types: &mut ColumnTypes, estimator
 }
 
 fn is_shareable(expr: &Expr, types: &ColumnTypes) -> bool {
-    is_partial(expr, types) && is_deterministic(expr) && !collect_columns([expr]).is_empty()
+    // Extracting from the text several times is faster than converting it once.
+    let is_json_cast =
+        matches!(get_call(expr), Some((Function::Cast, _))) && is_json_type(&expr.get_type(types));
+    !is_json_cast && is_partial(expr, types) && is_deterministic(expr) && !collect_columns([expr]).is_empty()
 }
 
 fn count_calls<'a>(expr: &'a Expr, counts: &mut HashMap<&'a Expr, usize>) {

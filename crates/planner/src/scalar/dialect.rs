@@ -205,6 +205,10 @@ impl Dialect for SqlDialect {
         self.has_table_version
     }
 
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
+        true
+    }
+
     fn supports_select_wildcard_exclude(&self) -> bool {
         true
     }

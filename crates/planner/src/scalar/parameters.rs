@@ -42,7 +42,7 @@ pub(super) fn has_parameter(expr: &Expr) -> bool {
     expr.exists(|expr| Ok(get_placeholder(expr).is_some())).unwrap_or(true)
 }
 
-pub fn contains_parameter(query: &ast::Query) -> bool {
+pub fn contains_parameter(query: &impl datafusion::sql::sqlparser::ast::Visit) -> bool {
     let search = ast::visit_expressions(query, |expr| {
         if is_parameter(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });

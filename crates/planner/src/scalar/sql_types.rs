@@ -145,6 +145,8 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         SqlType::Varchar(_) | SqlType::CharacterVarying(_) => {
             plimsoll_expr::SqlType::Varchar.get_logical_type()
         }
+        SqlType::JSON => plimsoll_expr::SqlType::Json.get_physical_type(),
+        SqlType::JSONB => plimsoll_expr::SqlType::Jsonb.get_physical_type(),
         SqlType::Bytea => DataType::BinaryView,
         SqlType::Date => DataType::Date32,
         SqlType::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {

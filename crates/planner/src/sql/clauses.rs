@@ -273,6 +273,17 @@ pub fn check_select(select: &ast::Select) -> Result<()> {
     Ok(())
 }
 
+/// Turns DuckDB's `f(x IGNORE NULLS)` into the standard's `f(x) IGNORE NULLS`.
+pub fn move_null_treatment(expr: &mut Expr) {
+    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), null_treatment, .. }) =
+        expr
+        && let [ast::FunctionArgumentClause::IgnoreOrRespectNulls(treatment)] = list.clauses[..]
+    {
+        *null_treatment = Some(treatment);
+        list.clauses.clear();
+    }
+}
+
 /// Refuses the parts of a call that DataFusion or the binder would ignore.
 pub fn check_expr(expr: &Expr) -> Result<()> {
     let Expr::Function(ast::Function {
@@ -282,21 +293,22 @@ pub fn check_expr(expr: &Expr) -> Result<()> {
         args,
         filter: _,
         null_treatment,
-        over: _,
+        over,
         within_group: _,
     }) = expr
     else {
         return Ok(());
     };
-    refuse_clauses([
-        ("IGNORE NULLS", *null_treatment == Some(ast::NullTreatment::IgnoreNulls)),
-        ("a second list of arguments", *parameters != ast::FunctionArguments::None),
-    ])?;
+    let name = name.0.last().and_then(|part| part.as_ident()).map(normalize_name).unwrap_or_default();
+    let selects_value = matches!(name.as_str(), "lag" | "lead" | "first_value" | "last_value" | "nth_value");
+    if *null_treatment == Some(ast::NullTreatment::IgnoreNulls) && !(selects_value && over.is_some()) {
+        bail!(Unsupported, "IGNORE NULLS is not supported for {name}");
+    }
+    refuse_clauses([("a second list of arguments", *parameters != ast::FunctionArguments::None)])?;
     let ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args, clauses }) = args
     else {
         return Ok(());
     };
-    let name = name.0.last().and_then(|part| part.as_ident()).map(normalize_name).unwrap_or_default();
     for clause in clauses {
         // DataFusion would replace the first argument of a percentile by the sort key.
         let ignores_order = name == "any_value" || name.starts_with("percentile_") && args.len() > 1;

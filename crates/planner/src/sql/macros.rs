@@ -12,7 +12,6 @@ use crate::scalar::{get_function_name, has_clause};
 
 /// Each name with a definition.
 const SCALAR_MACROS: &[(&str, &str)] = &[
-    ("contains", "strpos($1, $2) > 0"),
     ("date_add", "($1) + CAST($2 AS interval)"),
     ("date_add", r#""add units"($1, $2, $3)"#),
     ("date_format", r#"to_char($1, "translate mysql format"($2))"#),
@@ -25,7 +24,6 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("dayofmonth", "extract(day FROM $1)::bigint"),
     ("dayofweek", "extract(dow FROM $1)::bigint"),
     ("dayofyear", "extract(doy FROM $1)::bigint"),
-    ("ends_with", "starts_with(reverse($1), reverse($2))"),
     ("epoch", "date_part('epoch', $1)"),
     ("from_unixtime", "to_timestamp($1)"),
     ("hour", "extract(hour FROM $1)::bigint"),
@@ -33,6 +31,11 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("if", "CASE WHEN $1 THEN $2 ELSE $3 END"),
     ("iff", "CASE WHEN $1 THEN $2 ELSE $3 END"),
     ("ifnull", "coalesce($1, $2)"),
+    ("json_extract", r#"($1) #> "parse json path"($2)"#),
+    ("json_extract_scalar", r#""get json scalar"(CAST(($1) #> "parse json path"($2) AS json))"#),
+    ("json_extract_string", r#"($1) #>> "parse json path"($2)"#),
+    ("json_format", "CAST($1 AS text)"),
+    ("json_parse", "CAST($1 AS jsonb)"),
     ("minute", "extract(minute FROM $1)::bigint"),
     ("month", "extract(month FROM $1)::bigint"),
     ("nvl", "coalesce($1, $2)"),
@@ -41,6 +44,7 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("regexp_extract", "regexp_substr($1, $2)"),
     ("regexp_extract", "regexp_substr($1, $2, 1, 1, '', $3)"),
     ("second", "trunc(extract(second FROM $1))::bigint"),
+    ("split", "CASE ($1) WHEN '' THEN ARRAY[''] ELSE string_to_array($1, $2) END"),
     ("strftime", r#"to_char($1, "translate c format"($2))"#),
     ("to_unixtime", "date_part('epoch', $1)"),
     ("week", "extract(week FROM $1)::bigint"),
@@ -54,9 +58,41 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
     ("approx_percentile", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
     ("approx_quantile", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
     ("arbitrary", "any_value($1)", "$1"),
+    (
+        "arg_max",
+        r#"max(CASE WHEN ($1) IS NOT NULL AND ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#""get field"($1, 'value')"#,
+    ),
+    (
+        "arg_min",
+        r#"min(CASE WHEN ($1) IS NOT NULL AND ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#""get field"($1, 'value')"#,
+    ),
     ("count_if", "count(CASE WHEN $1 THEN true END)", "$1"),
+    ("json_agg", "array_agg($1)", r#""finish json_agg"($1)"#),
+    (
+        "json_object_agg",
+        r#"array_agg("build row"('key', $1, 'value', $2))"#,
+        r#""finish json_object_agg"($1)"#,
+    ),
+    ("jsonb_agg", "array_agg($1)", "to_jsonb($1)"),
+    (
+        "jsonb_object_agg",
+        r#"array_agg("build row"('key', $1, 'value', $2))"#,
+        r#""finish json_object_agg"($1)::jsonb"#,
+    ),
     ("listagg", "string_agg($1, '')", "$1"),
     ("listagg", "string_agg($1, $2)", "$1"),
+    (
+        "max_by",
+        r#"max(CASE WHEN ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#""get field"($1, 'value')"#,
+    ),
+    (
+        "min_by",
+        r#"min(CASE WHEN ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#""get field"($1, 'value')"#,
+    ),
     ("quantile_disc", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
 ];
 

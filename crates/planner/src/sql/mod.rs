@@ -65,7 +65,9 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     // Even dropping a tree that is too deep recurses.
     let required_bytes = NESTING_STACK_BYTES + sql.len() * (PLANNING_STACK_BYTES / MAX_SQL_BYTES);
     stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
-        let tokens = parentheses::add_parentheses(clauses::mark_set_operations(limits::tokenize(sql)?));
+        let tokens = parentheses::add_parentheses(clauses::mark_set_operations(convert_question_marks(
+            limits::tokenize(sql)?,
+        )));
         limits::check_nesting(&tokens)?;
         let tokens = as_of::mark_joins(expand_table_commands(tokens))?;
         let dialect = SqlDialect::new(sql);
@@ -75,6 +77,22 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
         statements.iter_mut().try_for_each(limits::check_statement)?;
         Ok(statements.into_iter().map(|statement| Statement::Statement(Box::new(statement))).collect())
     })
+}
+
+/// The tokenizer takes the first character of the operators `?`, `?|` and `?&` for a parameter.
+fn convert_question_marks(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut converted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        match (converted.last_mut().map(|last| &mut last.token), &token.token) {
+            (Some(last @ Token::Question), Token::Pipe) => *last = Token::QuestionPipe,
+            (Some(last @ Token::Question), Token::Ampersand) => *last = Token::QuestionAnd,
+            (_, Token::Placeholder(text)) if text == "?" => {
+                converted.push(TokenWithSpan::new(Token::Question, token.span))
+            }
+            _ => converted.push(token),
+        }
+    }
+    converted
 }
 
 /// Turns each `TABLE` that starts a query into `SELECT * FROM`. `tokens` have no whitespace.

@@ -65,6 +65,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
         convert_to_flow(unnest::rewrite_array_subquery(expr))?;
+        clauses::move_null_treatment(expr);
         convert_to_flow(macros::expand_macro(expr))
     }
 

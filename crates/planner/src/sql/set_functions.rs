@@ -1,12 +1,30 @@
 //! The uses of `generate_series` whose rows are known when planning.
 
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::ExprSchemable;
 use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor, VisitMut};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::Result;
 
+use super::query::Planner;
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
-use crate::scalar::list_arguments;
+use crate::scalar::{contains_parameter, list_arguments};
 
-const SERIES_NAME: &str = "generate_series";
+pub const SERIES_NAME: &str = "generate_series";
+
+impl Planner<'_> {
+    /// Returns whether the series of `arguments` becomes rows of the plan, whose count is then known. One of times does not,
+    /// because a few months of minutes exceed the size of a plan.
+    pub fn is_inlined_series(&mut self, mut arguments: Vec<Expr>) -> Result<bool> {
+        if has_expr(&mut arguments, is_variable) {
+            return Ok(false);
+        }
+        let Some(start) = arguments.first().filter(|_| !contains_parameter(&arguments)) else {
+            return Ok(true);
+        };
+        let start_type = self.plan_clause("FROM", start.clone(), &[])?.get_type(&DFSchema::empty());
+        Ok(!start_type.is_ok_and(|data_type| data_type.is_temporal()))
+    }
+}
 
 /// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
 pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
@@ -62,14 +80,11 @@ pub fn get_positional_argument(argument: &ast::FunctionArg) -> Option<&Expr> {
     }
 }
 
-/// Checks the arguments of `generate_series`, and names its column.
+/// Names the column of `generate_series`.
 pub fn rewrite_series(factor: &mut TableFactor) -> Result<()> {
-    let TableFactor::Table { name, alias, args: Some(arguments), .. } = factor else { return Ok(()) };
+    let TableFactor::Table { name, alias, args: Some(_), .. } = factor else { return Ok(()) };
     if !name.to_string().eq_ignore_ascii_case(SERIES_NAME) {
         return Ok(());
-    }
-    if has_expr(arguments, is_variable) {
-        bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
     }
     name_only_column(alias, SERIES_NAME);
     Ok(())

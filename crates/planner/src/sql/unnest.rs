@@ -12,7 +12,7 @@ use plimsoll_protocol::{Result, bail, error};
 use super::from::FromItem;
 use super::query::{NamedPlan, Planner};
 use super::scope::{Definition, NamedValue, add_definition, build_qualifier, reads_definition};
-use super::set_functions::get_positional_argument;
+use super::set_functions::{SERIES_NAME, get_positional_argument};
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name};
 use crate::convert_error;
 use crate::projection::build_projection;
@@ -27,6 +27,35 @@ pub struct SetFunction {
 
 const SET_FUNCTIONS: &[SetFunction] = &[
     SetFunction { name: "unnest", array_function: "list elements", column_name: None },
+    SetFunction { name: "generate_series", array_function: "generate_series list", column_name: None },
+    SetFunction { name: "regexp_matches", array_function: "regexp_matches list", column_name: None },
+    SetFunction { name: "regexp_split_to_table", array_function: "regexp_split_to_array", column_name: None },
+    SetFunction {
+        name: "json_array_elements",
+        array_function: "json_array_elements list",
+        column_name: Some("value"),
+    },
+    SetFunction {
+        name: "json_array_elements_text",
+        array_function: "json_array_elements_text list",
+        column_name: Some("value"),
+    },
+    SetFunction { name: "json_each", array_function: "json_each list", column_name: None },
+    SetFunction { name: "json_each_text", array_function: "json_each_text list", column_name: None },
+    SetFunction { name: "json_object_keys", array_function: "json_object_keys list", column_name: None },
+    SetFunction {
+        name: "jsonb_array_elements",
+        array_function: "jsonb_array_elements list",
+        column_name: Some("value"),
+    },
+    SetFunction {
+        name: "jsonb_array_elements_text",
+        array_function: "jsonb_array_elements_text list",
+        column_name: Some("value"),
+    },
+    SetFunction { name: "jsonb_each", array_function: "jsonb_each list", column_name: None },
+    SetFunction { name: "jsonb_each_text", array_function: "jsonb_each_text list", column_name: None },
+    SetFunction { name: "jsonb_object_keys", array_function: "jsonb_object_keys list", column_name: None },
     SetFunction { name: "string_to_table", array_function: "string_to_array", column_name: None },
 ];
 
@@ -124,6 +153,9 @@ impl Planner<'_> {
             }
             _ => return Ok(None),
         };
+        if function.name == SERIES_NAME && !has_ordinality && self.is_inlined_series(arguments.clone())? {
+            return Ok(None);
+        }
         let calls = match function.name {
             "unnest" if !arguments.is_empty() => arguments.into_iter().map(|array| vec![array]).collect(),
             _ => vec![arguments],

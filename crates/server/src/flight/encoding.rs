@@ -11,8 +11,8 @@ use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
-use plimsoll_expr::{NumericExtent, SqlType, convert_from_numerics};
-use plimsoll_protocol::expr::{is_nested_type, is_numeric_type};
+use plimsoll_expr::{NumericExtent, SqlType, convert_from_numerics, convert_json_to_text};
+use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{Delivery, RowStream, Service};
 use prost::Message;
@@ -31,7 +31,9 @@ pub struct EncodedRows {
 pub fn convert_schema(schema: &Schema) -> SchemaRef {
     let fields = schema.fields().iter().map(|field| match field.data_type() {
         DataType::Utf8View => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
-        other if is_numeric_type(other) => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
+        other if is_numeric_type(other) || is_json_type(other) => {
+            Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8))
+        }
         other
             if is_nested_type(other)
                 && let Ok(sql_type) = SqlType::from_arrow(other) =>
@@ -80,6 +82,9 @@ fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(column, field)| match is_numeric_type(column.data_type()) {
         true => Ok(cast(&convert_from_numerics(column, field.data_type())?, field.data_type())?),
+        false if is_json_type(column.data_type()) => {
+            Ok(cast(&convert_json_to_text(column)?, field.data_type())?)
+        }
         false if is_nested_type(column.data_type()) => {
             convert_array_to_arrow(column, &SqlType::from_arrow(column.data_type())?, field.data_type())
         }

@@ -24,7 +24,7 @@ use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
 use plimsoll_expr::{SqlType, convert_from_numerics};
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
-use plimsoll_protocol::expr::{get_static_scale, is_nested_type, is_numeric_type};
+use plimsoll_protocol::expr::{get_static_scale, is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
@@ -107,9 +107,9 @@ fn build_properties(max_value_bytes: usize) -> Arc<WriterProperties> {
     Arc::new(properties.build())
 }
 
-/// Parquet has no type for a per-value `numeric` or an `interval`.
+/// Parquet has no type for a per-value `numeric`, a `jsonb` or an `interval`.
 fn is_stored_as_text(data_type: &DataType) -> bool {
-    is_numeric_type(data_type) || matches!(data_type, DataType::Interval(_))
+    is_numeric_type(data_type) || is_json_type(data_type) || matches!(data_type, DataType::Interval(_))
 }
 
 fn replace_intervals(sql_type: &SqlType) -> SqlType {
@@ -188,6 +188,9 @@ fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnCh
             let values = array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start));
             write_array(match values.as_primitive_opt() {
                 Some(intervals) => format_intervals(intervals),
+                None if is_json_type(values.data_type()) => {
+                    plimsoll_expr::convert_json_to_text(&values).map_err(io::Error::other)?
+                }
                 None => convert_from_numerics(&values, field.data_type()).map_err(io::Error::other)?,
             })?;
         }

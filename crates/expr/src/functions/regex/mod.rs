@@ -17,10 +17,12 @@ use plimsoll_protocol::{Result, bail};
 
 use self::pattern::Pattern;
 use self::syntax::{MAX_GROUP_COUNT, find_letter_blocks};
-use super::Type::{Integer, Text};
+use super::Type::{Described, Integer, Text};
 use super::like::parse_escape;
+use super::nested::define_nested;
 use super::string::{count_characters, split_after};
 use super::{Overload, define_boolean, define_integer, define_text};
+use crate::nested::ValueWriter;
 use crate::row::Row;
 use crate::text_writer::TextWriter;
 
@@ -80,6 +82,23 @@ pub(super) const OVERLOADS: &[Overload] = &[
         write_match(row, found, output)
     })
     .mark_partial_in(&[1]),
+    define_nested("regexp_match", &[Text, Text, Text], |row, output| {
+        write_groups(row, row.get_or(2, Row::get_text, ""), 1, output)
+    })
+    .with_optional(1)
+    .mark_partial_in(&[1, 2]),
+    define_nested("regexp_matches list", &[Text, Text, Text], |row, output| {
+        let flags = row.get_or(2, Row::get_text, "");
+        output.start_list()?;
+        write_groups(row, &flags.replace('g', ""), if flags.contains('g') { usize::MAX } else { 1 }, output)?;
+        output.end_list()
+    })
+    .with_result(Described("array<array<text>>"))
+    .with_optional(1)
+    .mark_partial_in(&[1, 2]),
+    define_nested("regexp_split_to_array", &[Text, Text, Text], split_at_matches)
+        .with_optional(1)
+        .mark_partial_in(&[1, 2]),
     define_text("similar_to_escape", &[Text, Text], translate_similar)
         .with_optional(1)
         .mark_partial_in(&[0, 1]),
@@ -89,6 +108,43 @@ pub(super) const OVERLOADS: &[Overload] = &[
 pub(super) fn compiles_pattern(overload: &Overload) -> bool {
     overload.name != "similar_to_escape"
         && OVERLOADS.iter().any(|own| (own.name, own.parameters) == (overload.name, overload.parameters))
+}
+
+/// Writes an array of the groups of each of the first `match_count` matches. Without groups, it has the whole match.
+fn write_groups(row: &Row, flags: &str, match_count: usize, output: &mut ValueWriter) -> Result<()> {
+    let text = row.get_text(0);
+    apply_pattern(row, flags, |regex| {
+        for found in iterate_matches(regex, row, Some(0)).take(match_count) {
+            let found = found?;
+            output.start_list()?;
+            for group in regex.group_count.min(1)..=regex.group_count {
+                match regex.find_group(text, found.clone(), group)? {
+                    Some(range) => output.write_bytes(text[range].as_bytes())?,
+                    None => output.write_null()?,
+                }
+            }
+            output.end_list()?;
+        }
+        Ok(())
+    })
+}
+
+fn split_at_matches(row: &Row, output: &mut ValueWriter) -> Result<()> {
+    let (text, mut start) = (row.get_bytes(0), 0);
+    output.start_list()?;
+    apply_pattern(row, row.get_or(2, Row::get_text, ""), |regex| {
+        for found in iterate_matches(regex, row, Some(0)) {
+            // An empty match does not split at either end, or directly after another match.
+            let found = found?;
+            if found.start < text.len() && found.end > start {
+                output.write_bytes(&text[start..found.start])?;
+                start = found.end;
+            }
+        }
+        Ok(())
+    })?;
+    output.write_bytes(&text[start..])?;
+    output.end_list()
 }
 
 struct CachedPattern {
