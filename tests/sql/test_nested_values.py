@@ -81,6 +81,7 @@ def connection(request, data, tmp_path_factory):
     with Cluster(config, tmp_path_factory.mktemp("state")) as cluster, cluster.connect() as connection:
         connection.execute(f"SET force_distribution = {'hash' if is_spilling else 'off'}")
         connection.execute("SET TIME ZONE 'Asia/Kolkata'")
+        connection.execute(f"SET partition_cache = {'off' if is_spilling else 'force'}")
         connection.execute("SET force_runtime_filters = always")
         yield connection
 

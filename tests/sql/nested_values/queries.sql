@@ -50,3 +50,6 @@ SELECT id, ARRAY(SELECT b.id FROM t b WHERE b.n = a.id ORDER BY b.id DESC LIMIT 
 SELECT id FROM t WHERE id = ANY((SELECT numbers FROM t WHERE id = 10)::int[]) ORDER BY 1
 SELECT * FROM unnest(ARRAY[2, 1]) a FULL JOIN unnest(ARRAY[3, 2]) b ON a = b ORDER BY 1
 SELECT (unnest(items)).* FROM t WHERE id < 9 ORDER BY id
+SELECT word, percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY id), percentile_disc('{1,0.1}'::float8[]) WITHIN GROUP (ORDER BY n) FILTER (WHERE id < 9) FROM t GROUP BY 1 ORDER BY 1
+SELECT id, x FROM t, unnest(floats) WITH ORDINALITY u (x, position) ORDER BY id, position
+SELECT a.id, (b.item).sku, b.tags, b.items[1].quantity FROM t a JOIN t b ON a.id = (b.item).quantity ORDER BY a.id, b.id

@@ -50,6 +50,7 @@ impl<'a> ElementDecoder<'a> {
         Self { data_type, values, null_rows: Vec::new(), row_count: 0 }
     }
 
+    #[inline]
     pub fn get_row_count(&self) -> usize {
         self.row_count
     }
@@ -84,7 +85,7 @@ impl<'a> ElementDecoder<'a> {
     }
 
     /// Takes values from `parts` until there are none, or the array has `max_row_count` rows.
-    #[inline]
+    #[inline(always)]
     pub fn push_parts(&mut self, parts: &mut Parts, max_row_count: usize) {
         loop {
             let mut row_count = self.row_count;
@@ -108,6 +109,7 @@ impl<'a> ElementDecoder<'a> {
                 Values::Strings(strings) => {
                     push_each!(read_short_string((bytes, length)) => strings.push_prefix(bytes, length))
                 }
+                Values::Double(values) => push_each!(read_nonzero_double(bits) => values.push(bits)),
                 _ => {}
             }
             self.row_count = row_count;

@@ -36,21 +36,29 @@ impl ElementEncoder {
         Self { column: Column::from_array(array), kind }
     }
 
-    #[inline]
-    pub fn write_rows(&self, mut rows: Range<usize>, output: &mut ValueWriter) -> Result<()> {
-        let is_valid = |index| self.column.is_valid(rows.start + index);
+    /// None of `rows` may be NULL.
+    #[inline(always)]
+    pub fn write_valid_rows(&self, mut rows: Range<usize>, output: &mut ValueWriter) -> Result<()> {
         match (self.kind, &self.column.values) {
             (Kind::Other(_), Values::I32(values)) => {
-                output.write_integers(&values[rows.clone()], i32::to_be_bytes, is_valid)
+                output.write_all_fixed(4, &values[rows], i32::to_be_bytes)
             }
             (Kind::Other(_), Values::I64(values)) => {
-                output.write_integers(&values[rows.clone()], i64::to_be_bytes, is_valid)
+                output.write_all_fixed(8, &values[rows], i64::to_be_bytes)
+            }
+            (Kind::Float, Values::I64(values)) if values[rows.clone()].iter().all(|bits| bits << 1 != 0) => {
+                output.write_all_fixed(DOUBLE, &values[rows], |bits| {
+                    get_float_key(f64::from_bits(bits as u64)).to_be_bytes()
+                })
             }
             (Kind::Other(KeyLayout::Whole), Values::Strings(strings)) => {
-                rows.try_for_each(|row| match strings.get_inline_view(row) {
-                    Some(view) if self.column.is_valid(row) => output.write_inline_view(view),
-                    _ => self.write_row(row, output),
-                })
+                for row in rows {
+                    match strings.get_inline_view(row) {
+                        Some(view) => output.write_inline_view(view)?,
+                        None => output.write_bytes(strings.get_bytes(row))?,
+                    }
+                }
+                Ok(())
             }
             _ => rows.try_for_each(|row| self.write_row(row, output)),
         }

@@ -60,7 +60,7 @@ impl<'a> Value<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_float(self) -> f64 {
         match (self.get_integer() as i64, self.key[0]) {
             (0, _) if self.details.last() == Some(&1) => -0.0,
@@ -107,6 +107,15 @@ impl<'a> Parts<'a> {
         let bytes;
         (bytes, self.key) = self.key.strip_prefix(&[WIDTH as u8])?.split_first_chunk()?;
         Some(*bytes)
+    }
+
+    /// Returns its bits.
+    #[inline(always)]
+    pub(super) fn read_nonzero_double(&mut self) -> Option<i64> {
+        let (key, rest) = self.key.split_first_chunk::<9>().filter(|(key, _)| key[0] == DOUBLE)?;
+        let value = Some(Value { key, details: &[] }.get_float()).filter(|&value| value != 0.0)?;
+        self.key = rest;
+        Some(value.to_bits() as i64)
     }
 
     /// Returns bytes that start with the string, and its length.

@@ -33,10 +33,12 @@ impl<'a> ValueWriter<'a> {
         }
     }
 
+    #[inline]
     pub fn get_data_bytes(&self) -> usize {
         self.data.len()
     }
 
+    #[inline]
     pub fn get_row_count(&self) -> usize {
         self.views.len()
     }
@@ -132,22 +134,22 @@ impl<'a> ValueWriter<'a> {
         Ok(())
     }
 
-    /// Writes `values`, or NULL for each index that is not valid.
+    /// Like [`Self::write_fixed`], for each of `values`.
     #[inline(always)]
-    pub(super) fn write_integers<T: Copy, const WIDTH: usize>(
+    pub(super) fn write_all_fixed<T: Copy, const WIDTH: usize>(
         &mut self,
+        marker: u8,
         values: &[T],
-        convert_to_big_endian: impl Fn(T) -> [u8; WIDTH],
-        is_valid: impl Fn(usize) -> bool,
+        convert: impl Fn(T) -> [u8; WIDTH],
     ) -> Result<()> {
-        self.reserve_data(values.len() * (1 + WIDTH))?;
-        let (spare, mut length) = (self.data.spare_capacity_mut(), 0);
-        for (index, &value) in values.iter().enumerate() {
-            let (mut bytes, slot) = (convert_to_big_endian(value), &mut spare[length..=length + WIDTH]);
+        let length = values.len() * (1 + WIDTH);
+        self.reserve_data(length)?;
+        for (slot, &value) in self.data.spare_capacity_mut()[..length].chunks_exact_mut(1 + WIDTH).zip(values)
+        {
+            let mut bytes = convert(value);
             bytes[0] ^= 0x80;
-            slot[0].write(if is_valid(index) { WIDTH as u8 } else { NULL });
+            slot[0].write(marker);
             slot[1..].write_copy_of_slice(&bytes);
-            length += 1 + WIDTH * usize::from(is_valid(index));
         }
         // SAFETY: the loop initialized the first `length` spare bytes.
         unsafe { self.data.set_len(self.data.len() + length) };
@@ -205,7 +207,7 @@ impl<'a> ValueWriter<'a> {
     }
 
     /// Ends the value of a row, which is NULL unless a list was written.
-    #[inline]
+    #[inline(always)]
     pub fn finish_value(&mut self) -> Result<()> {
         self.reserve_data(self.details.len() + MAX_LENGTH_BYTES)?;
         if self.data.get(self.value_start) != Some(&LIST) {

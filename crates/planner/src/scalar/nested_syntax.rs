@@ -1,10 +1,17 @@
 //! Turns the syntax of arrays and structs into function calls.
 
-use datafusion::sql::sqlparser::ast::{AccessExpr, DuplicateTreatment, Expr, FunctionArguments, Subscript};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Subscript,
+};
 use plimsoll_protocol::{Result, bail};
 
+use super::literals::type_integer;
+use super::row_comparison::list_array_elements;
 use super::syntax::{build_call, build_null, build_text, get_function_name, remove_parentheses};
 use crate::sql::{build_number, normalize_name};
+
+const MAX_FRACTION_COUNT: usize = 128;
 
 /// Converts an array, a row or a comparison with an array that no earlier rewrite has expanded.
 pub fn convert_nested_syntax(expr: &mut Expr) {
@@ -86,4 +93,27 @@ fn is_aggregated_element(array: &Expr, index: &Expr) -> bool {
             && function.over.is_none()
             && matches!(&function.args, FunctionArguments::List(list) if list.duplicate_treatment != Some(DuplicateTreatment::Distinct))
             && matches!(index.to_string().parse(), Ok(1..=i32::MAX)))
+}
+
+/// Turns a percentile of an array of fractions into an array of percentiles, which is NULL for an empty group.
+pub(super) fn expand_fractions(call: &Function) -> Result<Option<Expr>> {
+    let FunctionArguments::List(list) = &call.args else { return Ok(None) };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(fractions))] = &list.args[..] else { return Ok(None) };
+    let Some(fractions) = list_array_elements(fractions).ok().flatten() else { return Ok(None) };
+    if !(1..=MAX_FRACTION_COUNT).contains(&fractions.len()) {
+        bail!(Unsupported, "{} takes an array of 1 to {MAX_FRACTION_COUNT} fractions", call.name);
+    }
+    let build_percentile = |fraction| {
+        plimsoll_budget::check_budget();
+        let mut call = call.clone();
+        call.args = FunctionArguments::List(FunctionArgumentList {
+            args: vec![FunctionArg::Unnamed(FunctionArgExpr::Expr(fraction))],
+            ..list.clone()
+        });
+        call.within_group.iter_mut().for_each(|key| type_integer(&mut key.expr));
+        Expr::Function(call)
+    };
+    let percentiles = Vec::from_iter(fractions.into_iter().map(build_percentile));
+    let has_rows = build_call("is not null", [percentiles[0].clone()]);
+    Ok(Some(build_call("case", [has_rows, build_call("build array", percentiles), build_null()])))
 }

@@ -383,6 +383,11 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
         },
         // DataFusion has a rule for this name.
         "map" => build_call("map_from_arrays", list_values()?),
+        "percentile_cont" | "percentile_disc"
+            if let Some(array) = super::nested_syntax::expand_fractions(&function)? =>
+        {
+            array
+        }
         "row" => Expr::Tuple(list_values()?),
         "make_interval" => build_call("make_interval", order_interval_arguments(function.args)?),
         _ => {

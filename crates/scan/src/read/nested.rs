@@ -187,13 +187,13 @@ fn write_group(
         return if level < definition_level {
             output.write_null()
         } else {
-            output.write_list(&mut std::iter::empty())
+            output.start_list().and_then(|()| output.end_list())
         };
     }
     output.start_list()?;
     loop {
         match (parts, repetition_level) {
-            (&[NestedNode::Leaf(leaf)], Some(level)) => leaves[leaf].write_elements(level, output)?,
+            (&[NestedNode::Leaf(leaf)], Some(_)) => leaves[leaf].write_elements(output)?,
             _ => parts.iter().try_for_each(|part| write_node(part, leaves, output))?,
         }
         if repetition_level.is_none() || repetition_level != Some(leaves[range.start].peek_levels()?[1]) {
@@ -210,6 +210,8 @@ struct LeafCursor<'a, 'b> {
     undecoded_count: u64,
     /// The definition and repetition level of each decoded entry.
     levels: Vec<[u8; 2]>,
+    /// Those of an entry that is not NULL, and continues the innermost list.
+    value_levels: [u8; 2],
     values: ElementEncoder,
     index: usize,
     _charge: Charge<'a>,
@@ -240,6 +242,10 @@ impl<'a, 'b> LeafCursor<'a, 'b> {
             max_entry_count,
             undecoded_count: chunk.value_count,
             levels: Vec::new(),
+            value_levels: match chunk.format.max_levels {
+                _ if chunk.format.stored_type.is_null() => [u8::MAX; 2],
+                levels => [levels.definition, levels.repetition],
+            },
             values: ElementEncoder::new(&NullArray::new(0)),
             index: 0,
             _charge: charge,
@@ -303,13 +309,16 @@ impl<'a, 'b> LeafCursor<'a, 'b> {
         self.values.write_row(index, output)
     }
 
-    /// Writes the next value, and the decoded ones after it that have `repetition_level`.
+    /// Writes the next element, and the decoded ones after it up to a NULL or the end of its list.
     #[inline(always)]
-    fn write_elements(&mut self, repetition_level: u8, output: &mut ValueWriter) -> Result<()> {
+    fn write_elements(&mut self, output: &mut ValueWriter) -> Result<()> {
         let start = self.take_entry()?;
+        if self.levels[start][0] != self.value_levels[0] {
+            return output.write_null();
+        }
         self.index +=
-            self.levels[self.index..].iter().take_while(|levels| levels[1] == repetition_level).count();
-        self.values.write_rows(start..self.index, output)
+            self.levels[start + 1..].iter().take_while(|&&levels| levels == self.value_levels).count();
+        self.values.write_valid_rows(start..self.index, output)
     }
 
     /// Skips `count` elements of the list that has `repetition_level` or, if that is 0, rows.
