@@ -237,7 +237,7 @@ fn merges_drifting_schemas_by_name() {
 }
 
 #[test]
-fn nested_and_conflicting_columns_fail_only_the_scans_that_use_them() {
+fn conflicting_columns_fail_only_the_scans_that_use_them() {
     let fixture = Fixture::new();
     let tags: ArrayRef =
         Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), Some(2)])]));
@@ -255,8 +255,8 @@ fn nested_and_conflicting_columns_fail_only_the_scans_that_use_them() {
             &ScanSpec { columns: vec![all.columns[index].clone()], output: vec![0], ..all },
         )
     };
-    assert_eq!(list_types(&table)[0], DataType::Utf8View);
-    assert!(scan_column(0).unwrap_err().message.contains("/a: column \"tags\" has an unsupported type"));
+    assert_eq!(plimsoll_expr::get_type_name(&list_types(&table)[0]), "integer[]");
+    assert!(scan_column(0).is_ok());
     assert!(scan_column(1).unwrap_err().message.contains("/b: column \"code\" has type"));
     assert_eq!(format_rows(&scan_column(2).unwrap()), ["1", "2"]);
 }
