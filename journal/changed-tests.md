@@ -135,3 +135,8 @@ Treating a `CASE` of literal counts as infallible would probably restore this pl
 
 The seed is back in its test. The cause was the bound on a row: a pipeline added the largest growth of each projection, though the two grew different rows. A projection now also
 bounds its output row itself. The known-bug test of a stored partition key had been deleted by mistake in a336bb0, and is back in `test_inference.py`, with its fix.
+
+## The fault check's cancellations and release
+
+Five cancellations took over 2 s at the client, which was still receiving results that had been sent. Ending them at `elapsed_ms` was **weaker**, as an independent reviewer found: that excludes the delivery.
+They now end with the timeline's `delivery` span. The reviewer also found that excusing all of the cache's directory would hide a leaked fill. Only published segments are excused now.

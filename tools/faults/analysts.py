@@ -95,12 +95,15 @@ class Analysts:
         if method == "timeout":
             self.run_query(session, request, f"SET statement_timeout = {int(delay_seconds * 1000)}")
             request.cancellation_time = request.query_id_time + delay_seconds
-            return
-        timer = threading.Timer(delay_seconds, cancel_query)
-        timer.start()
-        self.run_query(session, request)
-        timer.cancel()
-        timer.join()
+        else:
+            timer = threading.Timer(delay_seconds, cancel_query)
+            timer.start()
+            self.run_query(session, request)
+            timer.cancel()
+            timer.join()
+        for span in session.fetch_spans(request) if request.digest else []:
+            if span["kind"] == "delivery":
+                request.delivery_time = request.query_id_time + span["end_us"] / 1e6
 
     def read_recent_result(self, session: Session, rng: random.Random) -> None:
         if accepted := [query for query in self.queries[-RECENT_QUERY_COUNT:] if query.query_id]:

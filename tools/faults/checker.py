@@ -93,7 +93,7 @@ class Checker:
 
     def refresh_statistics(self, coordinator: Coordinator) -> None:
         sql = """SELECT query_id, state, attempt_count, spilled_bytes, retry_reason, shared_with_count,
-            elapsed_ms, partition_cache_read_bytes FROM system.queries"""
+            partition_cache_read_bytes FROM system.queries"""
         with coordinator.connect() as connection:
             rows = connection.cursor(row_factory=kwargs_row(SimpleNamespace)).execute(sql).fetchall()
         requests = {request.query_id: request for request in self.clients.requests}
@@ -102,8 +102,6 @@ class Checker:
                 if request := requests.get(row.query_id):
                     if request.coordinator == coordinator.log_path.stem:
                         request.last_state = row.state
-                    if row.state == "finished":
-                        request.finish_time = request.query_id_time + row.elapsed_ms / 1000
                     request.record_attempts(row.attempt_count, row.retry_reason)
                     request.spilled_bytes = max(request.spilled_bytes, row.spilled_bytes)
                     request.has_read_cache |= row.partition_cache_read_bytes > 0

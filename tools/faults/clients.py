@@ -1,12 +1,15 @@
 """Closed-loop clients that record what they send and receive."""
 
+import json
 import math
 import random
 import threading
 import time
 import traceback
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from typing import Any
 
 import psycopg
 
@@ -80,6 +83,13 @@ class Session:
                 self.execute_sql(request, f"SET statement_timeout = {timeout_ms}")
             request.rows = self.execute_sql(request, sql, copy_input)
         return request
+
+    def fetch_spans(self, request: Request) -> list[dict[str, Any]]:
+        """Return the spans of a query's timeline, or none if the coordinator does not answer."""
+        url = f"http://127.0.0.1:{self.coordinator.http_port}/api/queries/{request.query_id}"
+        with suppress(OSError), urllib.request.urlopen(url, timeout=3) as response:
+            return list(json.load(response)["timeline"]["spans"])
+        return []
 
     def close(self) -> None:
         if self.connection:

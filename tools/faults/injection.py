@@ -19,6 +19,7 @@ Damage = Callable[[bytes], bytes]
 BLOCK_BYTES = 4096
 # Relative to a spill directory.
 CACHE_PATH = "cache"
+NODE_ID_PATH = f"{CACHE_PATH}/node-0/node_id"
 # Longer than a worker's default `--drain-timeout`.
 EXIT_TIMEOUT_SECONDS = 120
 
@@ -199,8 +200,10 @@ def corrupt_files(paths: Iterable[Path], disk: Path, damage: Damage | None = ove
                         file.truncate(status.st_size // 2)
 
 
-def list_open_files(process: Process, directory: Path) -> dict[Path, os.stat_result]:
-    """Return the descriptors for files below `directory`, also unlinked ones, apart from its cache."""
+def list_open_files(
+    process: Process, directory: Path, excluded_path: str = CACHE_PATH
+) -> dict[Path, os.stat_result]:
+    """Return the descriptors for files below `directory`, also unlinked ones, but not `excluded_path`."""
     statuses = {}
     try:
         candidates = list(Path(f"/proc/{process.pid}/fd").iterdir())
@@ -208,8 +211,12 @@ def list_open_files(process: Process, directory: Path) -> dict[Path, os.stat_res
         return {}
     for descriptor in candidates:
         with suppress(OSError), pin_file(descriptor) as pinned_path:
-            parents, status = pinned_path.readlink().parents, pinned_path.stat()
-            if directory in parents and directory / CACHE_PATH not in parents and status.st_size:
+            path, status = pinned_path.readlink(), pinned_path.stat()
+            if (
+                directory in path.parents
+                and not path.is_relative_to(directory / excluded_path)
+                and status.st_size
+            ):
                 statuses[descriptor] = status
     return statuses
 

@@ -34,8 +34,8 @@ class Request:
     reply_time: float = math.inf
     """When its last statement's reply had arrived. `end_time` also includes the digest of the rows."""
     query_id_time: float = math.inf
-    finish_time: float = math.inf
-    """By `system.queries`, no earlier than when its coordinator had finished it."""
+    delivery_time: float = math.inf
+    """By its timeline, no earlier than when the coordinator had sent its last row."""
     connection_time: float = math.inf
     """When its connection was opened, which precedes `start_time` in a transaction."""
     rows: list[Row] | None = None

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import duckdb
 
-from faults.injection import list_open_files
+from faults.injection import NODE_ID_PATH, list_open_files
 from faults.record import Request
 from faults.rules import RECOVERY_SECONDS, Fault
 from faults.testbed import Testbed
@@ -36,7 +36,7 @@ def read_used_bytes(disk: Path) -> int:
 def wait_for_release(testbed: Testbed, coordinators: list[Coordinator], workers: list[Process]) -> list[str]:
     """Return those `workers` that keep a reservation, a spill file or disk blocks for `RELEASE_SECONDS`.
 
-    A worker may keep the blocks that it reports as its partition cache.
+    A worker may keep the blocks of its published segments.
     """
     sql = """SELECT pid, reserved_bytes + spill_bytes, partition_cache_bytes
         FROM system.workers WHERE state <> 'lost'"""
@@ -45,11 +45,14 @@ def wait_for_release(testbed: Testbed, coordinators: list[Coordinator], workers:
         rows = [row for coordinator in coordinators for row in coordinator.fetch_rows(sql)]
         pids = {pid for pid, held_bytes, _ in rows if held_bytes}
         cache_bytes = {pid: cache_bytes for pid, _, cache_bytes in rows}
-        return [
+        segments_sql = "SELECT coalesce(sum(disk_bytes), 0) FROM system.partition_cache"
+        published_bytes = max(coordinator.fetch_value(segments_sql) for coordinator in coordinators)
+        has_unpublished_bytes = sum(cache_bytes.get(worker.pid, 0) for worker in workers) > published_bytes
+        return ["cache files that belong to no segment"] * has_unpublished_bytes + [
             worker.log_path.stem
             for worker in workers
             if worker.pid in pids
-            or list_open_files(worker, testbed.spill_disks[worker])
+            or list_open_files(worker, testbed.spill_disks[worker], NODE_ID_PATH)
             or read_used_bytes(testbed.spill_disks[worker])
             > EMPTY_DISK_BYTES + cache_bytes.get(worker.pid, 0)
         ]

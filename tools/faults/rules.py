@@ -170,7 +170,7 @@ def compute_cancellation_seconds(request: Request, faults: list[Fault]) -> float
     faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
     if all(str(fault.target).startswith("worker") for fault in faults):
         # A client that is short of CPU time can take seconds to receive a result that was already sent.
-        end_time = min(request.reply_time, request.finish_time if request.digest else request.get_end_time())
+        end_time = min(request.reply_time, request.delivery_time, request.get_end_time())
         return max(0, end_time - request.cancellation_time)
     return 0
 

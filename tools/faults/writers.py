@@ -1,13 +1,10 @@
 """The clients that change tables and export files, those that read them, and the check of what they saw."""
 
 import itertools
-import json
 import random
 import time
-import urllib.request
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -166,14 +163,10 @@ class GrowingDirectory(WriteLoad):
     def run_read(self, session: Session, rng: random.Random) -> None:
         read = session.run_statement(BATCH_SUMMARY_SQL.format("growing"))
         self.reads.append(read)
-        url = f"http://127.0.0.1:{session.coordinator.http_port}/api/queries/{read.query_id}"
         # Without a timeline, the end of the query bounds the time of its snapshot.
-        with suppress(OSError), urllib.request.urlopen(url, timeout=3) as response:
-            spans = json.load(response)["timeline"]["spans"]
-            if starts := [span["start_us"] for span in spans if span["kind"] in ("queueing", "attempt")]:
-                self.queueing_times[read] = (
-                    read.query_id_time + min(starts) / 1e6 + TIMELINE_TOLERANCE_SECONDS
-                )
+        spans = session.fetch_spans(read)
+        if starts := [span["start_us"] for span in spans if span["kind"] in ("queueing", "attempt")]:
+            self.queueing_times[read] = read.query_id_time + min(starts) / 1e6 + TIMELINE_TOLERANCE_SECONDS
 
     def list_violations(self) -> Iterator[str]:
         for read in filter(Request.has_succeeded, self.reads):
