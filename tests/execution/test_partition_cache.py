@@ -5,6 +5,7 @@ import re
 import shutil
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -102,8 +103,12 @@ def wait_for_complete_segments(endpoint, segment_count):
 
 
 def list_piece_files(cluster, worker_index):
-    paths = (cluster.state_directory / f"cache/worker-{worker_index}").rglob("*")
-    return [path for path in paths if path.is_file() and path.stat().st_size > 1000]
+    paths = []
+    for path in (cluster.state_directory / f"cache/worker-{worker_index}").rglob("*"):
+        with suppress(FileNotFoundError):
+            if path.is_file() and path.stat().st_size > 1000:
+                paths.append(path)
+    return paths
 
 
 def test_a_warm_query_shuffles_only_its_groups(cluster):
@@ -156,6 +161,15 @@ def test_small_segments_are_merged(cluster, tables):
     sql = "SELECT 1 FROM system.partition_cache WHERE file_count = 8 AND complete_column_count = 2"
     wait_until(lambda: cluster.fetch_rows(sql), "eight appended files form one segment")
     assert check_query(cluster).attempt_count == 1
+
+
+def test_a_segment_that_has_lost_most_files_is_replaced(cluster, tables):
+    full_bytes = check_query(cluster).partition_cache_read_bytes
+    for day in range(7):
+        shutil.rmtree(tables / f"facts/day={day}")
+    check_query(cluster)
+    wait_for_complete_segments(cluster, 3)
+    assert check_query(cluster).partition_cache_read_bytes < 0.85 * full_bytes
 
 
 def test_restarts_and_other_coordinators_need_no_fill(cluster):

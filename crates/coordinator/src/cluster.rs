@@ -14,12 +14,12 @@ use plimsoll_protocol::control::{
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Store;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::bucket_sync::synchronize_bucket_map;
-use crate::cache::PartitionCache;
+use crate::cache::{MAX_CONSULTED_FILE_COUNT, PartitionCache};
 use crate::execution::MergeablePlan;
 use crate::part_check::deliver_message;
 use crate::registry::Registry;
@@ -91,6 +91,8 @@ impl State {
 pub(crate) struct Shared {
     state: Mutex<State>,
     pub store: Store,
+    /// Has [`MAX_CONSULTED_FILE_COUNT`] permits.
+    pub consulted_files: Semaphore,
     address: SocketAddr,
     /// One instant, and the time since the Unix epoch at that instant.
     clock_origin: (Instant, Duration),
@@ -128,6 +130,7 @@ impl Cluster {
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             store,
+            consulted_files: Semaphore::new(MAX_CONSULTED_FILE_COUNT),
             address: listener.get_address(),
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
         });

@@ -242,7 +242,8 @@ impl Consultation<'_> {
         selection: &Selection<Readiness>,
     ) -> Result<()> {
         let overlaps = selection.chosen.iter().map(|offer| &offer.overlap);
-        let file_indexes = choose_compaction(overlaps, compute_target_row_count(self.shape));
+        let file_indexes =
+            choose_compaction(overlaps, compute_target_row_count(self.shape), scan.reads_whole_table);
         if file_indexes.is_empty() {
             return Ok(());
         }

@@ -139,20 +139,25 @@ pub fn divide_files(row_counts: &[u64], target_row_count: u64) -> Vec<Range<usiz
 }
 
 /// Returns the scan's indexes of the files that should be filled again as one segment, in ascending order. A row is
-/// shuffled again only once its segment has grown [`COMPACTION_FACTOR`] times.
+/// shuffled again only if its segment then grows [`COMPACTION_FACTOR`] times, or has lost half of its rows. Only a scan that
+/// `reads_whole_table` shows such a loss.
 pub fn choose_compaction<'a>(
     overlaps: impl Iterator<Item = &'a Overlap>,
     target_row_count: u64,
+    reads_whole_table: bool,
 ) -> Vec<usize> {
-    let mut tiers = BTreeMap::<_, Vec<_>>::new();
+    let (mut tiers, mut sparse) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for overlap in overlaps {
         let row_count = overlap.count_rows().max(1);
-        if row_count < target_row_count / 4 && overlap.files.len() < MAX_SEGMENT_FILE_COUNT / 4 {
+        if reads_whole_table && 2 * row_count < overlap.segment.row_count {
+            sparse.push(overlap);
+        } else if row_count < target_row_count / 4 && overlap.files.len() < MAX_SEGMENT_FILE_COUNT / 4 {
             tiers.entry(row_count.ilog(COMPACTION_FACTOR)).or_default().push(overlap);
         }
     }
     let full_tiers = tiers.into_values().filter(|tier| tier.len() as u64 >= COMPACTION_FACTOR);
-    let mut indexes = Vec::from_iter(full_tiers.flatten().flat_map(Overlap::iterate_scan_indexes));
+    let mut indexes =
+        Vec::from_iter(full_tiers.flatten().chain(sparse).flat_map(Overlap::iterate_scan_indexes));
     indexes.sort_unstable();
     indexes
 }

@@ -28,7 +28,7 @@ use directory::Directory;
 use fills::PendingFill;
 pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
-pub(crate) use planning::{Requester, apply_cache, apply_cached_rows};
+pub(crate) use planning::{MAX_CONSULTED_FILE_COUNT, Requester, apply_cache, apply_cached_rows};
 use plimsoll_protocol::cache::piece::{Layout, SegmentId};
 use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::execution::QueryId;

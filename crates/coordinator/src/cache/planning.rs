@@ -9,6 +9,7 @@ use plimsoll_protocol::cache::plan::{CacheCandidate, CacheCoverage};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_table::{CacheInput, Table};
+use tokio::sync::SemaphorePermit;
 
 use super::consultation::{Answer, Consultation};
 use super::fills::FillPlanner;
@@ -21,6 +22,8 @@ use crate::execution::PlanningOutcome;
 const EXECUTION_COST: f64 = 2e6;
 /// A plan that would save less than this, beyond the cost of running on all workers, does not consult the cache.
 const MIN_SAVING: f64 = 100e6;
+/// The files of all plans that consult the cache at once. Each takes about 80 bytes.
+pub const MAX_CONSULTED_FILE_COUNT: usize = 1 << 21;
 
 type PlanWithCache = Arc<
     dyn Fn(Vec<Option<CacheCoverage>>, ClusterShape) -> BoxFuture<'static, Result<ExecutablePlan>>
@@ -90,6 +93,7 @@ pub async fn apply_cache(
         return PlanningOutcome::Plan(cold_plan);
     };
     let CacheablePlan { candidates, is_forced, plan_with_cache, plan_fill } = cacheable;
+    let _permit = reserve_file_lists(shared, &candidates).await;
     let consultation = Consultation { shared, requester, shape, access, is_forced, plan_fill };
     let answer_candidate = async |(candidate, table)| {
         let scan = open_scan(candidate, table).await?;
@@ -138,8 +142,27 @@ pub async fn apply_cache(
     PlanningOutcome::Plan(chosen)
 }
 
+/// Waits until the other plans that consult the cache have few enough files. A plan of few files does not wait.
+async fn reserve_file_lists<'a>(
+    shared: &'a Shared,
+    candidates: &[(CacheCandidate, Arc<Table>)],
+) -> Option<SemaphorePermit<'a>> {
+    let mut file_count = 0;
+    for (candidate, table) in candidates {
+        file_count += table.list_scan_files(&candidate.scan).await.ok()?.get_snapshot().get_file_count();
+    }
+    if file_count < MAX_CONSULTED_FILE_COUNT / 100 {
+        return None;
+    }
+    shared.consulted_files.acquire_many(file_count.min(MAX_CONSULTED_FILE_COUNT) as u32).await.ok()
+}
+
 async fn open_scan(candidate: CacheCandidate, table: Arc<Table>) -> Option<Arc<Scan>> {
-    let input = CacheInput::open_scan(table, &candidate.scan).await.ok()?;
+    let input = CacheInput::open_scan(table.clone(), &candidate.scan).await.ok()?;
     // It takes a fraction of a second for 300,000 files.
-    tokio::task::spawn_blocking(|| Scan::new(candidate, input).map(Arc::new)).await.ok()?
+    tokio::task::spawn_blocking(move || {
+        Scan::new(candidate, input, table.get_estimated_row_count()).map(Arc::new)
+    })
+    .await
+    .ok()?
 }

@@ -25,6 +25,8 @@ pub struct Scan {
     pub files: Vec<Digest>,
     file_indexes: FileIndexes,
     pub demand: Demand,
+    /// Whether the scan is estimated to skip at most a tenth of its table.
+    pub reads_whole_table: bool,
 }
 
 /// How far one segment is from serving one scan.
@@ -39,7 +41,7 @@ pub struct Readiness {
 
 impl Scan {
     /// Returns `None` if the scan has one file twice.
-    pub fn new(candidate: CacheCandidate, input: CacheInput) -> Option<Self> {
+    pub fn new(candidate: CacheCandidate, input: CacheInput, table_row_count: f64) -> Option<Self> {
         let columns =
             Vec::from_iter(candidate.scan.columns.iter().map(|column| input.compute_column_id(column)));
         let keys =
@@ -52,7 +54,8 @@ impl Scan {
         let files = input.compute_file_digests();
         let file_indexes = FileIndexes::from_iter(files.iter().copied().zip(0..));
         let demand = (file_indexes.len() == files.len()).then(|| Demand::new(&layout, &columns, &files))?;
-        Some(Self { candidate, input, layout, columns, files, file_indexes, demand })
+        let reads_whole_table = candidate.scanned_row_count as f64 >= 0.9 * table_row_count;
+        Some(Self { candidate, input, layout, columns, files, file_indexes, demand, reads_whole_table })
     }
 
     pub fn select_segments(&self, shared: &Shared, ownership: &Arc<Ownership>) -> Selection<Readiness> {

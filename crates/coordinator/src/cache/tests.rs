@@ -124,7 +124,7 @@ fn appended_files_leave_few_segments_and_are_shuffled_a_few_times() {
         segments.push((build_segment([(last_file, 100)]), 0.0));
         let chosen = cover_files(&Vec::from_iter(0..=last_file), &segments).chosen;
         assert!(chosen.len() <= 24);
-        let merged = choose_compaction(chosen.iter().map(|offer| &offer.overlap), 1_000_000);
+        let merged = choose_compaction(chosen.iter().map(|offer| &offer.overlap), 1_000_000, true);
         shuffled_count += 1 + merged.len();
         segments = chosen.into_iter().map(|offer| (offer.overlap.segment, 0.0)).collect();
         segments.push((build_segment(merged.into_iter().map(|file| (file, 100))), 0.0));

@@ -116,9 +116,10 @@ impl Scheduler {
                 return self.end_query(query_id, Err(error), now);
             }
         }
-        fill_ids.retain(|fill_id| queries.contains_key(fill_id));
+
         let priority_state = self.rank_fill(query, cpu_time);
         fill_ids.iter().for_each(|fill_id| self.promote_fill(*fill_id, &priority_state, now));
+        fill_ids.retain(|fill_id| self.has_query(*fill_id));
         let phase = if fill_ids.is_empty() { Phase::Unplaced } else { WAITING_PHASE };
         let cache = &mut self.workload.get_query_mut(query_id).cache;
         (cache.awaited_fill_ids, cache.stall_duration, cache.is_plan_stale) =
@@ -163,7 +164,7 @@ impl Scheduler {
     }
 
     fn promote_fill(&mut self, fill_id: QueryId, priority_state: &PriorityState, now: Duration) {
-        let fill = self.workload.get_query_mut(fill_id);
+        let Some(fill) = self.workload.queries.get_mut(&fill_id) else { return };
         if fill.get_priority() <= priority_state.get_priority() {
             return;
         }
