@@ -31,6 +31,8 @@ pub struct QueryRecord {
     /// The priority with which each execution started.
     pub priorities: Vec<Priority>,
     pub attempt_ids: BTreeSet<AttemptId>,
+    /// Whether one of its passes started without a member that it was planned for.
+    pub has_incomplete_pass: bool,
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
     pub statistics: QueryStatistics,
@@ -50,6 +52,7 @@ impl QueryRecord {
             starts: Vec::new(),
             priorities: Vec::new(),
             attempt_ids: Default::default(),
+            has_incomplete_pass: false,
             ended_at: None,
             statistics: Default::default(),
             interruption: None,
@@ -201,6 +204,7 @@ impl Coordinator {
                             );
                             record.starts.push((environment.now, workers.clone()));
                             record.priorities.push(start.priority);
+                            record.has_incomplete_pass |= start.results.iter().any(Option::is_none);
                         }
                     }
                     ids.into_iter().for_each(|id| environment.send_downstream(id, &message));

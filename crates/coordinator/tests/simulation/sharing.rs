@@ -8,7 +8,7 @@ use crate::environment::Fault;
 use crate::plans::Statement;
 use crate::recovery::build_long_statement;
 use crate::scenarios::{WIDE, check_all_succeeded, start_queries, start_world, submit_queries};
-use crate::world::World;
+use crate::world::{World, parse_limits};
 
 const SHARED: Statement = Statement { table: Some(0), ..WIDE };
 
@@ -25,6 +25,20 @@ fn a_burst_becomes_one_group_although_each_query_would_get_a_slot() {
     assert!(find_largest_running_group(&world) > 20);
     world.check_final_state();
     check_all_succeeded(&world);
+}
+
+#[test]
+fn a_pass_serves_every_member_that_it_was_planned_for() {
+    for seed in 0..30 {
+        let mut world = World::start(seed, (1, 4), parse_limits(&[]), None);
+        for index in 0..30 {
+            let statement = Statement { seed: index, estimated_cpu_ms: 100_000 << (index % 3), ..SHARED };
+            world.submit_query(0, &format!("user{index}"), statement);
+            world.step();
+        }
+        world.run_until_answered();
+        assert!(!world.records.values().any(|record| record.has_incomplete_pass), "seed {seed}");
+    }
 }
 
 #[test]
