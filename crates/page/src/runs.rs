@@ -87,7 +87,10 @@ pub fn list_run_indexes(run_starts: &BooleanBuffer) -> UInt32Array {
     vectorize! {
         let mut last_index = u32::MAX;
         groups.extend(run_starts.values().iter().map(move |&byte| {
-            let group = PREFIX_COUNTS[usize::from(byte)].map(|count| last_index.wrapping_add(count));
+            let mut group = PREFIX_COUNTS[usize::from(byte)];
+            for count in &mut group {
+                *count = last_index.wrapping_add(*count);
+            }
             last_index = last_index.wrapping_add(byte.count_ones());
             group
         }));

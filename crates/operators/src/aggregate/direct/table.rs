@@ -29,7 +29,7 @@ const MAX_UNSWEPT_BYTES: usize = 64 << 20;
 pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
 /// The slots of a batch are prefetched if they are spread over more than this.
 const MAX_CACHED_BYTES: usize = 256 << 10;
-const SAMPLED_ROW_DISTANCE: usize = 32;
+const SAMPLE_ROW_COUNT: usize = 256;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
 /// A table that fails within its trial is given up if its dictionaries take more than this.
@@ -125,15 +125,15 @@ impl Generation {
     }
 }
 
-/// Estimates, from how often sampled rows share a segment, whether the slots of a batch exceed the cache.
+/// Estimates, from the distinct segments of sampled rows, whether the slots of a batch exceed the cache.
 fn are_slots_scattered(slot_numbers: &[u32], word_count: usize) -> bool {
-    // Neighbouring rows may be related although the batch is scattered.
-    let distance = SAMPLED_ROW_DISTANCE.min(slot_numbers.len() / 2);
-    let sample = &slot_numbers[distance..slot_numbers.len().min(1024)];
-    let shared_count: u32 = vectorize! {
-        sample.iter().zip(slot_numbers).map(|(left, right)| u32::from((left ^ right) >> SEGMENT_BITS == 0)).sum()
-    };
-    sample.len() * get_segment_bytes(word_count) > shared_count as usize * MAX_CACHED_BYTES
+    let mut segment_bits = [0u64; 64];
+    for number in slot_numbers.iter().step_by(slot_numbers.len().div_ceil(SAMPLE_ROW_COUNT)) {
+        let bit = ((number >> SEGMENT_BITS).wrapping_mul(0x9E37_79B9) >> 20) as usize;
+        segment_bits[bit / 64] |= 1 << (bit % 64);
+    }
+    let segment_count: u32 = segment_bits.iter().map(|bits| bits.count_ones()).sum();
+    segment_count as usize * get_segment_bytes(word_count) > MAX_CACHED_BYTES
 }
 
 enum LayoutFailure {
