@@ -16,10 +16,11 @@ use super::HashJoin;
 use super::plan::{BUILD, Side};
 use crate::Context;
 
-/// The most bytes of batches. Several lanes get a fraction of it, because all but one idle while the table is built.
-const MAX_BYTES: usize = 8 << 20;
+/// The most bytes of batches for one lane. Each further lane, which idles while the table is built, lowers that.
+const MAX_BYTES: usize = 16 << 20;
+const IDLE_LANE_WEIGHT: usize = 3;
 /// The batches also take at most this fraction of the pool.
-const POOL_DIVISOR: usize = 16;
+const POOL_DIVISOR: usize = 10;
 
 pub struct DecodedBatches {
     pub batches: Vec<Batch>,
@@ -38,8 +39,8 @@ pub struct DecodedInput {
 
 impl DecodedInput {
     pub fn new(context: &Context, side: &Side, estimated_row_count: u64) -> Self {
-        let max_bytes =
-            (MAX_BYTES / context.lane_count).min(context.memory.get_pool_capacity_bytes() / POOL_DIVISOR);
+        let max_bytes = (MAX_BYTES / (1 + IDLE_LANE_WEIGHT * (context.lane_count - 1)))
+            .min(context.memory.get_pool_capacity_bytes() / POOL_DIVISOR);
         let row_bytes = side.types.iter().map(get_decoded_width).sum::<usize>().max(1);
         let state = (estimated_row_count <= (max_bytes / row_bytes) as u64).then(|| DecodedBatches {
             batches: Vec::new(),

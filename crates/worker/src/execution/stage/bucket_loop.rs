@@ -1,12 +1,12 @@
 //! Runs a subtree once for each range of the worker's buckets.
 //!
 //! Each lane takes whole ranges, and runs the subtree on its own joins, aggregations and windows. No lane waits for
-//! another, and a range's tables fit in one core's cache. Those operators see a single lane, and spill as they always
+//! another, and a range's tables fit in the CPU's caches. Those operators see a single lane, and spill as they always
 //! do if a range turns out too large. A `ReadCache` outside a `ForEachBucket` is a loop over itself.
 
 use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,12 +22,14 @@ use crate::execution::cache_scan::{CacheScan, RangeScan};
 use crate::execution::lanes::Lanes;
 use crate::execution::pipeline::Pipeline;
 
-/// The most stored rows of a first range with several buckets. They bound its state whatever the planner has estimated.
-const MAX_FIRST_ROW_COUNT: u64 = 1 << 19;
+/// The state of a range should take this fraction of its lane's share of the free memory, within `TARGET_STATE_BYTES`.
+/// Larger ranges take fewer reads, and sweep the tables of later operators less often.
+const FREE_MEMORY_DIVISOR: usize = 6;
+const TARGET_STATE_BYTES: RangeInclusive<usize> = 2 << 20..=8 << 20;
+/// Until the state of a range has been measured, each stored row counts as at least this much, whatever was estimated.
+const MIN_ROW_STATE_BYTES: u64 = 8;
 /// A range is not divided for the sake of its estimated state, or of idle lanes, once it has this few stored rows.
 const MIN_RANGE_ROW_COUNT: u64 = 1 << 15;
-/// Later ranges grow until their measured state nears this, because larger ones take fewer reads and tasks.
-const TARGET_STATE_BYTES: usize = 4 << 20;
 const MAX_GROWTH_FACTOR: usize = 4;
 /// The ranges for each lane but the first, so that the lanes end at about the same time.
 const RANGES_PER_LANE: u64 = 8;
@@ -80,12 +82,10 @@ impl BucketLoop {
         Some(sources)
     }
 
-    /// Enlarges the unopened ranges, given that one of `bucket_count` buckets has had at most `state_bytes`.
-    fn grow_ranges(&self, bucket_count: usize, state_bytes: usize) {
+    /// Enlarges the unopened ranges to at most `bucket_count` buckets.
+    fn grow_ranges(&self, bucket_count: usize) {
         let RangeQueue { unopened, balanced_bucket_count, .. } = &mut *self.queue.lock();
-        let factor = (TARGET_STATE_BYTES / state_bytes.max(1)).min(MAX_GROWTH_FACTOR);
-        unopened.max_bucket_count =
-            (factor * bucket_count).clamp(unopened.max_bucket_count, *balanced_bucket_count);
+        unopened.max_bucket_count = bucket_count.clamp(unopened.max_bucket_count, *balanced_bucket_count);
     }
 }
 
@@ -135,9 +135,10 @@ impl<'a> StageRunner<'a> {
         }
         let limit_count = |count: u64| count.min(row_count / MIN_RANGE_ROW_COUNT).max(1);
         let min_range_count = limit_count(RANGES_PER_LANE * (lane_count as u64 - 1));
-        let range_count = limit_count(estimated_state_bytes / TARGET_STATE_BYTES as u64)
-            .max(row_count / MAX_FIRST_ROW_COUNT)
-            .max(min_range_count);
+        let target_bytes = (execution.memory.get_uncontested_bytes() / lane_count / FREE_MEMORY_DIVISOR)
+            .clamp(*TARGET_STATE_BYTES.start(), *TARGET_STATE_BYTES.end());
+        let state_bytes = estimated_state_bytes.max(MIN_ROW_STATE_BYTES * row_count);
+        let range_count = limit_count(state_bytes / target_bytes as u64).max(min_range_count);
         let [max_bucket_count, balanced_bucket_count] =
             [range_count, min_range_count].map(|count| (buckets.count_buckets() / count as usize).max(1));
         let queue = RangeQueue {
@@ -165,7 +166,8 @@ impl<'a> StageRunner<'a> {
                 let operators = nodes.iter().filter(|node| !node.inputs.is_empty());
                 let state_bytes: usize =
                     operators.map(|node| node.context.reservation.get_consumer_peak_bytes()).sum();
-                bucket_loop.grow_ranges(iteration.sources[0].bucket_count, state_bytes / lane_count);
+                let factor = (lane_count * target_bytes / state_bytes.max(1)).min(MAX_GROWTH_FACTOR);
+                bucket_loop.grow_ranges(factor * iteration.sources[0].bucket_count);
             }
             Ok(())
         };
