@@ -25,7 +25,9 @@ struct Spool {
 
 impl Distributor<'_> {
     pub(super) fn is_skew_costly(&self, fragment: &Fragment, width: u32) -> bool {
-        let is_large = fragment.get_row_count() >= MIN_ROWS_PER_WORKER * f64::from(width);
+        // All rows of a cached region's hot branch may go to one worker.
+        let loaded_count = if self.branch.is_some() { 1 } else { width };
+        let is_large = fragment.get_row_count() >= MIN_ROWS_PER_WORKER * f64::from(loaded_count);
         width > 1
             && !self.cost_model.is_minimal
             && (is_large || self.cost_model.forced_distribution.is_some())
@@ -89,8 +91,7 @@ impl Distributor<'_> {
             .hot_rows
             .as_ref()
             .filter(|_| probe.fragment.layout.match_partitioning(&probe.keys) == all_keys);
-        let sent = hot_rows.unwrap_or(&probe.fragment);
-        let layout = &sent.layout;
+        let layout = &hot_rows.unwrap_or(&probe.fragment).layout;
         let may_reuse_partitioning = probe
             .keys
             .iter()
@@ -102,7 +103,7 @@ impl Distributor<'_> {
             && (hot_rows.is_some() || !probe.is_partitioned())
             && !build.is_partitioned()
             && (layout.width >= width || !layout.is_width_fixed)
-            && self.is_skew_costly(sent, width.max(layout.width))
+            && self.is_skew_costly(&probe.fragment, width.max(layout.width))
     }
 
     /// Joins the probe rows of hot keys where they are, with a broadcast of the build rows of those keys.

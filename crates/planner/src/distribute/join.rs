@@ -101,6 +101,7 @@ impl Distributor<'_> {
         let kept = required | &collect_columns(&residual);
         let [left, right] = inputs;
         let [left_rows, right_rows] = get_row_outputs(kind);
+        let has_cached_input = !cached.is_empty();
         let right_cached = cached.pop_if(|input| input.side == 1);
         let left = self.compute_keys(left, cached.pop(), &operands[0], &kept, left_rows);
         let right = self.compute_keys(right, right_cached, &operands[1], &kept, right_rows);
@@ -129,15 +130,25 @@ impl Distributor<'_> {
         };
         let (mut build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
         let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
+        let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         let output_cost = self.cost_model.get_output_cost(Size { row_count, ..probe_size });
         let (cost, width) = if is_in_place && has_keys {
             (probe_size.get_bucket_join_cost(build_size) + output_cost, probe.fragment.layout.width)
+        } else if has_cached_input && !is_broadcast {
+            let width = self.cost_model.shape.worker_count;
+            let cost = self.cost_model.get_local_join_cost(
+                has_keys,
+                build_size,
+                probe_size,
+                width.into(),
+                width.into(),
+            );
+            (cost + output_cost, width)
         } else {
             let cost =
                 self.cost_model.get_local_join_cost(has_keys, build_size, probe_size, 1.0, 1.0) + output_cost;
             (cost, self.cost_model.choose_width(cost, build_size.get_state_bytes()))
         };
-        let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         self.add_cost(cost, build_size.get_state_bytes(), if is_broadcast { 1 } else { width });
         let estimates = std::mem::take(&mut estimates[method.build_index]);
         let worker_bytes = build_size.get_state_bytes() / f64::from(if is_broadcast { 1 } else { width });
