@@ -48,3 +48,5 @@ Scale 0.02, two workers of one thread, one run each on a loaded machine. The fig
 - `parcel_rollup` lags because the planner expects 119 million groups for 18 million, which shows only when the aggregation emits.
 - A window runs ahead, probably because its output rows cost more than the input rows that price them.
 - Progress follows CPU time. In the second row, its largest error against that is 21.
+
+Keeping each thread's `schedstat` open cut a reading from 7.2 to 1.3 µs in Python. It was reverted: the soak test counts descriptors, and no query was measured to gain.

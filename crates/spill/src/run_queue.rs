@@ -1,16 +1,13 @@
 //! The time for which a thread was ready to run but had no CPU. On a busy machine it is most of a disk access.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::Read;
 use std::time::Duration;
 
 /// Returns the calling thread's wait for a CPU so far, if the kernel reports that.
 pub fn read_run_queue_delay() -> Option<Duration> {
-    thread_local! {
-        static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
-    }
     let mut bytes = [0; 64];
-    let length = STATISTICS.try_with(|file| file.as_ref()?.read_at(&mut bytes, 0).ok()).ok()??;
+    let length = File::open("/proc/thread-self/schedstat").ok()?.read(&mut bytes).ok()?;
     Some(Duration::from_nanos(str::from_utf8(&bytes[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
 }
 
