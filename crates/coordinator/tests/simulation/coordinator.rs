@@ -83,6 +83,8 @@ pub struct Coordinator {
     /// While it is set, only the plans of `undelayed_query_ids` are ready.
     pub is_planning_delayed: bool,
     pub undelayed_query_ids: BTreeSet<QueryId>,
+    /// While it is set, no merge is answered.
+    pub is_merging_delayed: bool,
 }
 
 impl Coordinator {
@@ -101,6 +103,7 @@ impl Coordinator {
             next_tick_time: Duration::ZERO,
             is_planning_delayed: false,
             undelayed_query_ids: BTreeSet::new(),
+            is_merging_delayed: false,
         }
     }
 
@@ -171,7 +174,8 @@ impl Coordinator {
         }
         for (unit_id, directive) in std::mem::take(&mut self.directives) {
             let is_delayed = self.is_planning_delayed
-                && matches!((unit_id, &directive), (UnitId::Query(id), Directive::Plan { .. }) if !self.undelayed_query_ids.contains(&id));
+                && matches!((unit_id, &directive), (UnitId::Query(id), Directive::Plan { .. }) if !self.undelayed_query_ids.contains(&id))
+                || self.is_merging_delayed && matches!(directive, Directive::Merge(_));
             match environment.random.random_bool(0.5) && !is_delayed {
                 true => self.follow_directive(unit_id, directive, environment, records),
                 false => self.directives.push_back((unit_id, directive)),

@@ -32,9 +32,10 @@ fn a_pass_serves_every_member_that_it_was_planned_for() {
     for seed in 0..30 {
         let mut world = World::start(seed, (1, 4), parse_limits(&[]), None);
         for index in 0..30 {
-            let statement = Statement { seed: index, estimated_cpu_ms: 100_000 << (index % 3), ..SHARED };
+            let statement = Statement { seed: index, estimated_cpu_ms: 100_000 * (30 - index), ..SHARED };
             world.submit_query(0, &format!("user{index}"), statement);
-            world.step();
+            world.coordinators[0].as_mut().unwrap().is_merging_delayed = index % 10 != 9;
+            world.run_for(Duration::from_millis(50));
         }
         world.run_until_answered();
         assert!(!world.records.values().any(|record| record.has_incomplete_pass), "seed {seed}");
