@@ -11,12 +11,15 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use arrow::datatypes::DataType;
+use arrow::array::{AsArray, UInt32Array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, Int32Type};
 use plimsoll_memory::Reservation;
 use plimsoll_operators::pipeline::{Operator, Output, Source, Step};
 use plimsoll_operators::{Context, PartitionedPages};
 use plimsoll_page::{
-    Batch, Column, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, get_decoded_width, get_max_partition_count,
+    Batch, Column, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, decode_batches, get_decoded_width,
+    get_max_partition_count,
 };
 use plimsoll_protocol::cache::piece::{
     BucketSet, ColumnId, EncodedManifest, MAX_FILE_ROW_COUNT, MAX_SEGMENT_FILE_COUNT,
@@ -30,7 +33,6 @@ use self::order::{
 use crate::format::{SECTION_NUMBER_COUNT, Section, SystemColumn};
 use crate::{PartitionCache, cache_error};
 
-const MAX_NATURAL_PARTITION_COUNT: usize = 64;
 /// Few rows are spread.
 const MAX_SPREAD_PARTITION_COUNT: usize = 4;
 const NO_PARTITION: u8 = u8::MAX;
@@ -39,6 +41,8 @@ const MAX_STEP_ROW_COUNT: u64 = 48 << 10;
 /// The memory in which rows are sorted without a reservation, and the most with one.
 const SORT_SCRATCH_BYTES: usize = 2 << 20;
 const MAX_SORT_BYTES: usize = 32 << 20;
+/// With this many columns, the headers, null bitmaps and rounding of a batch's arrays may take as much as their values.
+const OVERHEAD_COLUMN_COUNT: usize = 32;
 const RECURSION_BITS: u32 = 4;
 
 pub struct FillSpec {
@@ -83,10 +87,9 @@ impl CacheWriter {
         _ = reservation.try_grow_guaranteed(SECTION_NUMBER_COUNT);
         let (mut partitions, mut first_sections) = (vec![NO_PARTITION; SECTION_NUMBER_COUNT], Vec::new());
         let pool_partition_count = get_max_partition_count(context.memory.get_pool_capacity_bytes());
-        for (section, max_count) in [
-            (Section::Natural, MAX_NATURAL_PARTITION_COUNT.min(pool_partition_count)),
-            (Section::Spread, MAX_SPREAD_PARTITION_COUNT),
-        ] {
+        for (section, max_count) in
+            [(Section::Natural, pool_partition_count / 2), (Section::Spread, MAX_SPREAD_PARTITION_COUNT)]
+        {
             let numbers = Vec::from_iter(section.list_numbers(&spec.buckets).iterate_buckets());
             let group_numbers =
                 |shift: u32| numbers.chunk_by(move |left, right| left >> shift == right >> shift);
@@ -133,10 +136,10 @@ impl CacheWriter {
     fn measure_partitions(&self, pages: &PartitionedPages, partitions: Range<usize>) -> (u64, usize) {
         let sizes = partitions.map(|partition| pages.get_size(partition));
         let (row_count, string_bytes) = sizes.fold((0, 0), |sums, size| (sums.0 + size.0, sums.1 + size.1));
-        // Concatenation copies the values but not the strings.
-        let fixed_bytes: usize = self.types.iter().map(get_decoded_width).sum();
-        let row_bytes = fixed_bytes + fixed_bytes.max(SORT_BYTES_PER_ROW) + self.types.len();
-        (row_count, row_count as usize * row_bytes + string_bytes as usize)
+        let row_bytes: usize = self.types.iter().map(get_decoded_width).sum();
+        let bytes = row_count as usize * row_bytes + string_bytes as usize;
+        let overhead_bytes = (bytes * self.types.len() / OVERHEAD_COLUMN_COUNT).min(2 * bytes);
+        (row_count, bytes + overhead_bytes + row_count as usize * SORT_BYTES_PER_ROW)
     }
 
     fn write_partitions(
@@ -154,15 +157,8 @@ impl CacheWriter {
         let mut reservation = self.context.reservation.create_sibling();
         if bytes <= MAX_SORT_BYTES && reservation.try_grow_revoking(bytes.saturating_sub(SORT_SCRATCH_BYTES))
         {
-            let mut batches = Vec::new();
-            for partition in partitions {
-                pages.drain_batches(partition, &self.types, |batch| {
-                    batches.push(batch);
-                    Ok(())
-                })?;
-            }
-            let batch = Batch::concatenate(&{ batches })?;
-            return self.write_sorted_rows(batch, builder);
+            let batches = self.load_partitions(pages, partitions)?;
+            return self.write_sorted_rows(&self.sort_batches(batches)?, builder);
         }
         let children = self.split_partitions(pages, partitions, output)?;
         (0..1 << RECURSION_BITS)
@@ -179,7 +175,7 @@ impl CacheWriter {
         let (mut min, mut max) = (u128::MAX, 0);
         for chunk in partitions.clone().flat_map(|partition| pages.read_chunks(partition)) {
             chunk?.decode(&self.types, |batch| {
-                for key in SortKeys::new(&batch, &self.spec.keys).iterate_keys() {
+                for key in SortKeys::new(std::slice::from_ref(&batch), &self.spec.keys).iterate_keys() {
                     (min, max) = (min.min(key), max.max(key));
                 }
                 output.yield_cpu()
@@ -192,7 +188,7 @@ impl CacheWriter {
         let children = PartitionedPages::new(&self.context, 1 << RECURSION_BITS);
         for partition in partitions {
             pages.drain_batches(partition, &self.types, |batch| {
-                let keys = SortKeys::new(&batch, &self.spec.keys);
+                let keys = SortKeys::new(std::slice::from_ref(&batch), &self.spec.keys);
                 let targets = Vec::from_iter(keys.iterate_keys().map(|key| ((key - min) >> shift) as u32));
                 children.append_partitioned(&batch, &Partitioning::new(&targets, 1 << RECURSION_BITS))?;
                 output.yield_cpu()
@@ -201,26 +197,71 @@ impl CacheWriter {
         Ok(children)
     }
 
-    fn write_sorted_rows(&self, mut batch: Batch, builder: &mut StripeBuilder) -> Result<()> {
-        let rows = SortKeys::new(&batch, &self.spec.keys).sort_rows();
-        let (sections, mut parts) = (get_section_numbers(&batch).clone(), Vec::new());
-        batch.columns.truncate(self.spec.columns.len() + SystemColumn::Position as usize);
+    /// Removes the rows of `partitions`. It combines their small buffers, whose batches would be mostly overhead.
+    fn load_partitions(&self, pages: &PartitionedPages, partitions: Range<usize>) -> Result<Vec<Batch>> {
+        let (mut batches, mut pending) = (Vec::new(), Vec::with_capacity(MAX_BATCH_BYTES));
+        let mut decode_pages = |bytes: &[u8]| {
+            decode_batches(&self.types, bytes).try_for_each(|batch| batch.map(|batch| batches.push(batch)))
+        };
+        for partition in partitions {
+            for chunk in pages.read_chunks(partition) {
+                chunk?.read(|bytes| {
+                    if bytes.len() > MAX_BATCH_BYTES / 2 {
+                        return decode_pages(bytes);
+                    }
+                    pending.extend_from_slice(bytes);
+                    if pending.len() > MAX_BATCH_BYTES / 2 {
+                        decode_pages(&pending)?;
+                        pending.clear();
+                    }
+                    Ok(())
+                })?;
+            }
+            pages.discard(partition);
+        }
+        decode_pages(&pending)?;
+        Ok(batches)
+    }
+
+    /// Returns the stored columns of `batches`, which are not empty, in order.
+    fn sort_batches(&self, mut batches: Vec<Batch>) -> Result<Batch> {
+        let rows = UInt32Array::from(SortKeys::new(&batches, &self.spec.keys).sort_rows());
+        let column_count = self.spec.columns.len() + SystemColumn::Position as usize;
+        let mut columns = Vec::with_capacity(column_count);
+        // One column fits in the CPU's cache, into which its concatenation brings it.
+        for column in (0..column_count).rev() {
+            let arrays = Vec::from_iter(batches.iter().map(|batch| &*batch.columns[column]));
+            let array = concat(&arrays)?;
+            batches.iter_mut().for_each(|batch| batch.columns.truncate(column));
+            columns.push(take(&array, &rows, None)?);
+        }
+        columns.reverse();
+        Ok(Batch::new(columns, rows.len()))
+    }
+
+    fn write_sorted_rows(&self, batch: &Batch, builder: &mut StripeBuilder) -> Result<()> {
+        let sections = &batch.columns[self.spec.columns.len() + SystemColumn::SectionNumber as usize];
+        let (sections, mut parts) = (sections.as_primitive::<Int32Type>().values(), Vec::new());
         let max_row_count =
-            (MAX_BATCH_BYTES * rows.len() / batch.get_decoded_bytes()).clamp(1, MAX_BATCH_ROWS);
-        let get_section = |index: usize| sections[rows[index] as usize] as u16;
+            (MAX_BATCH_BYTES * batch.row_count / batch.get_decoded_bytes()).clamp(1, MAX_BATCH_ROWS);
+        let get_section = |row: usize| sections[row] as u16;
         split_at_aligned_sections(
-            0..rows.len(),
+            0..batch.row_count,
             &get_section,
             &|part| part.len() <= max_row_count,
             &mut parts,
         );
-        for part in parts.into_iter().map(|part| &rows[part]) {
-            for mut rows in part.chunks(part.len().div_ceil(part.len().div_ceil(max_row_count))) {
-                for block in batch.take_rows(rows)?.split_to_limits() {
-                    let [first, last] =
-                        [rows[0], rows[block.row_count - 1]].map(|row| sections[row as usize] as u16);
-                    rows = &rows[block.row_count..];
-                    self.file.append_block(builder, &block, first..last + 1)?;
+        for mut part in parts {
+            while !part.is_empty() {
+                let row_count = part.len() / part.len().div_ceil(max_row_count);
+                for block in batch.slice(part.start..part.start + row_count).split_to_limits() {
+                    let end = part.start + block.row_count;
+                    self.file.append_block(
+                        builder,
+                        &block,
+                        get_section(part.start)..get_section(end - 1) + 1,
+                    )?;
+                    part.start = end;
                 }
             }
         }

@@ -4,7 +4,6 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
 use plimsoll_page::{Batch, hash_rows, remix, vectorize};
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
@@ -33,7 +32,7 @@ pub fn get_system_column(batch: &Batch, column: SystemColumn) -> &ArrayRef {
     &batch.columns[batch.columns.len() - SYSTEM_COLUMN_COUNT + column as usize]
 }
 
-pub fn get_section_numbers(batch: &Batch) -> &ScalarBuffer<i32> {
+pub fn get_section_numbers(batch: &Batch) -> &[i32] {
     get_system_column(batch, SystemColumn::SectionNumber).as_primitive::<Int32Type>().values()
 }
 
@@ -46,20 +45,27 @@ pub struct SortKeys {
 }
 
 impl SortKeys {
-    /// `batch` ends with the system columns.
-    pub fn new(batch: &Batch, key_columns: &[usize]) -> Self {
-        let mut hashes = hash_rows(key_columns.iter().map(|&column| &batch.columns[column]), batch.row_count);
-        let sections = get_section_numbers(batch);
-        vectorize!(hashes.iter_mut().zip(sections).for_each(|(hash, &section)| {
-            *hash = (section as u64) << (64 - SECTION_BITS)
-                | remix(*hash) << BUCKET_COUNT.ilog2() >> SECTION_BITS;
-        }));
-        let files = get_system_column(batch, SystemColumn::FileIndex).as_primitive::<Int32Type>().values();
-        let positions = get_system_column(batch, SystemColumn::Position).as_primitive::<Int64Type>().values();
-        let (rows, mut sources) = (files.iter().zip(positions.iter()), Vec::new());
-        vectorize!(
-            sources.extend(rows.map(|(&file, &position)| (file as u64) << POSITION_BITS | position as u64))
-        );
+    /// `batches` end with the system columns.
+    pub fn new(batches: &[Batch], key_columns: &[usize]) -> Self {
+        let row_count = batches.iter().map(|batch| batch.row_count).sum();
+        let (mut hashes, mut sources) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
+        for batch in batches {
+            let key_hashes =
+                hash_rows(key_columns.iter().map(|&column| &batch.columns[column]), batch.row_count);
+            let rows = key_hashes.iter().zip(get_section_numbers(batch));
+            vectorize!(hashes.extend(rows.map(|(&hash, &section)| {
+                (section as u64) << (64 - SECTION_BITS) | remix(hash) << BUCKET_COUNT.ilog2() >> SECTION_BITS
+            })));
+            let files =
+                get_system_column(batch, SystemColumn::FileIndex).as_primitive::<Int32Type>().values();
+            let positions =
+                get_system_column(batch, SystemColumn::Position).as_primitive::<Int64Type>().values();
+            let rows = files.iter().zip(positions.iter());
+            vectorize!(
+                sources
+                    .extend(rows.map(|(&file, &position)| (file as u64) << POSITION_BITS | position as u64))
+            );
+        }
         Self { hashes, sources }
     }
 
