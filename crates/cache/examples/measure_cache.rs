@@ -107,6 +107,7 @@ fn main() -> Result<()> {
     let cache = PartitionCache::open(CacheConfig {
         path: path.clone(),
         size_bytes: None,
+        page_cache_bytes: 0,
         catalog_bytes: 1 << 20,
         thread_count: 2,
         before_io,

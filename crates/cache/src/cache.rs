@@ -33,6 +33,8 @@ pub struct CacheConfig {
     /// A directory that no other process uses.
     pub path: PathBuf,
     pub size_bytes: Option<u64>,
+    /// The size up to which the files are read through the kernel's page cache.
+    pub page_cache_bytes: u64,
     /// The unreserved heap for the list of holdings.
     pub catalog_bytes: usize,
     /// While the disk hangs, each holds a buffer of about [`PartitionCache::MAX_ACCESS_BYTES`] in the unreserved heap.
@@ -56,7 +58,7 @@ impl PartitionCache {
     fn new(config: CacheConfig) -> Result<Arc<Self>> {
         let disk = Disk::start_threads(config.thread_count, config.before_io)?;
         Ok(Arc::new(Self {
-            directory: Directory::new(config.path, disk),
+            directory: Directory::new(config.path, disk, config.page_cache_bytes),
             catalog: Mutex::default(),
             size_bytes: config.size_bytes,
             catalog_bytes: config.catalog_bytes,
@@ -69,6 +71,7 @@ impl PartitionCache {
         let config = CacheConfig {
             path: PathBuf::new(),
             size_bytes: Some(0),
+            page_cache_bytes: 0,
             catalog_bytes: 0,
             thread_count: 0,
             before_io: || (),

@@ -1,4 +1,5 @@
-//! The cache's directory and files. They use direct I/O, because a cgroup charges the page cache to the worker.
+//! The cache's directory and files. They use direct I/O, because a cgroup charges the page cache to the worker. Only while
+//! all of them fit in its memory are they read through the page cache, whose clean pages the kernel can always evict.
 //!
 //! A file is open only during an access, so the cache needs few descriptors, and a deletion frees its space at once.
 //! The functions that return [`io::Result`] block, and run on the [`Disk`]'s threads.
@@ -24,6 +25,7 @@ const NAME_PREFIX: &str = "pieces-";
 pub struct Directory {
     pub path: PathBuf,
     pub disk: Disk,
+    page_cache_bytes: u64,
     /// The size of all files that a writer, a reader or the catalog refers to.
     pub used_bytes: AtomicU64,
     /// Once it is set, no file is deleted.
@@ -35,9 +37,9 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(path: PathBuf, disk: Disk) -> Arc<Self> {
+    pub fn new(path: PathBuf, disk: Disk, page_cache_bytes: u64) -> Arc<Self> {
         let (used_bytes, is_closed, unused_numbers, deleter) = Default::default();
-        Arc::new(Self { path, disk, used_bytes, is_closed, unused_numbers, deleter })
+        Arc::new(Self { path, disk, page_cache_bytes, used_bytes, is_closed, unused_numbers, deleter })
     }
 
     fn get_file_path(&self, number: u64) -> PathBuf {
@@ -99,8 +101,9 @@ impl CacheFile {
         self.length.fetch_add(length, Relaxed)
     }
 
-    fn open_file(&self, options: &mut OpenOptions) -> io::Result<File> {
-        options.mode(0o600).custom_flags(libc::O_DIRECT).open(self.directory.get_file_path(self.number))
+    fn open_file(&self, options: &mut OpenOptions, is_direct: bool) -> io::Result<File> {
+        let flags = if is_direct { libc::O_DIRECT } else { 0 };
+        options.mode(0o600).custom_flags(flags).open(self.directory.get_file_path(self.number))
     }
 
     /// Returns the length on disk, and the modification time.
@@ -110,17 +113,19 @@ impl CacheFile {
     }
 
     pub fn set_modification_time(&self, time: SystemTime) -> io::Result<()> {
-        self.open_file(File::options().write(true))?.set_modified(time)
+        self.open_file(File::options().write(true), true)?.set_modified(time)
     }
 
     pub fn write_buffer(&self, mut buffer: WriteBuffer) -> io::Result<()> {
         buffer.append_trailer(&[]);
-        let file = self.open_file(File::options().write(true).create(true))?;
+        let file = self.open_file(File::options().write(true).create(true), true)?;
         file.write_all_at(buffer.bytes.get_content(), buffer.offset)
     }
 
     pub fn fill_buffer(&self, mut buffer: ReadBuffer) -> io::Result<ReadBuffer> {
-        let (file, bytes) = (self.open_file(File::options().read(true))?, &mut buffer.bytes.allocation);
+        let is_direct = self.directory.used_bytes.load(Relaxed) > self.directory.page_cache_bytes;
+        let (file, bytes) =
+            (self.open_file(File::options().read(true), is_direct)?, &mut buffer.bytes.allocation);
         for range in &buffer.ranges {
             let length = (range.end - range.start) as usize;
             let (content, _) =

@@ -11,7 +11,7 @@ use crate::catalog::StoredHolding;
 pub struct Projection {
     pub holding: Arc<StoredHolding>,
     /// The index of each in the holding and in the read.
-    pub columns: Vec<(usize, usize)>,
+    pub columns: Arc<[(usize, usize)]>,
 }
 
 /// Buckets whose columns all come from the same holdings.
@@ -43,7 +43,7 @@ pub fn choose_covers(
             let find_column = |&index: &usize| {
                 Some((holding.header.columns.iter().position(|id| *id == columns[index])?, index))
             };
-            let columns = Vec::from_iter(missing_columns.iter().filter_map(find_column));
+            let columns = Arc::<[_]>::from_iter(missing_columns.iter().filter_map(find_column));
             let other_buckets = buckets.compute_difference(&holding.header.buckets);
             (other_buckets != buckets && columns.is_empty() == missing_columns.is_empty())
                 .then(|| (Projection { holding: holding.clone(), columns }, other_buckets))

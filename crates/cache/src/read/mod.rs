@@ -90,6 +90,7 @@ impl CacheReader {
     ) -> Result<Arc<Self>> {
         let columns = Vec::from_iter(spec.columns.iter().map(|&index| spec.coverage.columns[index]));
         let (mut covers, now) = (Vec::with_capacity(spec.coverage.segments.len()), SystemTime::now());
+        let mut column_lists = Vec::new();
         for (segment, read) in spec.coverage.segments.iter().enumerate() {
             let holdings = cache.access_catalog(|catalog| catalog.list_holdings(read.segment));
             let segment_covers = choose_covers(&holdings, &columns, &spec.buckets).ok_or_else(|| {
@@ -101,7 +102,14 @@ impl CacheReader {
                 let is_pruned = !may_match(&list_bounds(&cover, &spec.types));
                 if is_pruned {
                     cover.projections.truncate(1);
-                    cover.projections[0].columns.clear();
+                    cover.projections[0].columns = Arc::default();
+                }
+                // The plan's minimum reservation does not grow with the product of segments and columns.
+                for Projection { columns, .. } in &mut cover.projections {
+                    match column_lists.iter().find(|other| *other == columns) {
+                        Some(other) => columns.clone_from(other),
+                        None => column_lists.push(columns.clone()),
+                    }
                 }
                 covers.push(SegmentCover { segment, cover, is_pruned });
             }
@@ -181,7 +189,7 @@ fn list_bounds(cover: &Cover, types: &[DataType]) -> Vec<Option<ValueRange>> {
 
     let mut bounds = vec![None; types.len()];
     for Projection { holding, columns } in &cover.projections {
-        for &(column, index) in columns {
+        for &(column, index) in columns.iter() {
             if types[index].is_signed_integer()
                 || matches!(types[index], Date32 | Decimal128(..) | Time64(_) | Timestamp(..))
             {

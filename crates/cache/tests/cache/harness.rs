@@ -182,7 +182,14 @@ impl TestWorker {
         self.cache = PartitionCache::create_disabled();
         let Self { size_bytes, catalog_bytes, .. } = *self;
         let path = self.directory.path().into();
-        let config = CacheConfig { path, size_bytes, catalog_bytes, thread_count: 2, before_io: || () };
+        let config = CacheConfig {
+            path,
+            size_bytes,
+            page_cache_bytes: 100_000,
+            catalog_bytes,
+            thread_count: 2,
+            before_io: || (),
+        };
         (self.cache, self.holdings) = (PartitionCache::open(config).unwrap(), Arc::default());
         self.cache.set_timeout(Duration::from_hours(1));
         let holdings = self.holdings.clone();
