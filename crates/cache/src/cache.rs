@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use plimsoll_memory::audit::Owner;
-use plimsoll_protocol::cache::piece::{CacheCommand, CacheReport, CacheStatus, EncodedManifest, SegmentId};
+use plimsoll_protocol::cache::piece::{CacheStatus, EncodedManifest, SegmentId};
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result};
@@ -165,29 +165,24 @@ impl PartitionCache {
         self.access_catalog(|catalog| catalog.remove_subscriber(connection));
     }
 
-    /// Does not block.
-    pub fn handle_command(self: &Arc<Self>, connection: ConnectionId, command: CacheCommand) {
-        match command {
-            CacheCommand::SendManifest(segment_id) => {
-                let send_manifest = move |cache: &Self, manifest| {
-                    let report = CacheReport::Manifest(segment_id, manifest);
-                    cache.access_catalog(|catalog| catalog.send_report(Some(connection), &report));
-                };
-                let cache = self.clone();
-                let access = Box::new(move || send_manifest(&cache, cache.read_manifest(segment_id)));
-                if self.directory.disk.start_detached_access(access).is_err() {
-                    send_manifest(self, None);
-                }
-            }
-            CacheCommand::DropSegments(segment_ids) => self.access_catalog(|catalog| {
-                for segment_id in segment_ids {
-                    catalog
-                        .list_holdings(segment_id)
-                        .iter()
-                        .for_each(|holding| catalog.remove_holding(holding));
-                }
-            }),
-        }
+    /// Deletes every holding of the segment, once its readers have ended.
+    pub fn drop_segment(&self, segment_id: SegmentId) {
+        self.access_catalog(|catalog| {
+            catalog.list_holdings(segment_id).iter().for_each(|holding| catalog.remove_holding(holding))
+        });
+    }
+
+    /// Does not block. `receive` is dropped without a call if the manifest cannot be read.
+    pub fn start_manifest_read(
+        self: &Arc<Self>,
+        segment_id: SegmentId,
+        receive: Box<dyn FnOnce(EncodedManifest) + Send>,
+    ) {
+        let cache = self.clone();
+        _ = self
+            .directory
+            .disk
+            .start_detached_access(Box::new(move || cache.read_manifest(segment_id).map_or((), receive)));
     }
 
     /// Runs on a thread of the disk.

@@ -72,10 +72,8 @@ impl Catalog {
         self.subscribers.retain(|(other, _)| *other != connection);
     }
 
-    /// Sends `report` to one connection, or to all.
-    pub fn send_report(&self, connection: Option<ConnectionId>, report: &CacheReport) {
-        let receivers = self.subscribers.iter().filter(|(other, _)| connection.is_none_or(|id| id == *other));
-        receivers.for_each(|(_, subscriber)| subscriber(report.clone()));
+    fn send_report(&self, report: &CacheReport) {
+        self.subscribers.iter().for_each(|(_, subscriber)| subscriber(report.clone()));
     }
 
     /// The oldest comes first.
@@ -94,7 +92,7 @@ impl Catalog {
         self.added_count += 1;
         self.heap_bytes += StoredHolding::measure_heap_bytes(&header);
         let holding = Arc::new(StoredHolding { id: HoldingId(self.added_count), file, header });
-        self.send_report(None, &CacheReport::Added(vec![holding.describe_holding()]));
+        self.send_report(&CacheReport::Added(vec![holding.describe_holding()]));
         self.entries
             .insert(holding.get_key(), Entry { holding, last_use_time, saved_use_time: last_use_time });
         redundant_holdings.iter().for_each(|holding| self.remove_holding(holding));
@@ -104,7 +102,7 @@ impl Catalog {
     pub fn remove_holding(&mut self, holding: &StoredHolding) {
         if self.entries.remove(&holding.get_key()).is_some() {
             self.heap_bytes -= StoredHolding::measure_heap_bytes(&holding.header);
-            self.send_report(None, &CacheReport::Removed(vec![holding.id]));
+            self.send_report(&CacheReport::Removed(vec![holding.id]));
         }
     }
 

@@ -7,7 +7,7 @@ use arrow::array::StringViewArray;
 use plimsoll_cache::IDLE_TIMEOUT;
 use plimsoll_operators::pipeline::Source;
 use plimsoll_page::MAX_ROW_BYTES;
-use plimsoll_protocol::cache::piece::{BucketSet, CacheCommand, CacheReport, CacheStatus};
+use plimsoll_protocol::cache::piece::{BucketSet, CacheReport, CacheStatus};
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::failure::Cause;
 use plimsoll_spill::Reclaimable;
@@ -109,10 +109,7 @@ fn a_dropped_segment_outlives_its_reader_unless_spilling_needs_the_space() {
     let (worker, [dropped, reclaimed]) = (TestWorker::start_worker(), create_segments(1000));
     let [dropped_reader, reclaimed_reader] = [&dropped, &reclaimed]
         .map(|segment| worker.fill_segment(segment).and_then(|()| worker.open_segment(segment)).unwrap());
-    worker.cache.handle_command(
-        ConnectionId(0),
-        CacheCommand::DropSegments(vec![dropped.manifest.compute_segment_id()]),
-    );
+    worker.cache.drop_segment(dropped.manifest.compute_segment_id());
     assert_eq!((worker.list_files().len(), worker.holdings.lock().len()), (2, 1));
     check_reader(&{ dropped_reader }, &dropped).unwrap();
     assert!(worker.cache.reclaim_space());
@@ -131,9 +128,10 @@ fn a_new_connection_gets_all_holdings_and_the_manifests_that_it_asks_for() {
         CacheReport::Added(worker.holdings.lock().values().cloned().collect())
     );
     for (segment, expected) in [(&held, Some(held.manifest.clone())), (&other, None)] {
-        let id = segment.manifest.compute_segment_id();
-        worker.cache.handle_command(ConnectionId(1), CacheCommand::SendManifest(id));
-        assert_eq!(reports.recv().unwrap(), CacheReport::Manifest(id, expected));
+        let (sender, manifests) = mpsc::channel();
+        let receive = Box::new(move |manifest| sender.send(manifest).unwrap());
+        worker.cache.start_manifest_read(segment.manifest.compute_segment_id(), receive);
+        assert_eq!(manifests.recv().ok(), expected);
     }
 }
 

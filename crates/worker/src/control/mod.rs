@@ -5,6 +5,7 @@ mod connection;
 mod cpu_times;
 mod execution_task;
 mod health_checks;
+mod manifests;
 mod node;
 mod preemption;
 mod slots;

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use plimsoll_cache::PartitionCache;
 use plimsoll_exchange::{Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
+use plimsoll_protocol::cache::piece::{CacheCommand, SegmentId};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
 use plimsoll_protocol::failure::Resource;
@@ -26,6 +28,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::WorkerConfig;
 use super::cpu_times::measure_cpu_times;
 use super::execution_task::ExecutionTask;
+use super::manifests::send_manifests;
 use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
@@ -34,10 +37,16 @@ use crate::execution::{Executor, ExecutorConfig};
 /// The input cache's index takes at most this fraction of the unreserved heap.
 const CACHE_INDEX_DIVISOR: usize = 16;
 
+/// Dropping it closes the connection.
+struct Connection {
+    frames: mpsc::UnboundedSender<Bytes>,
+    manifest_requests: mpsc::UnboundedSender<SegmentId>,
+    _guard: DropGuard,
+}
+
 struct Control {
     state: ControlState,
-    /// Removing an entry closes its connection.
-    connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
+    connections: HashMap<ConnectionId, Connection>,
     connection_count: u64,
     executions: HashMap<ExecutionId, ExecutionTask>,
 }
@@ -239,7 +248,11 @@ impl Worker {
         let speeds = self.config.reported_speed.map_or(speeds, build_speeds);
         if speeds.iter().any(Option::is_some) {
             let frame = encode_message(&WorkerMessage::Speeds(speeds));
-            self.control.lock().connections.values().for_each(|(frames, _)| _ = frames.send(frame.clone()));
+            self.control
+                .lock()
+                .connections
+                .values()
+                .for_each(|connection| _ = connection.frames.send(frame.clone()));
         }
     }
 
@@ -248,7 +261,11 @@ impl Worker {
         let mut control = self.control.lock();
         control.connection_count += 1;
         let connection = ConnectionId(control.connection_count);
-        control.connections.insert(connection, (frames.clone(), guard));
+        let (manifest_requests, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(send_manifests(self.partition_cache.clone(), receiver, frames.clone()).boxed());
+        control
+            .connections
+            .insert(connection, Connection { frames: frames.clone(), manifest_requests, _guard: guard });
         let send_report = move |report| _ = frames.send(encode_message(&WorkerMessage::Cache(report)));
         self.partition_cache.add_subscriber(connection, Box::new(send_report));
         control.state.add_connection(connection);
@@ -271,18 +288,22 @@ impl Worker {
             match effect {
                 // If the connection's task has ended, it is about to report that.
                 Effect::Send(connection, message) => {
-                    _ = connections[&connection].0.send(encode_message(&message))
+                    _ = connections[&connection].frames.send(encode_message(&message))
                 }
                 Effect::RenewNodeId(node_id) => self.node.renew_id(node_id),
-                Effect::Cache(connection, command) => {
-                    self.partition_cache.handle_command(connection, command)
+                Effect::Cache(connection, CacheCommand::SendManifest(segment_id)) => {
+                    _ = connections[&connection].manifest_requests.send(segment_id)
+                }
+                Effect::Cache(_, CacheCommand::DropSegments(segment_ids)) => {
+                    segment_ids.into_iter().for_each(|id| self.partition_cache.drop_segment(id))
                 }
                 Effect::Close(connection) => {
                     self.partition_cache.remove_subscriber(connection);
                     connections.remove(&connection);
                 }
                 Effect::Start { connection, start, minimum_bytes } => {
-                    let (execution_id, frames) = (start.execution_id, connections[&connection].0.clone());
+                    let (execution_id, frames) =
+                        (start.execution_id, connections[&connection].frames.clone());
                     executions.insert(
                         execution_id,
                         ExecutionTask::spawn(self.clone(), start, minimum_bytes as usize, frames),
