@@ -1,78 +1,143 @@
 //! Bit-packed codes, and sets of rows.
 //!
 //! ```text
-//! codes   = width:u8 (u64[8])*
+//! codes   = width:u8 vector*
 //! row_set = count:u16 [codes(the gaps between the rows) | bitmap]
 //! ```
 //!
-//! Code `i` is in lane `i % 8` of the vectors, so all lanes shift alike at any width.
+//! A vector has 64 bytes, in lanes of 32 or 64 bits. Consecutive codes are in consecutive lanes, so all lanes shift alike at any width.
+
+use std::ops::{BitAnd, BitOr, Shl, Shr};
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 use plimsoll_page::format::get_bit_mask;
-use plimsoll_page::vectorize;
+use plimsoll_page::{list_set_bits, vectorize};
 
-const LANE_COUNT: usize = 8;
+const VECTOR_BYTES: usize = 64;
 /// A set of at least this fraction of the rows is a bitmap.
 const BITMAP_DIVISOR: usize = 7;
 
-type Vector = [u64; LANE_COUNT];
+/// The integer of one lane.
+pub trait Code:
+    bytemuck::Pod
+    + Ord
+    + Into<u64>
+    + BitAnd<Output = Self>
+    + BitOr<Output = Self>
+    + Shl<u32, Output = Self>
+    + Shr<u32, Output = Self>
+{
+    const BITS: u32 = 8 * size_of::<Self>() as u32;
+    const LANE_COUNT: usize = VECTOR_BYTES / size_of::<Self>();
+    type Vector: bytemuck::Pod + AsRef<[Self]>;
+
+    fn truncate_word(word: u64) -> Self;
+    fn build_vector(get_lane: impl Fn(usize) -> Self) -> Self::Vector;
+    fn flatten_vectors(vectors: Vec<Self::Vector>) -> Vec<Self>;
+    /// It is its own inverse.
+    fn to_little_endian(self) -> Self;
+}
+
+macro_rules! implement_code {
+    ($($code:ty),*) => {$(
+        impl Code for $code {
+            type Vector = [Self; Self::LANE_COUNT];
+
+            #[inline(always)]
+            fn truncate_word(word: u64) -> Self {
+                word as Self
+            }
+
+            #[inline(always)]
+            fn build_vector(get_lane: impl Fn(usize) -> Self) -> Self::Vector {
+                let mut vector = [0; Self::LANE_COUNT];
+                for (index, lane) in vector.iter_mut().enumerate() {
+                    *lane = get_lane(index);
+                }
+                vector
+            }
+
+            fn flatten_vectors(vectors: Vec<Self::Vector>) -> Vec<Self> {
+                vectors.into_flattened()
+            }
+
+            #[inline(always)]
+            fn to_little_endian(self) -> Self {
+                self.to_le()
+            }
+        }
+    )*};
+}
+implement_code!(u32, u64);
 
 pub fn get_bit_width(code: u64) -> u32 {
     u64::BITS - code.leading_zeros()
 }
 
-pub fn compute_max_width(codes: &[u64]) -> u32 {
-    get_bit_width(vectorize!(codes.iter().fold(0, |union, code| union | code)))
+pub fn compute_max_width<C: Code>(codes: &[C]) -> u32 {
+    get_bit_width(vectorize!(codes.iter().fold(C::zeroed(), |union, &code| union | code)).into())
 }
 
-fn count_vectors(code_count: usize, width: u32) -> usize {
-    (code_count.div_ceil(LANE_COUNT) * width as usize).div_ceil(64)
+fn count_vectors<C: Code>(code_count: usize, width: u32) -> usize {
+    (code_count.div_ceil(C::LANE_COUNT) * width as usize).div_ceil(C::BITS as usize)
 }
 
 /// Appends the low `width` bits of each code.
-pub fn pack_codes(codes: &[u64], width: u32, output: &mut Vec<u8>) {
+pub fn pack_codes<C: Code>(codes: &[C], width: u32, output: &mut Vec<u8>) {
     output.push(width as u8);
-    output.reserve(count_vectors(codes.len(), width) * size_of::<Vector>());
-    let (groups, tail) = codes.as_chunks::<LANE_COUNT>();
-    let last_group: Vector = std::array::from_fn(|lane| tail.get(lane).copied().unwrap_or(0));
+    let start = output.len();
+    // The last vector is stored even if it has no bits.
+    output.resize(start + (count_vectors::<C>(codes.len(), width) + 1) * VECTOR_BYTES, 0);
+    let (groups, tail) = codes.split_at(codes.len() / C::LANE_COUNT * C::LANE_COUNT);
+    let last_group = C::build_vector(|lane| tail.get(lane).copied().unwrap_or(C::zeroed()));
     vectorize! {
-        let mut append_vector =
-            |vector: Vector| output.extend_from_slice(bytemuck::bytes_of(&vector.map(u64::to_le)));
-        let (width, mask, mut pending, mut shift) = (width, get_bit_mask(width), [0; LANE_COUNT], 0);
-        for index in 0..codes.len().div_ceil(LANE_COUNT) {
-            let group = groups.get(index).unwrap_or(&last_group).map(|code| code & mask);
-            pending = std::array::from_fn(|lane| pending[lane] | group[lane] << shift);
-            if shift + width >= 64 {
-                append_vector(pending);
-                pending = group.map(|code| code >> 1 >> (63 - shift));
+        let (groups, vectors) = (bytemuck::cast_slice::<C, C::Vector>(groups), output[start..].as_chunks_mut().0);
+        let mut store_vector = |index: usize, vector: C::Vector| {
+            vectors[index] = bytemuck::cast::<_, [u8; VECTOR_BYTES]>(C::build_vector(|lane| vector.as_ref()[lane].to_little_endian()));
+        };
+        let (width, mask) = (width, C::truncate_word(get_bit_mask(width)));
+        let (mut pending, mut index, mut shift) = (C::build_vector(|_| C::zeroed()), 0, 0);
+        for group in 0..codes.len().div_ceil(C::LANE_COUNT) {
+            let group = *groups.get(group).unwrap_or(&last_group);
+            pending = C::build_vector(|lane| pending.as_ref()[lane] | (group.as_ref()[lane] & mask) << shift);
+            if shift + width >= C::BITS {
+                store_vector(index, pending);
+                pending = C::build_vector(|lane| (group.as_ref()[lane] & mask) >> 1 >> (C::BITS - 1 - shift));
+                index += 1;
             }
-            shift = (shift + width) % 64;
+            shift = (shift + width) % C::BITS;
         }
-        if shift > 0 {
-            append_vector(pending);
-        }
+        store_vector(index, pending);
     }
+    output.truncate(output.len() - VECTOR_BYTES);
 }
 
-pub fn unpack_codes(input: &mut &[u8], code_count: usize) -> Option<Vec<u64>> {
+pub fn unpack_codes<C: Code>(input: &mut &[u8], code_count: usize) -> Option<Vec<C>> {
     let width = u32::from(*input.split_off_first()?);
-    let bytes = input.split_off(..count_vectors(code_count, width) * size_of::<Vector>())?;
-    let vectors = bytes.as_chunks::<{ size_of::<Vector>() }>().0;
+    let vectors = input
+        .split_off(..count_vectors::<C>(code_count, width) * VECTOR_BYTES)?
+        .as_chunks::<VECTOR_BYTES>()
+        .0;
     if vectors.is_empty() {
-        return Some(vec![0; code_count]);
+        return Some(vec![C::zeroed(); code_count]);
     }
-    let mut groups = Vec::<Vector>::with_capacity(code_count.div_ceil(LANE_COUNT));
+    let group_count = code_count.div_ceil(C::LANE_COUNT);
+    let mut groups = Vec::with_capacity(group_count);
     vectorize! {
-        let (vectors, mask) = (vectors, get_bit_mask(width));
-        let load_vector = |index: usize| {
-            bytemuck::cast::<_, Vector>(vectors[index.min(vectors.len() - 1)]).map(u64::from_le)
-        };
-        for offset in (0..code_count.div_ceil(LANE_COUNT)).map(|group| group * width as usize) {
-            let (low, high, shift) = (load_vector(offset / 64), load_vector(offset / 64 + 1), offset % 64);
-            groups.push(std::array::from_fn(|lane| (low[lane] >> shift | high[lane] << 1 << (63 - shift)) & mask));
+        let (vectors, width, mask) = (vectors, width, C::truncate_word(get_bit_mask(width)));
+        let load_vector = |index: u32| bytemuck::cast::<_, C::Vector>(vectors[(index as usize).min(vectors.len() - 1)]);
+        for (group, index) in groups.spare_capacity_mut()[..group_count].iter_mut().zip(0..) {
+            let (first, shift) = (index * width / C::BITS, index * width % C::BITS);
+            let (low, high) = (load_vector(first), load_vector(first + 1));
+            group.write(C::build_vector(|lane| {
+                let (low, high) = (low.as_ref()[lane].to_little_endian(), high.as_ref()[lane].to_little_endian());
+                (low >> shift | high << 1 << (C::BITS - 1 - shift)) & mask
+            }));
         }
     }
-    let mut codes = groups.into_flattened();
+    // SAFETY: the loop has written `group_count` groups.
+    unsafe { groups.set_len(group_count) };
+    let mut codes = C::flatten_vectors(groups);
     codes.truncate(code_count);
     Some(codes)
 }
@@ -88,10 +153,8 @@ pub fn encode_row_set(rows: &BooleanBuffer, output: &mut Vec<u8>) {
     if count > rows.len() / BITMAP_DIVISOR {
         output.extend_from_slice(&rows.sliced()[..rows.len().div_ceil(8)]);
     } else if count > 0 {
-        let mut next_row = 0;
-        let gaps = Vec::from_iter(
-            rows.set_indices().map(|row| (row - std::mem::replace(&mut next_row, row + 1)) as u64),
-        );
+        let (mut gaps, mut next_row) = (list_set_bits(rows), 0);
+        gaps.iter_mut().for_each(|row| *row -= std::mem::replace(&mut next_row, *row + 1));
         pack_codes(&gaps, compute_max_width(&gaps), output);
     }
 }
@@ -106,7 +169,7 @@ pub fn decode_row_set(input: &mut &[u8], row_count: usize) -> Option<BooleanBuff
     if count > row_count / BITMAP_DIVISOR {
         bytes.copy_from_slice(input.split_off(..row_count.div_ceil(8))?);
     } else {
-        for gap in unpack_codes(input, count)? {
+        for gap in unpack_codes::<u32>(input, count)? {
             let row = next_row + gap as usize;
             *bytes.get_mut(row / 8)? |= 1 << (row % 8);
             next_row = row + 1;

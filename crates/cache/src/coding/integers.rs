@@ -3,13 +3,19 @@
 //! ```text
 //! integers = transform:u8 span_width:u8 base:u64 divisor:u64 codes(low bits) row_set(outliers) codes(their high bits)
 //! ```
+//!
+//! The codes have lanes of 32 bits if `span_width` allows.
 
+use arrow::datatypes::DataType;
 use plimsoll_page::format::get_bit_mask;
-use plimsoll_page::{ExactDivider, find_divisor, mix, remix, undo_remix, unmix, vectorize};
+use plimsoll_page::{
+    ExactDivider, Integer, Values, collect_bits, extend_from_words, find_divisor, list_set_bits,
+    match_physical_type, mix, remix, undo_remix, unmix, vectorize,
+};
 
 use super::bits::{
-    compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width, pack_codes,
-    read_array, unpack_codes,
+    Code, compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width,
+    pack_codes, read_array, unpack_codes,
 };
 
 /// A code is the value's *quotient*: its offset from the minimum, divided by the divisor.
@@ -69,61 +75,90 @@ pub fn encode_integers(words: &[i64], min: i64, max: i64, output: &mut Vec<u8>) 
                 HASH_DELTA_TAG,
             ));
     }
-    let (mut codes, pairs) = (Vec::with_capacity(row_count), words.iter().zip(&words[1..]));
-    match transform {
-        QUOTIENT_TAG => vectorize!(codes.extend(words.iter().copied().map(get_quotient))),
-        DELTA_TAG => {
-            codes.push(get_quotient(words[0]));
-            vectorize!(codes.extend(pairs.map(get_delta)))
-        }
-        _ => {
-            codes.push(get_hash(words[0]));
-            vectorize!(codes.extend(pairs.map(get_hash_delta)))
-        }
-    }
-    output.extend_from_slice(&[transform, span_width as u8]);
     // The first hash would be an outlier of 64 bits, which widens all the others.
-    let base = if transform == HASH_DELTA_TAG { std::mem::take(&mut codes[0]) } else { min as u64 };
+    let (base, span_width) =
+        if transform == HASH_DELTA_TAG { (get_hash(words[0]), u64::BITS) } else { (min as u64, span_width) };
+    output.extend_from_slice(&[transform, span_width as u8]);
     output.extend_from_slice([base, divisor].map(u64::to_le_bytes).as_flattened());
-    pack_with_outliers(&codes, width, output);
+    let (first_code, get_code) = (get_quotient(words[0]), move |(_, &word)| get_quotient(word));
+    match (transform, span_width <= u32::BITS) {
+        (QUOTIENT_TAG, true) => {
+            pack_with_outliers::<u32>(&list_codes(words, first_code, get_code), width, output)
+        }
+        (QUOTIENT_TAG, false) => {
+            pack_with_outliers::<u64>(&list_codes(words, first_code, get_code), width, output)
+        }
+        (DELTA_TAG, true) => {
+            pack_with_outliers::<u32>(&list_codes(words, first_code, get_delta), width, output)
+        }
+        (DELTA_TAG, false) => {
+            pack_with_outliers::<u64>(&list_codes(words, first_code, get_delta), width, output)
+        }
+        _ => pack_with_outliers::<u64>(&list_codes(words, 0, get_hash_delta), width, output),
+    }
 }
 
-fn pack_with_outliers(codes: &[u64], width: u32, output: &mut Vec<u8>) {
+/// `get_code` takes each word but the first, after the one before it.
+fn list_codes<'a, C: Code>(
+    words: &'a [i64],
+    first_code: u64,
+    get_code: impl Fn((&'a i64, &'a i64)) -> u64,
+) -> Vec<C> {
+    let mut codes = Vec::with_capacity(words.len());
+    codes.push(C::truncate_word(first_code));
+    vectorize!(codes.extend(words.iter().zip(&words[1..]).map(move |pair| C::truncate_word(get_code(pair)))));
+    codes
+}
+
+fn pack_with_outliers<C: Code>(codes: &[C], width: u32, output: &mut Vec<u8>) {
     pack_codes(codes, width, output);
-    let (mask, mut flags) = (get_bit_mask(width), Vec::new());
+    let (mask, mut flags) = (C::truncate_word(get_bit_mask(width)), Vec::new());
     if compute_max_width(codes) > width {
         vectorize!(flags.extend(codes.iter().map(move |&code| u8::from(code > mask))));
     }
-    let outliers = plimsoll_page::collect_bits(flags);
-    let high_parts = Vec::from_iter(outliers.set_indices().map(|row| codes[row] >> width));
+    let outliers = collect_bits(flags);
+    let high_parts = Vec::from_iter(list_set_bits(&outliers).iter().map(|&row| codes[row as usize] >> width));
     encode_row_set(&outliers, output);
     pack_codes(&high_parts, compute_max_width(&high_parts), output);
 }
 
-pub fn decode_integers(input: &mut &[u8], row_count: usize) -> Option<Vec<i64>> {
+pub fn decode_integers(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<Values> {
+    let decode =
+        if u32::from(*input.get(1)?) <= u32::BITS { decode_codes::<u32> } else { decode_codes::<u64> };
+    decode(input, data_type, row_count)
+}
+
+fn decode_codes<C: Code>(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<Values> {
     let [transform, span_width] = read_array(input)?;
     let (base, divisor) = (u64::from_le_bytes(read_array(input)?), u64::from_le_bytes(read_array(input)?));
-    let width = *input.first()?;
-    let mut codes = unpack_codes(input, row_count)?;
-    let outliers = decode_row_set(input, row_count)?;
-    for (row, high_part) in outliers.set_indices().zip(unpack_codes(input, outliers.count_set_bits())?) {
-        codes[row] |= high_part << width;
+    let width = u32::from(*input.first()?);
+    let mut codes = unpack_codes::<C>(input, row_count)?;
+    let outliers = list_set_bits(&decode_row_set(input, row_count)?);
+    let (high_parts, codes) = (unpack_codes::<C>(input, outliers.len())?, &mut codes[..]);
+    for (&row, &high_part) in outliers.iter().zip(&high_parts) {
+        codes[row as usize] = codes[row as usize] | high_part << width;
     }
     if transform != QUOTIENT_TAG {
-        codes.iter_mut().fold(0, |sum, code| {
-            *code = code.wrapping_add(sum);
-            *code
+        codes.iter_mut().fold(0, |sum: u64, code| {
+            let sum = sum.wrapping_add((*code).into());
+            *code = C::truncate_word(sum);
+            sum
         });
     }
-    let mask = get_bit_mask(span_width.into());
-    if transform == HASH_DELTA_TAG {
-        vectorize!(codes.iter_mut().for_each(move |code| *code = unmix(undo_remix(code.wrapping_add(base)))));
-    } else if (transform, base, divisor) != (QUOTIENT_TAG, 0, 1) {
-        vectorize!(
-            codes
-                .iter_mut()
-                .for_each(move |code| *code = (*code & mask).wrapping_mul(divisor).wrapping_add(base))
-        );
+    let (mut offset, mut factor, mask) = (base, divisor, C::truncate_word(get_bit_mask(span_width.into())));
+    if transform == HASH_DELTA_TAG && C::BITS == u64::BITS {
+        let get_word = move |code: C| C::truncate_word(unmix(undo_remix(base.wrapping_add(code.into()))));
+        vectorize!(codes.iter_mut().for_each(move |code| *code = get_word(*code)));
+        (offset, factor) = (0, 1);
     }
-    Some(codes.into_iter().map(u64::cast_signed).collect())
+    let words =
+        codes.iter().map(move |&code| factor.wrapping_mul((code & mask).into()).wrapping_add(offset) as i64);
+    match_physical_type!(data_type,
+        Native => {
+            let mut values = Vec::<Native>::new();
+            extend_from_words(&mut values, words);
+            Some(Native::wrap_values(values))
+        },
+        _ => None,
+    )
 }

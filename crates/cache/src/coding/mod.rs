@@ -16,8 +16,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use plimsoll_page::{
-    Batch, Column, Dictionary, Integer, RowFilter, ValueRange, decode_batch, encode_batch, extend_from_words,
-    find_run_starts, list_run_indexes, match_physical_type, match_values, vectorize,
+    Batch, Column, Dictionary, Integer, RowFilter, ValueRange, decode_batch, encode_batch, find_run_starts,
+    list_run_indexes, match_values, vectorize,
 };
 use plimsoll_protocol::Result;
 
@@ -97,17 +97,7 @@ fn decode_array(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Op
         }
         INTEGERS_TAG => {
             let null_rows = decode_row_set(input, row_count)?;
-            let words = decode_integers(input, row_count)?;
-            let values = match_physical_type!(data_type,
-                Native => if size_of::<Native>() == size_of::<i64>() {
-                    i64::wrap_values(words)
-                } else {
-                    let mut values = Vec::<Native>::new();
-                    extend_from_words(&mut values, words.iter().copied());
-                    Native::wrap_values(values)
-                },
-                _ => return None,
-            );
+            let values = decode_integers(input, data_type, row_count)?;
             let nulls = (!null_rows.is_empty()).then(|| NullBuffer::new(!&null_rows));
             Some(Column { values, nulls }.into_array(data_type))
         }
