@@ -31,8 +31,8 @@ const INTEGERS_TAG: u8 = 1;
 const PAGES_TAG: u8 = 2;
 /// Pages have dictionaries. They are tried for integers of more bits than this, if the first rows repeat themselves.
 const MIN_DICTIONARY_BITS: usize = 12;
-const DICTIONARY_SAMPLE_ROW_COUNT: usize = 128;
-const MAX_SAMPLE_ENTRY_COUNT: u8 = 104;
+const DICTIONARY_SAMPLE_ROW_COUNT: usize = 64;
+const MAX_SAMPLE_ENTRY_COUNT: u8 = 60;
 
 /// Appends the chunk of `array`, which has the size of a batch, and returns the range of its values.
 pub fn encode_chunk(array: &ArrayRef, output: &mut Vec<u8>) -> Result<ValueRange> {

@@ -184,12 +184,13 @@ impl CacheWriter {
         if min >= max {
             bail!(Internal, "a fill of the partition cache has several rows of one file and position");
         }
-        let shift = ((max - min).ilog2() + 1).saturating_sub(RECURSION_BITS);
+        // Leading bits keep the boundaries of blocks aligned.
+        let shift = ((min ^ max).ilog2() + 1).saturating_sub(RECURSION_BITS);
         let children = PartitionedPages::new(&self.context, 1 << RECURSION_BITS);
         for partition in partitions {
             pages.drain_batches(partition, &self.types, |batch| {
                 let keys = SortKeys::new(std::slice::from_ref(&batch), &self.spec.keys);
-                let targets = Vec::from_iter(keys.iterate_keys().map(|key| ((key - min) >> shift) as u32));
+                let targets = Vec::from_iter(keys.iterate_keys().map(|key| (key >> shift) as u32 % (1 << RECURSION_BITS)));
                 children.append_partitioned(&batch, &Partitioning::new(&targets, 1 << RECURSION_BITS))?;
                 output.yield_cpu()
             })?;
