@@ -4,6 +4,7 @@ import math
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -101,6 +102,20 @@ def test_wide_float_sums(tmp_path):
     )
     with Cluster(config, tmp_path / "state") as cluster:
         assert cluster.fetch_rows(sql) == [(50_000, math.fsum([1e-200, 1e200] * 40))]
+
+
+def test_wide_rows_in_the_partition_cache(tmp_path):
+    (data_directory := tmp_path / "data").mkdir()
+    ids = np.arange(20_000)
+    table = pa.table({"id": ids, **{f"c{index}": ids * index for index in range(500)}})
+    pq.write_table(table, data_directory / "wide.parquet", row_group_size=5000)
+    pq.write_table(pa.table({"id": ids, "one": ids * 0 + 1}), data_directory / "keys.parquet")
+    sql = f"SELECT {join_terms('max(c{} + one)', 500)} FROM wide JOIN keys USING (id)"
+    config = ClusterConfig(data_directory, worker_arguments=[AUDIT_ARGUMENT, "--reported-speed=1"])
+    options = "-cpartition_cache=force -cforce_distribution=hash"
+    with Cluster(config, tmp_path / "state") as cluster, cluster.connect(options=options) as connection:
+        assert connection.execute(sql).fetchall() == [tuple(19_999 * index + 1 for index in range(500))]
+        assert cluster.fetch_value("SELECT max(complete_column_count) FROM system.partition_cache") == 501
 
 
 def test_many_distinct_counts(cluster):

@@ -10,15 +10,17 @@ from harness.mounts import hang_directory, require_mount_namespace, restart_in_n
 from harness.process import run_command, wait_until
 from harness.session import fetch_with_id
 
-ROW_COUNTS = {"large": 8_000_000, "medium": 1_500_000, "small": 100_000}
-CAPACITY_SQL = "SELECT partition_cache_capacity_bytes FROM system.workers WHERE state = 'active'"
+ROW_COUNTS = {"large": 160_000, "medium": 23_000, "small": 1000}
+KEY_BYTES = 1000
+CAPACITY_SQL = "SELECT min(partition_cache_capacity_bytes) FROM system.workers WHERE state = 'active'"
 
 
 @pytest.fixture(scope="module")
 def data(tmp_path_factory):
     directory, rng = tmp_path_factory.mktemp("data"), np.random.default_rng(1)
     for name, row_count in ROW_COUNTS.items():
-        pq.write_table(pa.table({"id": rng.integers(0, 1 << 63, row_count)}), directory / f"{name}.parquet")
+        table = pa.table({"id": [rng.bytes(KEY_BYTES) for _ in range(row_count)]})
+        pq.write_table(table, directory / f"{name}.parquet", row_group_size=1000)
     return directory
 
 
@@ -47,9 +49,9 @@ def reads_cache(cluster, table):
 
 def restart_on_small_disk(cluster, directory):
     image = cluster.state_directory / "disk.image"
-    run_command("truncate", "--size=128M", image)
+    run_command("truncate", "--size=1G", image)
     run_command("mkfs.ext4", "-q", "-m0", "-b4096", "-O^has_journal", image)
-    restart_in_namespace(cluster, cluster.workers[0], f"mount -o loop {image} {directory}")
+    restart_in_namespace(cluster, cluster.workers[0], f"mount -o loop,noinit_itable {image} {directory}")
 
 
 def fill_disk(worker, directory, free_kb):
@@ -59,12 +61,13 @@ def fill_disk(worker, directory, free_kb):
 
 def test_spilling_takes_the_space_of_the_cache(cluster):
     worker, directory = cluster.workers[0], cluster.state_directory / "spill/worker-0"
-    limits = ["--partition-cache-size=1GB", "--spill-quota=1GB", "--refusal-probability=1"]
+    limits = ["--partition-cache-size=1GB", "--spill-quota=4GB", "--refusal-probability=1"]
     worker.command.extend([f"--cache-dir={directory}/cache", *limits])
     restart_on_small_disk(cluster, directory)
     assert reads_cache(cluster, "large")
     cluster.wait_until_released()
-    fill_disk(worker, directory, free_kb=3000)
+    # The cache of 80 MB stays within 90% of the available space. The query spills over 11 MB.
+    fill_disk(worker, directory, free_kb=10_000)
     assert cluster.fetch_value("SELECT min(complete_column_count) FROM system.partition_cache") == 1
     assert run_grouping(cluster, "medium", "attempt_count", mode="off") == 1
     assert not cluster.fetch_value("SELECT min(complete_column_count) FROM system.partition_cache")
@@ -73,11 +76,11 @@ def test_spilling_takes_the_space_of_the_cache(cluster):
 def test_a_full_cache_disk_is_unused_until_it_has_space(cluster):
     worker, directory = cluster.workers[0], cluster.state_directory / "cache/worker-0"
     restart_on_small_disk(cluster, directory)
-    fill_disk(worker, directory, free_kb=0)
+    fill_disk(worker, directory, free_kb=64)
     assert not reads_cache(cluster, "small")
-    wait_until(lambda: (0,) in cluster.fetch_rows(CAPACITY_SQL), "the cache is off")
+    wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) < 100_000, "the capacity has shrunk")
     run_in_namespace(worker, "rm", directory / "filler")
-    wait_until(lambda: (0,) not in cluster.fetch_rows(CAPACITY_SQL), "the cache is on")
+    wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) > 10_000_000, "the capacity has grown")
     assert reads_cache(cluster, "small")
 
 
@@ -86,7 +89,7 @@ def test_a_read_only_cache_disk_turns_the_cache_off(cluster):
     restart_in_namespace(cluster, worker)
     run_in_namespace(worker, "mount", "-o", "bind,ro", directory, directory)
     assert not reads_cache(cluster, "small")
-    wait_until(lambda: (0,) in cluster.fetch_rows(CAPACITY_SQL), "the cache is off")
+    wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) == 0, "the cache is off")
 
 
 def test_a_hung_cache_disk_is_unused_until_it_answers(cluster):
@@ -95,12 +98,12 @@ def test_a_hung_cache_disk_is_unused_until_it_answers(cluster):
     assert reads_cache(cluster, "small")
     with hang_directory(worker, cluster.state_directory / "cache/worker-0"):
         run_grouping(cluster, "small", "state")
-        wait_until(lambda: (0,) in cluster.fetch_rows(CAPACITY_SQL), "the cache is off")
+        wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) == 0, "the cache is off")
         assert not reads_cache(cluster, "small")
         cluster.wait_until_released()
         assert worker.pid in cluster.list_worker_pids()
         run_in_namespace(
             worker, "umount", "--lazy", "--no-canonicalize", cluster.state_directory / "cache/worker-0"
         )
-    wait_until(lambda: (0,) not in cluster.fetch_rows(CAPACITY_SQL), "the cache is on")
+    wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) > 0, "the cache is on")
     assert reads_cache(cluster, "small")

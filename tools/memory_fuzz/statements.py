@@ -24,6 +24,7 @@ class Mode(Enum):
 
 
 MODE_WEIGHTS = {Mode.QUERY: 8, Mode.TABLE: 4, Mode.PARQUET: 2, Mode.CSV: 1, Mode.SHARED: 5}
+FIRST_CACHED_SEED = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -53,6 +54,8 @@ class StatementRunner:
     def run_case(self, case: Case) -> list[list[Row] | psycopg.Error]:
         """Submit the plans of `case` together, and return the rows or the error of each."""
         options = f"-cforce_group_size={len(case.plans)}" if case.mode is Mode.SHARED else ""
+        if case.seed >= FIRST_CACHED_SEED:
+            options += " -cpartition_cache=force"
         with ThreadPoolExecutor(len(case.plans)) as executor:
             return list(executor.map(lambda plan: self.run_plan(case, plan, options), case.plans))
 

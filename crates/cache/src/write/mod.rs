@@ -190,7 +190,9 @@ impl CacheWriter {
         for partition in partitions {
             pages.drain_batches(partition, &self.types, |batch| {
                 let keys = SortKeys::new(std::slice::from_ref(&batch), &self.spec.keys);
-                let targets = Vec::from_iter(keys.iterate_keys().map(|key| (key >> shift) as u32 % (1 << RECURSION_BITS)));
+                let targets = Vec::from_iter(
+                    keys.iterate_keys().map(|key| (key >> shift) as u32 % (1 << RECURSION_BITS)),
+                );
                 children.append_partitioned(&batch, &Partitioning::new(&targets, 1 << RECURSION_BITS))?;
                 output.yield_cpu()
             })?;
