@@ -164,15 +164,15 @@ impl KeyLayout {
         let distinct_counts: Vec<_> = (candidates.iter())
             .map(|(.., dictionary)| dictionary.as_ref().map_or(usize::MAX, Dictionary::get_code_count))
             .collect();
-        let run_counts =
-            Vec::from_iter(input.keys.iter().map(|key| find_run_starts(&key.column).count_set_bits()));
         let try_plan = |prefers_identity: bool, max_segment_count: usize| {
             let dimensions = candidates.iter().enumerate().map(|(index, (range, identity, dictionary))| {
                 let is_sparse = |span: i128| {
                     let sample_count = match span {
                         ..=MAX_SMALL_SPAN if prefers_identity => 0,
                         // Consecutive equal values are one sample of the column.
-                        ..=MAX_SAMPLED_SPAN if prefers_identity => run_counts[index],
+                        ..=MAX_SAMPLED_SPAN if prefers_identity => {
+                            find_run_starts(&input.keys[index].column).count_set_bits()
+                        }
                         _ => input.row_count,
                     };
                     span.min(sample_count as i128) > MIN_SPARSITY * distinct_counts[index] as i128
@@ -184,21 +184,24 @@ impl KeyLayout {
                 Dimension { coder, range: *range, slot_bits: 0, slot_shift: 0, digits: 0..0, stride: 0 }
             });
             let mut layout = Self { dimensions: dimensions.collect(), replica_mask: 0, segment_count: 0 };
-            layout.assign_slot_bits(&run_counts, max_replica_bits)?;
+            layout.assign_slot_bits(&distinct_counts, max_replica_bits)?;
             layout.assign_strides(max_segment_count)
         };
         try_plan(true, max_segment_count / 16).or_else(|| try_plan(false, max_segment_count))
     }
 
-    /// Gives the bits within a segment to the columns that change most often. They fill segments best, and consecutive rows
-    /// then share cache lines.
-    fn assign_slot_bits(&mut self, run_counts: &[usize], max_replica_bits: u32) -> Option<()> {
+    /// Gives the bits within a segment to the columns with the most distinct values, which fill segments best.
+    fn assign_slot_bits(&mut self, distinct_counts: &[usize], max_replica_bits: u32) -> Option<()> {
         let mut ranked = Vec::new();
-        for (dimension, &run_count) in self.dimensions.iter_mut().zip(run_counts) {
+        for (dimension, &distinct_count) in self.dimensions.iter_mut().zip(distinct_counts) {
             let codes = dimension.bound_codes(&dimension.range)?;
-            ranked.push((run_count, codes.end.abs_diff(codes.start).next_power_of_two().ilog2(), dimension));
+            ranked.push((
+                distinct_count,
+                codes.end.abs_diff(codes.start).next_power_of_two().ilog2(),
+                dimension,
+            ));
         }
-        ranked.sort_by_key(|&(run_count, code_bits, _)| std::cmp::Reverse((run_count, code_bits)));
+        ranked.sort_by_key(|&(distinct_count, code_bits, _)| std::cmp::Reverse((distinct_count, code_bits)));
         let spare_bits = SEGMENT_BITS.saturating_sub(ranked.iter().map(|&(_, code_bits, _)| code_bits).sum());
         let replica_bits = spare_bits.min(max_replica_bits);
         self.replica_mask = (1 << replica_bits) - 1;

@@ -13,10 +13,8 @@ const MIN_MISSED_BIT_COUNT: u32 = 20;
 /// Each eviction of a segment multiplies the idle time before the next one by this power of two.
 const IDLE_BACKOFF_BITS: u32 = 3;
 
-/// The rows that are gathered and updated together.
+/// The rows whose slots are prefetched together.
 const BLOCK_ROWS: usize = 256;
-/// The rows by which prefetches precede updates.
-const PREFETCH_DISTANCE: usize = 96;
 /// One in this many rows records the use of its segment.
 const USE_SAMPLING_STRIDE: usize = 16;
 
@@ -101,12 +99,6 @@ pub fn get_segment_bytes(word_count: usize) -> usize {
     get_allocation_bytes(8 * word_count * SEGMENT_SLOT_COUNT) + 3 * size_of::<Segment>()
 }
 
-#[inline(always)]
-fn prefetch_slot(entries: &[Entry], entry_shift: u32, word_count: usize, slot_number: u32) {
-    let slots = entries[(slot_number >> entry_shift) as usize].slots.as_ptr();
-    prefetch_for_write(slots.wrapping_add(slot_number as usize % SEGMENT_SLOT_COUNT * word_count));
-}
-
 /// The segments that share one lock.
 pub struct Shard {
     index: u32,
@@ -183,15 +175,11 @@ impl Shard {
             for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
                 self.get_entry(slot_number).last_use = encoded.tick;
             }
-            // The gathered rows of one block do not reach into the next.
-            let following = if rows.is_none() { &encoded.slot_numbers[start..] } else { slot_numbers };
-            let following = if encoded.needs_prefetch { following } else { &[] };
-            let (first_numbers, later_numbers) = following.split_at(following.len().min(PREFETCH_DISTANCE));
-            if start == 0 || rows.is_some() {
-                self.prefetch_slots(first_numbers);
+            if encoded.needs_prefetch {
+                self.prefetch_slots(slot_numbers);
             }
             let missed_count = match_word_count!(word_count, WORD_COUNT => {
-                self.update_block::<WORD_COUNT>(slot_numbers, later_numbers, operands, masks, &mut missed_indexes, full_groups)
+                self.update_block::<WORD_COUNT>(slot_numbers, operands, masks, &mut missed_indexes, full_groups)
             });
             for index in missed_indexes[..missed_count].iter().map(|&index| usize::from(index)) {
                 let entry = self.get_entry(slot_numbers[index]);
@@ -211,15 +199,16 @@ impl Shard {
     fn prefetch_slots(&self, slot_numbers: &[u32]) {
         let (entries, entry_shift, word_count) =
             (&self.entries[..], SEGMENT_BITS + self.shard_bits, self.word_count);
-        slot_numbers.iter().for_each(|&number| prefetch_slot(entries, entry_shift, word_count, number));
+        for slot_number in slot_numbers.iter().map(|&number| number as usize) {
+            let slots = entries[slot_number >> entry_shift].slots.as_ptr();
+            prefetch_for_write(slots.wrapping_add(slot_number % SEGMENT_SLOT_COUNT * word_count));
+        }
     }
 
-    /// Returns how many indexes of `slot_numbers` it wrote to `missed_indexes`. Each update also prefetches the slot at
-    /// its index in `later_numbers`, if there is one.
+    /// Returns how many indexes of `slot_numbers` it wrote to `missed_indexes`.
     fn update_block<const WORD_COUNT: usize>(
         &mut self,
         slot_numbers: &[u32],
-        later_numbers: &[u32],
         operands: &[u64],
         masks: &WordMasks,
         missed_indexes: &mut [u16; BLOCK_ROWS],
@@ -228,16 +217,12 @@ impl Shard {
         let (mut start, mut missed_count, entry_shift) = (0, 0, SEGMENT_BITS + self.shard_bits);
         // The inner loop makes no call, so its values stay in registers.
         while let Some(full_index) = vectorize! {
-            let (entries, entry_shift) = (&mut self.entries[..], entry_shift);
-            let (slot_numbers, later_numbers) = (slot_numbers, later_numbers);
+            let (entries, entry_shift, slot_numbers) = (&mut self.entries[..], entry_shift, slot_numbers);
             let operands = &operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
             let WordMasks { sums, flags, extremes, guards } = masks.clone();
             // One word takes scalar instructions, which are worth skipping.
             let (is_only_sums, is_only_flags) = (flags[0] | extremes[0] == 0, sums[0] | extremes[0] == 0);
             for row in start..slot_numbers.len() {
-                if let Some(&later_number) = later_numbers.get(row) {
-                    prefetch_slot(entries, entry_shift, WORD_COUNT, later_number);
-                }
                 let (slot_number, operand) = (slot_numbers[row], operands[row]);
                 let slots = &mut entries[(slot_number >> entry_shift) as usize].slots;
                 let Some(slots) = slots.get_mut(..WORD_COUNT * SEGMENT_SLOT_COUNT) else {
