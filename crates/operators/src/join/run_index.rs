@@ -27,9 +27,7 @@ impl RunIndex {
         let mut collisions = occupy_slots(&mut directory, keys, split);
         let mut row_order = list_slot_rows(&mut directory, keys, split);
         let get_key = |row: u32| keys[row as usize];
-        vectorize!(collisions.retain(|&row| {
-            get_key(row_order[get_slot_run(&directory, split, get_key(row))]) != get_key(row)
-        }));
+        remove_slot_duplicates(&mut collisions, &directory, &row_order, keys, split);
         let collision_counts = sort_collisions(&mut collisions, keys, split);
 
         // Each bucket's collisions are inserted after its slots' rows, from the last bucket to the first.
@@ -125,6 +123,26 @@ fn list_slot_rows(directory: &mut [Bucket], keys: &[u64], split: HashSplit) -> V
         }
     }
     rows
+}
+
+/// Removes the `rows` that have the key of their slot's first row, which is in `slot_rows`.
+fn remove_slot_duplicates(
+    rows: &mut Vec<u32>,
+    directory: &[Bucket],
+    slot_rows: &[u32],
+    keys: &[u64],
+    split: HashSplit,
+) {
+    let count = vectorize! {
+        let (rows, directory, slot_rows, keys, split, mut count) = (&mut rows[..], directory, slot_rows, keys, split, 0);
+        for index in 0..rows.len() {
+            let key = keys[rows[index] as usize];
+            rows[count] = rows[index];
+            count += usize::from(keys[slot_rows[get_slot_run(directory, split, key)] as usize] != key);
+        }
+        count
+    };
+    rows.truncate(count);
 }
 
 /// Sorts `rows` by key and keeps one for each key. Returns their number in each bucket.
