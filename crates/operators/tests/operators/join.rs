@@ -298,8 +298,10 @@ fn create_join(
     probe_types: &[DataType],
     build_types: &[DataType],
 ) -> Arc<HashJoin> {
-    // With several lanes, the estimate makes the join partition its input from the start.
-    let estimated_row_count = if harness.context.lane_count == 1 { 0 } else { 3_000_000 };
+    // With several lanes, the estimate makes the join partition its input from the start. A join that may cache does
+    // so anyway, and would sample too few rows.
+    let estimated_row_count =
+        if harness.context.lane_count == 1 || spec.build_position_column.is_some() { 0 } else { 3_000_000 };
     let plan = Arc::new(JoinPlan::new(spec, probe_types, build_types).unwrap());
     HashJoin::new(&harness.context, spec, plan, estimated_row_count)
 }
