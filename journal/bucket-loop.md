@@ -49,7 +49,7 @@ Testing only the directory first, where most probe rows miss, took one 7-day var
 
 ## What is left
 
-On 4 workers x 2 threads, warm over cold is 28 / 52 for `route_day`, 20 / 57 for `parcel_rollup` and 20 / 26 for `undelivered`, before the decoder's 32-bit lanes.
+On 4 workers x 2 threads, warm over cold is 28 / 52 for `route_day`, 20 / 57 for `parcel_rollup` and 20 / 26 for `undelivered`. A later build gave 27 / 54 and 19 / 59 for the first two.
 So `route_day` misses 0.4 wherever its cold plan does not spill. Its profile is flat: about a sixth each is decoding, the partial aggregation and the kernel, an eighth the join,
 and 6% the allocator.
 
