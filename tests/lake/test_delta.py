@@ -375,6 +375,33 @@ def test_damaged_log_fails_the_query(table, log):
         table.fetch_ids()
 
 
+def test_only_the_last_commit_may_be_empty(table, log):
+    log.commit_schema({"id": "long"})
+    log.commit_actions()
+    assert table.fetch_ids() == []
+    log.commit_actions(log.write_file("a", {"id": [1]}))
+    with raises_sqlstate("XX001", "01.json is empty"):
+        table.fetch_ids()
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_statistics_count_against_the_cache_of_earlier_versions(table, log):
+    bounds = {f"text_{index}": "x" * 100 for index in range(100)}
+    log.commit_schema({"id": "long"} | dict.fromkeys(bounds, "string"))
+    bounds["id"] = 1
+    action = log.write_file("a", {"id": [1]}, stats={"minValues": bounds, "maxValues": bounds})
+    # Each version's file list takes over 30 MB, so 10 exceed the cache's 256 MiB.
+    log.commit_actions(*({"add": action["add"] | {"path": str(index)}} for index in range(1500)))
+    queries = [f"SELECT id FROM @ VERSION AS OF {version} WHERE id = 0" for version in range(2, 12)]
+    for sql in queries:
+        log.commit_actions({"commitInfo": {"timestamp": 0}})
+        assert table.fetch_rows(sql) == []
+    # Only an evicted version reads this commit again.
+    (table.directory / f"_delta_log/{1:020}.json").write_text("invalid")
+    with raises_sqlstate("42704", table.name):
+        table.fetch_rows(" UNION ALL ".join(queries))
+
+
 def test_missing_data_file_fails_the_query(table, log):
     log.commit_schema({"id": "long"})
     log.commit_actions(log.write_file("lost", {"id": [1]}))

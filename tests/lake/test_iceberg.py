@@ -18,6 +18,7 @@ from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, StringType
 
 from harness.lake import commit_delete_file, commit_manifest, list_sorted_rows
+from harness.process import read_peak_rss_bytes
 from harness.session import raises_sqlstate
 
 VALUES = {
@@ -37,6 +38,13 @@ VALUES = {
 
 def get_metadata_path(writer):
     return Path(writer.metadata_location.removeprefix("file://"))
+
+
+def update_summary(writer, properties):
+    path = get_metadata_path(writer)
+    metadata = json.loads(path.read_text())
+    metadata["snapshots"][-1]["summary"] |= properties
+    path.write_text(json.dumps(metadata))
 
 
 def list_data_paths(writer):
@@ -67,6 +75,16 @@ def test_every_type_as_a_column_and_as_a_partition(table, create_iceberg, partit
 def test_partition_fields_whose_names_avro_escapes(table, create_iceberg):
     create_iceberg(pa.table({"id": [1], "a b": [2], "1st": [3], "größe": [4]}), "a b", "1st", "größe")
     assert table.fetch_rows() == [(1, 2, 3, 4)]
+
+
+def test_stored_double_overrides_its_rounded_partition_value(table, create_iceberg):
+    writer = create_iceberg(pa.table({"id": [1], "x": [0.1]}), "x")
+    [task] = writer.scan().plan_files()
+    rows = pq.ParquetFile(task.file.file_path.removeprefix("file://")).read()
+    commit_plain_file(writer, table.directory / "a", rows, partition=Record(float(np.float32(0.1))))
+    commit_plain_file(writer, table.directory / "b", rows.select(["id"]), partition=Record(0.5))
+    assert table.fetch_rows("SELECT x FROM @ ORDER BY x") == [(0.1,), (0.1,), (0.5,)]
+    assert table.fetch_ids("x = 0.1") == [1, 1]
 
 
 def test_uuid_is_text(table, create_iceberg):
@@ -109,7 +127,17 @@ def test_each_commit_of_pyiceberg_is_visible(table, catalog):
 
 
 @pytest.mark.parametrize(
-    "name", ["file_deletes", "partition_deletes", "vectors", "upgraded", "evolved", "version_1"]
+    "name",
+    [
+        "file_deletes",
+        "partition_deletes",
+        "vectors",
+        "upgraded",
+        "evolved",
+        "version_1",
+        "version_1_to_3",
+        "decimal_partitions",
+    ],
 )
 def test_tables_of_spark(table, tmp_path, name):
     with tarfile.open(Path(__file__).with_name("spark_tables") / "tables.tar.xz") as archive:
@@ -312,11 +340,58 @@ def test_commit_is_read_without_the_earlier_manifests(table, create_iceberg):
     assert table.fetch_ids() == [1, 2]
 
 
-def test_truncated_manifest_fails_the_query(table, create_iceberg):
-    create_iceberg(pa.table({"id": [1, 2]}), "id")
-    [path] = table.directory.glob("metadata/*-m0.avro")
+def remove_last_avro_block(path):
     content = path.read_bytes()
-    # Each block of an Avro file ends with the same 16 bytes.
+    # The header and each block end with the same 16 bytes.
     path.write_bytes(content[: content.rindex(content[-16:], 0, -16) + 16])
+
+
+@pytest.mark.parametrize("pattern", ["*-m0.avro", "snap-*.avro"])
+def test_truncated_manifest_or_list_fails_the_query(table, create_iceberg, pattern):
+    create_iceberg(pa.table({"id": [1, 2]}), "id")
+    [path] = table.directory.glob(f"metadata/{pattern}")
+    remove_last_avro_block(path)
     with raises_sqlstate("XX001", path.name):
         table.fetch_ids()
+
+
+def test_manifest_list_without_its_delete_files_fails_the_query(table, create_iceberg):
+    update_summary(create_iceberg(pa.table({"id": [1]})), {"total-delete-files": "1"})
+    with raises_sqlstate("XX001", "lacks 1 of the files"):
+        table.fetch_ids()
+
+
+def test_totals_that_count_a_deleted_duplicate_are_accepted(table, create_iceberg):
+    writer = create_iceberg(pa.table({"id": [1]}))
+    update_summary(writer, {"total-data-files": "2", "deleted-duplicate-files": "1"})
+    assert table.fetch_ids() == [1]
+    writer.refresh().append(pa.table({"id": [2]}))
+    assert writer.current_snapshot().summary["total-data-files"] == "3"
+    assert table.fetch_ids() == [1, 2]
+
+
+def test_version_1_table_that_dropped_a_former_partition_column(table, catalog):
+    rows = pa.table({"id": [1, 2], "part": [3, 4]})
+    writer = catalog.create_table(
+        "sales.t", rows.schema, location=f"file://{table.directory}", properties={"format-version": "1"}
+    )
+    writer.update_spec().add_identity("part").commit()
+    writer.append(rows)
+    writer.update_spec().remove_field("part").commit()
+    writer.update_schema().delete_column("part").commit()
+    assert table.fetch_rows() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_earlier_versions_share_the_parsed_metadata(table, create_iceberg):
+    path = get_metadata_path(create_iceberg(pa.table({"id": [1]})))
+    metadata = json.loads(path.read_text())
+    # Each parsed copy takes about 10 MB.
+    metadata["snapshots"] += [metadata["snapshots"][0] | {"snapshot-id": id_} for id_ in range(1, 5000)]
+    path.write_text(json.dumps(metadata))
+    assert table.fetch_ids() == [1]
+    pid = table.cluster.coordinators[0].pid
+    initial_peak_bytes = read_peak_rss_bytes(pid)
+    for minute in range(60):
+        assert table.fetch_rows(f"SELECT id FROM @ TIMESTAMP AS OF '2999-01-01 00:{minute:02}'") == [(1,)]
+    assert read_peak_rss_bytes(pid) - initial_peak_bytes < 200_000_000

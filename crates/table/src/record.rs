@@ -46,6 +46,10 @@ impl FileStatistics {
         Self(bytes[..known_length].into())
     }
 
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_domain(&self, column_index: usize) -> Domain {
         let mut rest = &*self.0;
         let mut entries = std::iter::from_fn(|| {

@@ -194,7 +194,7 @@ impl Selector {
         if let Some(text) = find_partition_text(&file.partition, column)? {
             let has_partition_value = match stored {
                 None => true,
-                Some(_) if file.origin == Origin::Logged => true,
+                Some(_) if file.origin == Origin::Logged => column.partition_role == PartitionRole::Source,
                 // NULLs are a placeholder only if the other files repeat the value of their partition.
                 Some(stored) if stored.is_all_null => column.partition_role != PartitionRole::Label,
                 Some(stored) => match (compare_stored_values(stored, text, time_zone), column.partition_role)

@@ -59,6 +59,14 @@ STATEMENTS = {
         f"INSERT INTO $ {ROWS.format(500, 530)}",
         "DELETE FROM $ WHERE id = 4",
     ],
+    "version_1_to_3": [
+        f"CREATE TABLE $ USING iceberg TBLPROPERTIES ('format-version'='1') AS {ROWS.format(0, 30)}",
+        "ALTER TABLE $ SET TBLPROPERTIES ('format-version'='3')",
+    ],
+    "decimal_partitions": [
+        "CREATE TABLE $ (id bigint, a decimal(9,2), b decimal(9,2)) USING iceberg PARTITIONED BY (a, b)",
+        "INSERT INTO $ VALUES (1, -3.25, 12.5), (600, 0.5, NULL)",
+    ],
 }
 
 with tempfile.TemporaryDirectory() as directory:
@@ -79,7 +87,7 @@ with tempfile.TemporaryDirectory() as directory:
                 spark.sql(statement.replace("$", f"lake.db.{name}"))
             table_directory = Path(directory, "db", name)
             rows = [list(row) for row in spark.table(f"lake.db.{name}").orderBy("id").collect()]
-            (table_directory / "expected.json").write_text(json.dumps(rows))
+            (table_directory / "expected.json").write_text(json.dumps(rows, default=float))
             archive.add(
                 table_directory, name, filter=lambda entry: None if entry.name.endswith(".crc") else entry
             )

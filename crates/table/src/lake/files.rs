@@ -13,12 +13,17 @@ use crate::{Deletion, File, FileGroup, MetadataStorage};
 
 /// For a file whose row count the log lacks.
 const ESTIMATED_ROW_BYTES: u64 = 32;
+/// The memory of a file without its statistics and deletions, and of one deletion.
+const FILE_MEMORY_BYTES: usize = 1024;
+const DELETION_MEMORY_BYTES: usize = 256;
 const CONCURRENT_CHECKS: usize = 32;
 
 pub struct VersionFiles {
     pub groups: Vec<Arc<FileGroup>>,
     pub equality_deletes: BTreeMap<DeleteKey, DeleteFiles>,
     pub estimated_row_count: f64,
+    /// It includes what the log's reader keeps about the files.
+    pub estimated_memory_bytes: u64,
     /// The directories outside the table's own that have one of the files.
     foreign_urls: BTreeSet<String>,
     permission: OnceCell<()>,
@@ -34,6 +39,12 @@ impl VersionFiles {
         let row_counts = entries
             .clone()
             .map(|(file, record)| record.row_count.unwrap_or(file.bytes / ESTIMATED_ROW_BYTES));
+        let memory_sizes = entries.clone().map(|(_, record)| {
+            FILE_MEMORY_BYTES
+                + record.statistics.get_byte_count()
+                + record.deletions.len() * DELETION_MEMORY_BYTES
+        });
+        let delete_file_sizes = equality_deletes.values().map(|files| files.groups.len() * FILE_MEMORY_BYTES);
         let deletion_urls =
             entries.flat_map(|(_, record)| &*record.deletions).filter_map(|deletion| match deletion {
                 Deletion::Vector { url, .. } | Deletion::Positions { url, .. } => {
@@ -45,6 +56,7 @@ impl VersionFiles {
         let urls = all_groups.map(|group| group.url.as_str()).chain(deletion_urls);
         Arc::new(Self {
             estimated_row_count: row_counts.map(|count| count as f64).sum(),
+            estimated_memory_bytes: memory_sizes.chain(delete_file_sizes).sum::<usize>() as u64,
             foreign_urls: urls.filter(|&url| url != table_url).map(String::from).collect(),
             permission: OnceCell::new(),
             groups,

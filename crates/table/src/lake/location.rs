@@ -1,4 +1,4 @@
-//! Recognizes a table's format, and keeps what has been read of its log.
+//! Recognizes a table's format, and reads a version from its log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,17 +6,12 @@ use std::time::Duration;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::normalize_url;
 
-use super::delta::{self, DeltaLog};
-use super::iceberg::{self, IcebergLog, RestCatalog};
+use super::iceberg::{self, RestCatalog};
 use super::source::LakeSource;
-use super::{Revision, TableVersion};
+use super::{Revision, TableVersion, delta};
 use crate::directory::{Declaration, is_iceberg_metadata, open_directory};
 use crate::{MetadataStorage, TableSource};
 
-/// The files of all cached logs. One takes 0.5 to 1.3 KB.
-const CACHED_FILE_COUNT: u64 = 3 << 20;
-/// The weight of a table's schema and snapshots, in files.
-const TABLE_WEIGHT: u64 = 4096;
 /// A log is looked for once opening a directory has failed or taken this long, so other tables pay no request for it.
 const LOG_SEARCH_DELAY: Duration = Duration::from_secs(1);
 
@@ -32,40 +27,6 @@ pub enum TableLocation {
     Catalog { catalog: Arc<RestCatalog>, table: ::iceberg::TableIdent },
 }
 
-/// Only the log of the table's format is used.
-#[derive(Default)]
-struct Logs {
-    delta: DeltaLog,
-    iceberg: IcebergLog,
-}
-
-type LogKey = (String, Revision);
-
-#[derive(Clone)]
-struct LogWeighter;
-
-impl quick_cache::Weighter<LogKey, (Arc<Logs>, usize)> for LogWeighter {
-    fn weight(&self, _: &LogKey, (_, file_count): &(Arc<Logs>, usize)) -> u64 {
-        // A larger table is cached too.
-        (TABLE_WEIGHT + *file_count as u64).min(CACHED_FILE_COUNT * 3 / 4)
-    }
-}
-
-pub(crate) struct LogCache {
-    /// Each with the number of its files.
-    logs: quick_cache::sync::Cache<LogKey, (Arc<Logs>, usize), LogWeighter>,
-    /// The format that each URL last had.
-    formats: quick_cache::sync::Cache<String, Format>,
-}
-
-impl Default for LogCache {
-    fn default() -> Self {
-        // The item count gives one shard, which holds the largest log.
-        let logs = quick_cache::sync::Cache::with_weighter(32, CACHED_FILE_COUNT, LogWeighter);
-        Self { logs, formats: quick_cache::sync::Cache::new(16_384) }
-    }
-}
-
 impl TableLocation {
     pub fn get_name(&self) -> String {
         match self {
@@ -79,15 +40,18 @@ impl TableLocation {
         storage: &MetadataStorage,
         revision: Revision,
     ) -> Result<Arc<dyn TableVersion>> {
-        let create_logs = || Result::<_>::Ok(Default::default());
-        let (logs, _) =
-            storage.caches.logs.logs.get_or_insert_with(&(self.get_name(), revision), create_logs)?;
+        let cache = &storage.caches.logs;
+        let logs = cache.get_or_create_logs(&(self.get_name(), revision));
         Ok(match self {
             Self::Directory { url, format: Format::Delta } => {
                 logs.delta.read_version(storage, url, revision).await?
             }
             Self::Directory { url, format: Format::Iceberg } => {
-                let metadata = logs.iceberg.metadata_files.read_current(storage, url).await?;
+                // The current metadata has every snapshot, so all revisions share it.
+                let key = (self.get_name(), Revision::Latest);
+                let latest_logs = cache.get_or_create_logs(&key);
+                let (metadata, bytes) = latest_logs.iceberg.metadata_files.read_current(storage, url).await?;
+                cache.record_size(key, |size| size.metadata_bytes = bytes);
                 logs.iceberg.select_version(url, metadata, revision)?
             }
             Self::Catalog { catalog, table } => {
@@ -97,17 +61,6 @@ impl TableLocation {
                 logs.iceberg.select_version(&url, metadata, revision)?
             }
         })
-    }
-
-    pub fn record_file_count(&self, storage: &MetadataStorage, revision: Revision, file_count: usize) {
-        let (cache, key) = (&storage.caches.logs.logs, (self.get_name(), revision));
-        if let Some((logs, _)) = cache.peek(&key).filter(|(_, known_count)| *known_count != file_count) {
-            cache.insert(key, (logs, file_count));
-        }
-    }
-
-    pub fn evict_log(&self, storage: &MetadataStorage, revision: Revision) {
-        storage.caches.logs.logs.remove(&(self.get_name(), revision));
     }
 }
 

@@ -1,7 +1,7 @@
 //! Tables whose log lists their columns and files: Delta Lake and Iceberg.
 //!
 //! ```text
-//! location        recognizes a format, and caches each table's log
+//! location        recognizes a format, and reads each table's log (log_cache)
 //! delta, iceberg  each reads a TableVersion, and its files on demand (files)
 //! source          fixes one version for a statement (equality_deletes)
 //! ```
@@ -14,6 +14,7 @@ mod equality_deletes;
 mod files;
 mod iceberg;
 mod location;
+mod log_cache;
 mod missing_files;
 mod nested_columns;
 mod source;
@@ -26,7 +27,8 @@ use plimsoll_protocol::{Result, error};
 pub use self::equality_deletes::{AntiJoin, SEQUENCE_COLUMN};
 use self::files::VersionFiles;
 pub use self::iceberg::RestCatalog;
-pub(crate) use self::location::{LogCache, open_any_format};
+pub(crate) use self::location::open_any_format;
+pub(crate) use self::log_cache::LogCache;
 pub(crate) use self::missing_files::MissingFiles;
 use crate::{MetadataStorage, TableColumn};
 

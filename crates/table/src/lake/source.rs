@@ -14,7 +14,6 @@ use super::location::TableLocation;
 use super::{Revision, TableVersion};
 use crate::column::is_same_name;
 use crate::directory::Declaration;
-use crate::snapshot::count_files;
 use crate::{
     MetadataStorage, SnapshotRequest, Table, TableColumn, TableDefinition, TableSnapshot, TableSource,
 };
@@ -86,7 +85,7 @@ impl OpenedVersion {
         let read_files = |is_retry| async move {
             let mut version = self.version.clone();
             if is_retry {
-                location.evict_log(storage, *revision);
+                storage.caches.logs.evict_logs(&(location.get_name(), *revision));
                 version = location.read_version(storage, *revision).await?;
                 if version.get_columns() != self.version.get_columns() {
                     return Ok(None);
@@ -96,7 +95,8 @@ impl OpenedVersion {
         };
         let load_files = || async {
             let files = retry_reading(read_files).await?.ok_or_else(|| self.build_column_error())?;
-            location.record_file_count(storage, *revision, count_files(&files.groups));
+            let key = (location.get_name(), *revision);
+            storage.caches.logs.record_size(key, |size| size.file_list_bytes = files.estimated_memory_bytes);
             files.check_locations(storage).await?;
             Ok(files)
         };
@@ -166,6 +166,7 @@ fn apply_declaration(version: &dyn TableVersion, declaration: &Declaration) -> R
         *column = TableColumn {
             parts: std::mem::take(&mut column.parts),
             type_source: column.type_source,
+            partition_role: column.partition_role,
             statistics_index: column.statistics_index.filter(|_| column.data_type == data_type),
             ..TableColumn::new(column.id.clone(), name, data_type)
         };

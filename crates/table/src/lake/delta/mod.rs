@@ -87,6 +87,13 @@ impl DeltaVersion {
             _ => Ok(read_earlier_snapshot(engine, revision)?),
         };
         let snapshot = snapshot.map_err(|source| engine.convert_error(source))?;
+        // The kernel reads an empty file as a commit without actions. Only the last one can still be in progress.
+        let mut commits = snapshot.log_segment().listed.ascending_commit_files.iter();
+        if let Some(commit) =
+            commits.find(|commit| commit.location.size == 0 && commit.version < snapshot.version())
+        {
+            bail!(DataCorrupted, "the log of Delta table {url} is invalid: {} is empty", commit.filename);
+        }
         let schema = DeltaSchema::new(&snapshot)
             .map_err(|error| error.with_context(format_args!("Delta table {url}")))?;
         Ok(Self {

@@ -43,7 +43,7 @@ pub fn configure_avro() {
 
 /// Returns the entries of live files, each with the fields of its `data_file`.
 pub fn iterate_live_entries(bytes: &mut [u8]) -> Result<impl Iterator<Item = Result<Record>>> {
-    remove_uuid_annotations(bytes);
+    remove_fixed_annotations(bytes);
     let convert_error = |source| error!(DataCorrupted, "the manifest is not a valid Avro file: {source}");
     let convert_entry = move |value: apache_avro::AvroResult<Value>| {
         let Value::Record(fields) = value.map_err(convert_error)? else {
@@ -61,14 +61,16 @@ pub fn iterate_live_entries(bytes: &mut [u8]) -> Result<impl Iterator<Item = Res
     }))
 }
 
-/// `apache_avro` decodes a `fixed` that is annotated as a UUID as if it had a length.
-fn remove_uuid_annotations(bytes: &mut [u8]) {
+/// `apache_avro` decodes a `fixed` that is annotated as a UUID as if it had a length, and cannot resolve a reference
+/// to one that is annotated as a decimal.
+fn remove_fixed_annotations(bytes: &mut [u8]) {
     // The header and each block end with the same marker.
     let Some(header_length) = bytes.last_chunk::<16>().and_then(|marker| memchr::memmem::find(bytes, marker))
     else {
         return;
     };
-    for annotation in [r#""logicalType":"uuid"#, r#""logicalType": "uuid"#] {
+    let list_spellings = |name| ["", " "].map(|space| format!(r#""logicalType":{space}"{name}"#));
+    for annotation in ["uuid", "decimal"].into_iter().flat_map(list_spellings) {
         while let Some(start) = memchr::memmem::find(&bytes[..header_length], annotation.as_bytes()) {
             bytes[start + annotation.len() - 1] = b'_';
         }
@@ -146,9 +148,6 @@ impl Record {
                 &Value::Double(value) => PrimitiveLiteral::Double(value.into()),
                 Value::String(text) => PrimitiveLiteral::String(text.clone()),
                 Value::Bytes(bytes) | Value::Fixed(_, bytes) => PrimitiveLiteral::Binary(bytes.clone()),
-                Value::Decimal(decimal) if let Ok(bytes) = decimal.try_into() => {
-                    PrimitiveLiteral::Binary(bytes)
-                }
                 other => {
                     bail!(Unsupported, "the value {other:?} of partition field \"{name}\" is not supported")
                 }

@@ -11,7 +11,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::FileEntry;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{MAX_METADATA_FILE_BYTES, METADATA_DIRECTORY, read_whole_file};
 use crate::MetadataStorage;
@@ -20,10 +20,14 @@ use crate::lake::run_blocking;
 const HINT_NAME: &str = "version-hint.text";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const MAX_FORMAT_VERSION: u64 = 3;
+const MEMORY_BYTES_PER_JSON_BYTE: u64 = 4;
+
+/// Metadata, and an estimate of its memory in bytes.
+type SizedMetadata = (Arc<TableMetadata>, u64);
 
 /// The metadata that was last read, with the files by which it was chosen.
 #[derive(Default)]
-pub struct MetadataFiles(Mutex<Option<(Vec<FileEntry>, Arc<TableMetadata>)>>);
+pub struct MetadataFiles(Mutex<Option<(Vec<FileEntry>, SizedMetadata)>>);
 
 struct Candidate<'a> {
     number: u64,
@@ -62,11 +66,7 @@ fn parse_file_number(name: &str) -> Option<u64> {
 }
 
 impl MetadataFiles {
-    pub async fn read_current(
-        &self,
-        storage: &MetadataStorage,
-        table_url: &str,
-    ) -> Result<Arc<TableMetadata>> {
+    pub async fn read_current(&self, storage: &MetadataStorage, table_url: &str) -> Result<SizedMetadata> {
         let url = &format!("{table_url}/{METADATA_DIRECTORY}");
         let files = choose_files(storage, url).await?;
         if let Some((_, metadata)) = self.0.lock().as_ref().filter(|(known_files, _)| *known_files == files) {
@@ -88,7 +88,8 @@ impl MetadataFiles {
                 return Err(build_ambiguity_error(url, &files[0], other, "belong to different tables"));
             }
         }
-        let metadata: Arc<TableMetadata> = run_blocking(move || parse_json(&current_url, &json)).await?;
+        let memory_bytes = json.len() as u64 * MEMORY_BYTES_PER_JSON_BYTE;
+        let metadata = (run_blocking(move || parse_metadata(&current_url, &json)).await?, memory_bytes);
         *self.0.lock() = Some((files, metadata.clone()));
         Ok(metadata)
     }
@@ -187,7 +188,28 @@ async fn read_json(
     .await
 }
 
+/// Also accepts the remains of format version 1 that the `iceberg` crate rejects.
+fn parse_metadata(url: &str, json: &[u8]) -> Result<Arc<TableMetadata>> {
+    const UNUSED_SPEC_ID: i32 = -1;
+    let mut metadata: Value = parse_json(url, json)?;
+    // Java omits a sequence number of 0, also after an upgrade to version 3.
+    if let Some(Value::Array(snapshots)) = metadata.get_mut("snapshots") {
+        for snapshot in snapshots.iter_mut().filter_map(Value::as_object_mut) {
+            snapshot.entry("sequence-number").or_insert(0.into());
+        }
+    }
+    // The default spec keeps a removed field, whose source column may have been dropped. Only writers need a default.
+    if let Some(Value::Array(specs)) = metadata.get_mut("partition-specs") {
+        specs.push(json!({"spec-id": UNUSED_SPEC_ID, "fields": []}));
+        metadata["default-spec-id"] = UNUSED_SPEC_ID.into();
+    }
+    serde_json::from_value(metadata).map_err(|source| convert_json_error(url, source))
+}
+
+fn convert_json_error(url: &str, source: serde_json::Error) -> plimsoll_protocol::Error {
+    error!(DataCorrupted, "{url} is not valid Iceberg metadata: {source}")
+}
+
 fn parse_json<T: DeserializeOwned>(url: &str, json: &[u8]) -> Result<T> {
-    serde_json::from_slice(json)
-        .map_err(|source| error!(DataCorrupted, "{url} is not valid Iceberg metadata: {source}"))
+    serde_json::from_slice(json).map_err(|source| convert_json_error(url, source))
 }

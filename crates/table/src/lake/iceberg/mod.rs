@@ -3,6 +3,7 @@
 mod deletes;
 mod manifest;
 mod manifest_entry;
+mod manifest_list;
 mod metadata_files;
 mod rest_catalog;
 mod schema;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{ManifestFile, ManifestList, SnapshotRef, TableMetadata};
+use iceberg::spec::{ManifestFile, SnapshotRef, TableMetadata};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::name_file;
 use tokio::sync::Mutex;
@@ -148,20 +149,18 @@ async fn read_whole_file(storage: &MetadataStorage, url: &str) -> Result<Vec<u8>
 
 impl IcebergVersion {
     /// Reads only the manifests that the last loaded snapshot lacks.
-    async fn load_snapshot(self, storage: MetadataStorage, path: String) -> Result<Arc<VersionFiles>> {
+    async fn load_snapshot(
+        self,
+        storage: MetadataStorage,
+        snapshot: SnapshotRef,
+    ) -> Result<Arc<VersionFiles>> {
+        let path = snapshot.manifest_list().to_owned();
         let mut loaded = self.loaded.lock().await;
         let earlier = loaded.as_ref().filter(|earlier| earlier.table == self.table);
         if let Some(earlier) = earlier.filter(|earlier| earlier.manifest_list_path == path) {
             return Ok(earlier.files.clone());
         }
-        let (url, bytes) = self.table.read_file(&storage, &path).await?;
-        manifest_entry::configure_avro();
-        let format_version = self.metadata.format_version();
-        let parse_list = move || {
-            ManifestList::parse_with_version(&bytes, format_version)
-                .map_err(|source| convert_error(&url, source))
-        };
-        let mut entries = Vec::from_iter(run_blocking(parse_list).await?.consume_entries());
+        let mut entries = self.list_manifests(&storage, &snapshot).await?;
         entries.sort_by_key(|entry| entry.min_sequence_number);
         let load_manifest = |entry: ManifestFile| async {
             let path = entry.manifest_path.clone();
@@ -216,8 +215,7 @@ impl TableVersion for IcebergVersion {
             bail!(Unsupported, "Iceberg table {} uses encryption, which is not supported", self.table.url);
         }
         // The task continues if the statement is cancelled, so that later statements use its result.
-        let loading =
-            tokio::spawn(self.clone().load_snapshot(storage.clone(), snapshot.manifest_list().into()));
+        let loading = tokio::spawn(self.clone().load_snapshot(storage.clone(), snapshot.clone()));
         loading.await.map_err(|source| error!(Internal, "{source}"))?
     }
 }

@@ -9,6 +9,7 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, error};
 use plimsoll_scan::GroupKind;
 
+use crate::column::PartitionRole;
 use crate::lake::nested_columns::build_nested_column;
 use crate::{FieldId, TableColumn};
 
@@ -71,6 +72,13 @@ fn convert_mapped_field(
     let (kind, parts) = match &*field.field_type {
         _ if default_value.is_none() => {
             return build_column(Err("a nested or nanosecond type with an initial-default"));
+        }
+        // pyiceberg rounds a partition value of this type to 32 bits.
+        Type::Primitive(PrimitiveType::Double) => {
+            return TableColumn {
+                partition_role: PartitionRole::Label,
+                ..build_column(Ok(DataType::Float64))
+            };
         }
         Type::Primitive(primitive) => return build_column(Ok(convert_type(primitive))),
         Type::Variant(_) => return build_column(Err("variant")),
