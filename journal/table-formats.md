@@ -46,3 +46,20 @@ Delta's first plan takes 17 s of CPU, mostly on one thread and about 30% in the 
 
 Neither library is linked into the worker, where `roaring` has 9 KB of symbols. The coordinator has about 1.4 MB of `delta_kernel`, 1.5 MB more of `parquet`, 0.1 MB of the default engine
 and 0.9 MB of the Iceberg and Avro crates. `Cargo.lock` grew from 521 to 648 packages. The kernel's `arrow-59` feature, not the default engine, brings object_store 0.13 with all its clouds, and so `ring`.
+
+## What generated histories found
+
+Random histories from deltalake, pyiceberg, Sail and Spark were compared with their writers' rows.
+
+**A truncated manifest list is detected by the summary's totals.** Nothing records a list's size. The totals equalled the lists' counts in all of about 2,900 generated snapshots.
+Writers derive them from the parent's, though, so one miscount would make a table unreadable forever. A shortfall is therefore accepted if the parent has it too, or if the summary
+reports deleted duplicates. The guess that Iceberg 1.10 miscounts a file that was added twice was wrong; earlier releases were not tried. Judging by the size of the last Avro block was rejected, since each writer has its own.
+
+**An uncommitted metadata file cannot be recognized.** With a trigger that made SQLite refuse pyiceberg's commit, the file was read as current, and its manifests were all in place.
+
+**The log cache is weighed in bytes.** It counted files, and each `AS OF` value parsed its own copy of Iceberg's metadata. 60 times on a table of 5,000 snapshots took 560 MB, and 20 times on a Delta table
+of 2,000 files with 200 string columns took 550 MB, at 1% of the limit. Earlier versions now have a small cache of their own. The lists of running statements remain outside `--memory-budget`.
+
+**A stored `double` overrides its identity partition.** pyiceberg 0.12 records 0.1 as 0.10000000149. The generator rounded floats to 6 digits, so only a predicate showed it.
+
+Sail 0.7.2 is no reference for NaN: in a Delta file whose bounds are equal, it returns the bound instead.
