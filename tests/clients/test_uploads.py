@@ -79,6 +79,7 @@ def test_spreadsheet_loads(cities, content, options):
         ),
         (b"a,b,c\n1," + b"x" * 31 + b",1\n", "22001", "line 2: value too long"),
         (b'a,b,c\n1,"' + b"x,1\n" * 5_000_000, "54000", "line 2: the row exceeds"),
+        (b"a,b,c\n" + b"," * 20_000_000, "22P04", "line 2: extra data after last expected column"),
     ],
     ids=lambda value: "data" if isinstance(value, bytes) else value,
 )
@@ -86,6 +87,21 @@ def test_error_names_the_line_and_loads_nothing(cities, content, sqlstate, messa
     with raises_sqlstate(sqlstate, message):
         copy_bytes(cities, "COPY cities FROM STDIN csv header", content)
     assert cities.execute("TABLE cities").fetchall() == []
+
+
+def test_row_size_error_names_the_line(connection):
+    connection.execute("CREATE TEMP TABLE notes (note text)")
+    with raises_sqlstate("54000", "line 2: a row of"):
+        copy_bytes(connection, "COPY notes FROM STDIN", b"short\n" + b"x" * 9_000_000)
+
+
+def test_empty_binary_input_is_refused(cities):
+    with raises_sqlstate("22P04"):
+        copy_bytes(cities, "COPY cities FROM STDIN (FORMAT binary)", b"")
+
+
+def test_literal_with_digit_separators_is_inserted(cities):
+    assert cities.execute("INSERT INTO cities VALUES (1_000) RETURNING id").fetchall() == [(1000,)]
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])

@@ -21,7 +21,9 @@ def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
     assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
 
 
-@pytest.mark.xfail(raises=psycopg.errors.UndefinedTable, strict=True, reason="a known issue")
-def test_returning_accepts_a_column_with_its_schema(empty_cluster):
-    empty_cluster.execute("CREATE TABLE qualified (id int)")
-    assert empty_cluster.fetch_value("INSERT INTO qualified VALUES (1) RETURNING public.qualified.id") == 1
+@pytest.mark.xfail(raises=psycopg.errors.ProgramLimitExceeded, strict=True, reason="a known issue")
+def test_copy_accepts_a_volatile_default_of_several_kilobytes(empty_cluster):
+    empty_cluster.execute("CREATE TABLE padded (id int, pad text DEFAULT repeat(md5(random()::text), 100))")
+    with empty_cluster.connect() as client, client.cursor().copy("COPY padded (id) FROM STDIN") as copy:
+        copy.write(b"1\n" * 10_000)
+    assert empty_cluster.fetch_value("SELECT count(*) FROM padded") == 10_000

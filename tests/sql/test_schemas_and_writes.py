@@ -271,6 +271,19 @@ SELECT * FROM with_defaults ORDER BY id
 CREATE TABLE without_rows AS TABLE claims WITH NO DATA
 TABLE without_rows
 """
+TEMPORAL_DEFAULTS = """
+SET TimeZone = 'UTC'
+CREATE TABLE deadlines (id int, a date DEFAULT ('03/04/2026'), b date DEFAULT CAST('03/04/2026' AS date),
+    c timestamptz DEFAULT timestamp with time zone '2026-01-01', d timestamptz DEFAULT '2026-01-01'::date,
+    e timestamp DEFAULT '2026-01-01'::timestamptz, f interval DEFAULT time '01:30',
+    g text DEFAULT 'é''''' || (date '03/04/2026' - $$01/02/2026$$::date), h date DEFAULT NULL::date)
+SET TimeZone = 'Asia/Tokyo'
+SET DateStyle = 'ISO, DMY'
+INSERT INTO deadlines VALUES (1)
+INSERT INTO deadlines SELECT 2
+SELECT * FROM deadlines ORDER BY id
+RESET ALL
+"""
 TEMPORARY_TABLES = """
 CREATE TABLE shadowed AS SELECT 'durable' AS kind
 CREATE TEMP TABLE public.misplaced (a int)
@@ -293,10 +306,12 @@ ROLLBACK
 BEGIN
 CREATE TEMP TABLE staging (kind text) ON COMMIT DROP
 INSERT INTO staging VALUES ('staged')
+CREATE VIEW staged AS TABLE staging
 INSERT INTO public.shadowed TABLE staging
 ALTER TABLE shadowed RENAME TO unshadowed
 COMMIT
 TABLE staging
+SELECT relname FROM pg_class WHERE relname = 'staged'
 SELECT * FROM shadowed, kinds ORDER BY 1, 2
 DISCARD ALL
 TABLE unshadowed
@@ -320,6 +335,9 @@ SELECT objsubid, description FROM pg_description
     WHERE objoid = 'documented'::regclass AND classoid = 'pg_class'::regclass ORDER BY 1
 CREATE INDEX documented_index ON documented USING btree (a, c DESC)
 CREATE INDEX ON missing (a)
+CREATE INDEX ON documented (a, b)
+CREATE INDEX ON public.documented ((a + 1), pg_catalog.abs(a), "c" int4_ops NULLS FIRST) WHERE a > 0
+ANALYZE documented (b)
 DROP INDEX IF EXISTS documented_index
 ANALYZE documented (a)
 VACUUM ANALYZE documented
@@ -337,6 +355,13 @@ INSERT INTO transits AS t SELECT 4, timestamp '2026-01-02' - timestamp '2026-01-
 INSERT INTO transits SELECT * FROM transits WHERE false RETURNING id
 INSERT INTO transits VALUES (0) RETURNING 1 / id
 INSERT INTO transits VALUES (0) RETURNING missing
+INSERT INTO transits VALUES (0) RETURNING count(*)
+INSERT INTO transits VALUES (0) RETURNING (SELECT 1), row_number() OVER ()
+INSERT INTO transits VALUES (0) RETURNING DISTINCT id
+INSERT INTO transits VALUES (5) RETURNING public.transits.id
+INSERT INTO transits VALUES (0) RETURNING other.transits.id
+INSERT INTO transits AS t VALUES (6) RETURNING (SELECT count(*) FROM transits WHERE id < t.id),
+    (SELECT id FROM transits WHERE id < t.id ORDER BY 1 LIMIT 1), id IN (SELECT max(id) FROM transits)
 WITH source AS (SELECT id + 10 FROM transits WHERE id = 1)
     INSERT INTO transits (id) SELECT * FROM source RETURNING id
 WITH a AS (SELECT 20 AS id) INSERT INTO transits WITH b AS (SELECT id + 1 FROM a) TABLE b
@@ -373,6 +398,7 @@ DROP SCHEMA first CASCADE
         RELATION_LITERALS,
         MIXED_PRECISIONS,
         CONSTRAINTS,
+        TEMPORAL_DEFAULTS,
         TEMPORARY_TABLES,
         COMMENTS,
         RETURNING,
@@ -386,6 +412,7 @@ DROP SCHEMA first CASCADE
         "relation_literals",
         "mixed_precisions",
         "constraints",
+        "temporal_defaults",
         "temporary_tables",
         "comments",
         "returning",

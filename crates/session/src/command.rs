@@ -71,7 +71,7 @@ pub enum Command {
     Ignore {
         tag: &'static str,
         notice: Option<&'static str>,
-        tables: Vec<RelationName>,
+        tables: Vec<TargetName>,
     },
     Truncate(Vec<RelationName>),
     Alter(AlterRelation),
@@ -189,7 +189,7 @@ pub struct ColumnDeclaration {
     pub default_sql: Option<String>,
 }
 
-/// The table to which a statement adds rows, and the columns that it lists.
+/// The table on which a statement acts, and the columns that it lists.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TargetName {
     pub table: RelationName,

@@ -229,7 +229,9 @@ impl Session {
                 return Ok(Response::Rows { rows: self.call_settings(calls, parameters)?, tag: None });
             }
             Command::Ignore { tag, notice, tables } => {
-                interrupt.run(self.check_relations_exist(tables)).await?;
+                for table in tables {
+                    interrupt.run(Box::pin(self.check_columns_exist(table))).await?;
+                }
                 notice.iter().for_each(|message| self.send_notice(Notice::Information(message)));
                 tag
             }

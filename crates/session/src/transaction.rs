@@ -8,6 +8,7 @@ use plimsoll_store::{Catalog, Change};
 
 use crate::command::{Command, Statement, TransactionCommand};
 use crate::compaction::list_appended_tables;
+use crate::definition::plan_removals;
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -164,9 +165,16 @@ impl Session {
 
     /// Returns the session's identity after the changes, so that it outlives a change of its own password.
     async fn commit_changes(&self) -> Result<Identity> {
-        let changes = self.catalog_transaction.lock().take_changes();
+        let mut changes = self.catalog_transaction.lock().take_changes();
         if changes.get_step_count() == 0 {
             return Ok(self.identity.clone());
+        }
+        if !changes.transient_ids.is_empty() {
+            let (relation_ids, identity) = (changes.transient_ids.clone(), self.identity.clone());
+            changes.add_step(&self.service.store, move |catalog| {
+                let tables = catalog.list_relations().filter(|(_, table)| relation_ids.contains(&table.id));
+                plan_removals(catalog, &identity, tables.map(|(key, _)| key).collect(), true)
+            })?;
         }
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1

@@ -5,6 +5,8 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use super::{DelimitedInput, Item, ParsedItem, RecordParser, Records};
 use crate::DelimitedFormat;
 
+/// A line is refused once it has this many more fields than columns, since each field takes memory.
+const MAX_EXTRA_FIELD_COUNT: usize = 1 << 16;
 const END_MARKER: &[u8] = b"\\.";
 /// With one more character, it is a first line that tells a spreadsheet the delimiter.
 const DELIMITER_DECLARATION: &[u8] = b"sep=";
@@ -111,7 +113,8 @@ impl DelimitedParser {
     fn split_line(&self, input: &[u8], is_last: bool, records: &mut Records) -> Result<Option<Line>> {
         let (null_text, mut null_rules) = (self.format.null_text.as_bytes(), self.null_rules.iter());
         let (mut position, mut has_quoting) = (0, false);
-        loop {
+        let max_field_count = self.column_names.len() + MAX_EXTRA_FIELD_COUNT;
+        for _ in 0..max_field_count {
             let (input_start, output_start, mut is_quoted) = (position, records.bytes.len(), false);
             let break_bytes = loop {
                 let rest = &input[position..];
@@ -151,6 +154,10 @@ impl DelimitedParser {
                 None => position += 1,
             }
         }
+        bail!(
+            InvalidCopyFormat,
+            "extra data after last expected column; the row has over {max_field_count} fields"
+        )
     }
 
     /// `input` follows an opening quote or a backslash. Returns how much of it that affects, or `None` if it is too short.

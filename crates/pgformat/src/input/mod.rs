@@ -123,6 +123,7 @@ pub struct RecordReader {
     required_bytes: usize,
     max_row_count: usize,
     line_number: u64,
+    has_input: bool,
     has_input_ended: bool,
     has_trailer: bool,
     /// It is reported after the rows that precede it, which may have errors of their own.
@@ -145,6 +146,7 @@ impl RecordReader {
             required_bytes: CHUNK_BYTES,
             max_row_count,
             line_number: 1,
+            has_input: false,
             has_input_ended: false,
             has_trailer: false,
             failure: None,
@@ -172,7 +174,14 @@ impl RecordReader {
             self.buffer.shrink_to(2 * self.required_bytes);
         }
         self.has_input_ended = is_last;
+        self.has_input |= !bytes.is_empty();
         let Some(transcoder) = &mut self.transcoder else {
+            if is_last && !self.has_input {
+                return Err(error!(
+                    InvalidCopyFormat,
+                    "the data is empty, and lacks the header of the binary format"
+                ));
+            }
             self.buffer.extend_from_slice(bytes);
             return Ok(());
         };

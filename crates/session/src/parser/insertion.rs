@@ -61,7 +61,7 @@ fn parse_source_query(tokens: &mut Tokens, with_clause: &str) -> Result<Query> {
 }
 
 fn parse_returning(tokens: &mut Tokens, alias: &str) -> Result<Query> {
-    if tokens.is_at_end() {
+    if tokens.is_at_end() || tokens.starts_with("distinct") {
         return Err(tokens.build_error("an expression"));
     }
     let (relation, alias) = (quote_name(INSERTED_ROWS_NAME), quote_name(alias));
@@ -117,7 +117,7 @@ fn parse_entry(tokens: &mut Tokens, rows: &mut LiteralRows) -> Option<()> {
         }
         _ if cast_type.is_some() => return None,
         Token::Number(_, false) | Token::Minus => {
-            let text = tokens.parse_number().ok()?;
+            let text = tokens.parse_number().ok()?.replace('_', "");
             let integer_literal =
                 |value| if i32::try_from(value).is_ok() { Literal::Integer } else { Literal::Bigint };
             (text.parse::<i64>().map_or(Literal::Numeric, integer_literal), text)

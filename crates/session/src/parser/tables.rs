@@ -10,7 +10,9 @@ use plimsoll_protocol::{Result, bail, error};
 use super::check_not_repeated;
 use super::definition::{parse_cascade, parse_table_name, refuse_clause};
 use super::tokens::Tokens;
-use crate::command::{Alteration, ColumnChange, ColumnDeclaration, Command, Comment, CommentSubject};
+use crate::command::{
+    Alteration, ColumnChange, ColumnDeclaration, Command, Comment, CommentSubject, TargetName,
+};
 use crate::namespace::RelationName;
 
 const TABLE_CONSTRAINTS: [&str; 6] = ["constraint", "primary key", "unique", "check", "foreign key", "like"];
@@ -64,10 +66,11 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
             let table = tokens.expect_words("on").and_then(|()| parse_table_name(tokens))?;
             tokens.take_until(&["("]);
             tokens.expect_words("(")?;
-            tokens.take_until(&[")"]);
+            let column_names = tokens.parse_separated(",", parse_index_key)?.into_iter().flatten().collect();
             tokens.expect_words(")")?;
             tokens.take_rest();
-            Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables: vec![table] }
+            let tables = vec![TargetName { table, column_names }];
+            Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables }
         }
         "drop index" => {
             tokens.take_words("concurrently");
@@ -87,12 +90,20 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     }))
 }
 
+/// Returns the key's column, or `None` if it is an expression.
+fn parse_index_key(tokens: &mut Tokens) -> Result<Option<String>> {
+    let name = if tokens.starts_with("(") { None } else { tokens.parse_qualified_name()?.pop() };
+    let column_name = name.filter(|_| !tokens.starts_with("("));
+    tokens.take_until(&[",", ")"]);
+    Ok(column_name)
+}
+
 fn parse_maintenance(tokens: &mut Tokens, tag: &'static str) -> Result<Command> {
     tokens.parse_list(Tokens::parse_option)?;
     while tokens.take_any(&["full", "freeze", "verbose", "analyze", "analyse"]).is_some() {}
     let parse_table = |tokens: &mut Tokens| {
-        let name = tokens.parse_relation_name()?;
-        tokens.parse_list(Tokens::parse_identifier).map(|_| name)
+        let table = tokens.parse_relation_name()?;
+        Ok(TargetName { table, column_names: tokens.parse_list(Tokens::parse_identifier)? })
     };
     let tables = if tokens.is_at_end() { Vec::new() } else { tokens.parse_separated(",", parse_table)? };
     Ok(Command::Ignore {

@@ -1,16 +1,19 @@
 //! `INSERT`, and its `RETURNING`.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{get_result_schema, plan_local_query};
-use plimsoll_protocol::Result;
+use plimsoll_planner::{get_result_schema, normalize_name, plan_local_query};
+use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, DataFiles};
 
 use super::WriteTarget;
@@ -26,6 +29,47 @@ pub const INSERTED_ROWS_NAME: &str = "inserted rows";
 
 pub fn format_insert_tag(row_count: u64) -> String {
     format!("INSERT 0 {row_count}")
+}
+
+/// Shortens `schema.table.column` in `RETURNING`, whose rows have the table's name only as an alias.
+struct SchemaRemover<'a> {
+    qualifier: [&'a str; 2],
+    /// A subquery is left unchanged, since it can have another table of the same name.
+    query_depth: usize,
+}
+
+impl VisitorMut for SchemaRemover<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.query_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.query_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::CompoundIdentifier(parts) = expr
+            && self.query_depth == 1
+            && parts.len() > 2
+            && parts[..2].iter().map(normalize_name).eq(self.qualifier)
+        {
+            parts.remove(0);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Fails unless each output row of `plan` is computed from one inserted row.
+fn check_returning_plan(plan: &LogicalPlan) -> Result<()> {
+    match plan {
+        LogicalPlan::Aggregate(_) => bail!(Grouping, "aggregate functions are not allowed in RETURNING"),
+        LogicalPlan::Window(_) => bail!(Windowing, "window functions are not allowed in RETURNING"),
+        _ => plan.inputs().into_iter().take(1).try_for_each(check_returning_plan),
+    }
 }
 
 impl Session {
@@ -88,7 +132,15 @@ impl Session {
             .open_managed_files(None, &target.key.name, &columns, &Default::default(), files)
             .await?;
         resolver.register_system_table(INSERTED_ROWS_NAME, table)?;
-        resolver.plan_query(resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?).await
+        let mut query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
+        if let Statement::Statement(statement) = &mut query.statement {
+            let catalog = &resolver.get_namespace().await?.catalog;
+            let qualifier =
+                [catalog.get_schema_name(target.key.schema_id).unwrap_or_default(), &target.key.name];
+            _ = statement.visit(&mut SchemaRemover { qualifier, query_depth: 0 });
+        }
+        let plan = resolver.plan_query(query).await?;
+        check_returning_plan(&plan).map(|()| plan)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod copy;
+mod defaults;
 mod insertion;
 mod literal_rows;
 mod target;

@@ -7,28 +7,22 @@ use std::time::UNIX_EPOCH;
 use arrow::array::{ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast;
 use parking_lot::Mutex;
 use plimsoll_expr::{CompiledExpr, DateInput};
 use plimsoll_page::Batch;
-use plimsoll_pgformat::Parameter;
 use plimsoll_pgformat::input::{InputSettings, TextConverter};
-use plimsoll_planner::{
-    InsertionTarget, SessionTimes, create_logical_plan, get_result_schema, get_time_zone,
-    lower_inserted_value, run_planning_task,
-};
+use plimsoll_planner::{InsertionTarget, SessionTimes, get_result_schema, get_time_zone};
 use plimsoll_protocol::result::ColumnConstraint;
-use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
-use plimsoll_store::{Column, RelationId, RelationKey, Role, enforce_constraints};
+use plimsoll_protocol::{Error, Result, bail};
+use plimsoll_store::{Column, RelationId, RelationKey, Role, check_row_sizes, enforce_constraints};
 
 use crate::Session;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::TargetName;
 use crate::definition::get_owned_relation;
 use crate::managed_table::get_data_type;
-use crate::parser::insertion::is_literal;
-use crate::resolver::Resolver;
+use crate::namespace::quote_name;
+use crate::resolver::{Purpose, Resolver};
 use crate::table_writes::{find_column_index, get_writable_columns, list_constraints};
 
 pub struct WriteTarget {
@@ -45,11 +39,25 @@ pub struct WriteTarget {
     cast_types: Mutex<HashMap<String, DataType>>,
 }
 
-fn build_field(column: &Column) -> Field {
+pub(super) fn build_field(column: &Column) -> Field {
     Field::new(&column.name, get_data_type(column.get_declared_type()), true)
 }
 
 impl Session {
+    /// Fails unless the relation of `name` exists, and has the listed columns.
+    pub(crate) async fn check_columns_exist(&self, name: &TargetName) -> Result<()> {
+        let TargetName { table, column_names } = name;
+        if column_names.is_empty() {
+            return self.check_relations_exist(std::slice::from_ref(table)).await;
+        }
+        let columns = Vec::from_iter(column_names.iter().map(|name| quote_name(name))).join(", ");
+        let relation =
+            Vec::from_iter(table.schema.iter().chain([&table.name]).map(|name| quote_name(name))).join(".");
+        let (resolver, sql) =
+            (Resolver::new(self, Purpose::Describe)?, format!("SELECT {columns} FROM {relation}"));
+        resolver.plan_query(resolver.bind_sql(&sql, &[], BindingMode::Query).await?).await.map(drop)
+    }
+
     pub(crate) async fn resolve_target(
         &self,
         resolver: &Resolver<'_>,
@@ -89,16 +97,12 @@ impl Resolver<'_> {
             trees.extend(tree.map(|tree| (column.name.clone(), tree)));
             defaults.push(compiled);
         }
-        let times = self.state.config().get_extension::<SessionTimes>().expect("a resolver sets the times");
-        let now =
-            times.transaction_start.duration_since(UNIX_EPOCH).ok().map(|elapsed| elapsed.as_micros() as i64);
-        let date_input = DateInput { field_order: times.field_order, now, ..DateInput::default() };
         let schema = Schema::new(Vec::from_iter(columns.iter().map(build_field))).into();
         Ok(WriteTarget {
             key,
             relation_id,
             insertion: InsertionTarget { schema, listed_indexes, defaults: trees },
-            settings: InputSettings { time_zone: get_time_zone(self.state.config_options()), date_input },
+            settings: self.get_input_settings(),
             defaults,
             constraints: list_constraints(&columns),
             columns,
@@ -107,48 +111,13 @@ impl Resolver<'_> {
         })
     }
 
-    /// Checks `sql` as a default of `column`, and returns what the catalog records for it.
-    pub async fn prepare_default(&self, column: &Column, sql: Option<&str>) -> Result<Option<String>> {
-        let Some(sql) = sql else { return Ok(None) };
-        let (_, compiled) = self.compile_default(column, sql).await?;
-        if !is_literal(sql) {
-            return Ok(Some(sql.into()));
-        }
-        let value = compiled.evaluate(&Batch::new(Vec::new(), 1))?;
-        // The meaning of a date or a time must not depend on the clock or on the session that inserts.
-        let format_value =
-            |text| if value.data_type().is_temporal() { format!("'{text}'") } else { sql.into() };
-        Ok(Parameter::from_array(&plimsoll_pgformat::convert_to_text(&value)?)?.text.map(format_value))
+    pub(super) fn get_input_settings(&self) -> InputSettings {
+        let times = self.state.config().get_extension::<SessionTimes>().expect("a resolver sets the times");
+        let now =
+            times.transaction_start.duration_since(UNIX_EPOCH).ok().map(|elapsed| elapsed.as_micros() as i64);
+        let date_input = DateInput { field_order: times.field_order, now, ..DateInput::default() };
+        InputSettings { time_zone: get_time_zone(self.state.config_options()), date_input }
     }
-
-    /// Returns the default for the planner, and for the coordinator.
-    async fn compile_default(&self, column: &Column, sql: &str) -> Result<(ast::Expr, CompiledExpr)> {
-        let query = self.bind_sql(&format!("VALUES (({sql}))"), &[], BindingMode::View).await?;
-        let Some(tree) = get_first_value(&query.statement).filter(|_| query.references.is_empty()).cloned()
-        else {
-            bail!(Unsupported, "the default of column \"{}\" must not read a relation", column.name)
-        };
-        let schema = Schema::new(vec![build_field(column)]).into();
-        let target = InsertionTarget { schema, listed_indexes: Vec::new(), defaults: HashMap::new() };
-        let plan = create_logical_plan(&self.state, query.statement, Some(target)).await.map_err(
-            |error| match error.kind {
-                ErrorKind::UndefinedColumn => {
-                    error!(Unsupported, "the default of column \"{}\" must not read a column", column.name)
-                }
-                _ => error,
-            },
-        )?;
-        let compile =
-            move |state: &_, _: &_| CompiledExpr::compile(&lower_inserted_value(state, &plan)?, &[]);
-        Ok((tree, run_planning_task(&self.state, compile).await?))
-    }
-}
-
-fn get_first_value(statement: &Statement) -> Option<&ast::Expr> {
-    let Statement::Statement(statement) = statement else { return None };
-    let ast::Statement::Query(query) = &**statement else { return None };
-    let ast::SetExpr::Values(values) = &*query.body else { return None };
-    values.rows.first()?.content.first()
 }
 
 impl WriteTarget {
@@ -212,6 +181,7 @@ impl WriteTarget {
     /// Enforces the constraints on `columns`, which are all of the table's. An error comes with the index of its row.
     pub fn check_rows(&self, columns: Vec<ArrayRef>) -> Result<Batch, (usize, Error)> {
         let row_count = columns[0].len();
-        enforce_constraints(Batch::new(columns, row_count), &self.constraints)
+        let batch = enforce_constraints(Batch::new(columns, row_count), &self.constraints)?;
+        check_row_sizes(&batch).map(|()| batch)
     }
 }

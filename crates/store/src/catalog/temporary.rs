@@ -28,20 +28,15 @@ impl Catalog {
         self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten().map(|(_, relation)| relation.id)
     }
 
-    pub(super) fn extract_temporary_relations(
-        &self,
-        omitted_ids: &BTreeSet<RelationId>,
-    ) -> TemporaryRelations {
+    pub(super) fn extract_temporary_relations(&self) -> TemporaryRelations {
         let relations = self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten();
-        let changes = relations.filter(|(_, relation)| !omitted_ids.contains(&relation.id)).flat_map(
-            |(name, relation)| {
-                let key = RelationKey { schema_id: SchemaId::TEMPORARY, name: name.clone() };
-                [
-                    Change::SetRelation { key, relation: Some(relation.clone()) },
-                    Change::AddFiles { relation_id: relation.id, files: self.get_files(relation.id) },
-                ]
-            },
-        );
+        let changes = relations.flat_map(|(name, relation)| {
+            let key = RelationKey { schema_id: SchemaId::TEMPORARY, name: name.clone() };
+            [
+                Change::SetRelation { key, relation: Some(relation.clone()) },
+                Change::AddFiles { relation_id: relation.id, files: self.get_files(relation.id) },
+            ]
+        });
         TemporaryRelations(changes.collect())
     }
 }

@@ -184,7 +184,7 @@ impl CatalogTransaction {
             temporary_ids.extend(catalog.list_temporary_ids());
             all_changes.extend(select_durable_changes(changes, &temporary_ids));
         }
-        Ok((all_changes, catalog.extract_temporary_relations(&self.transient_ids)))
+        Ok((all_changes, catalog.extract_temporary_relations()))
     }
 
     fn list_changes(&self) -> impl Iterator<Item = &Change> {

@@ -1,9 +1,9 @@
-//! Enforces `NOT NULL` and `varchar(n)` on the rows that are written to a table.
+//! Enforces `NOT NULL`, `varchar(n)` and the size limit on the rows that are written to a table.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_protocol::result::ColumnConstraint;
 use plimsoll_protocol::{Error, error};
 
@@ -40,6 +40,23 @@ pub fn enforce_constraints(
         }
     }
     Ok(batch)
+}
+
+/// An error comes with the index of its row.
+pub fn check_row_sizes(batch: &Batch) -> Result<(), (usize, Error)> {
+    if batch.bound_row_bytes() > MAX_ROW_BYTES
+        && let Some((row, bytes)) =
+            batch.compute_row_bytes().into_iter().enumerate().find(|&(_, bytes)| bytes > MAX_ROW_BYTES)
+    {
+        return Err((
+            row,
+            error!(
+                LimitExceeded,
+                "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
+            ),
+        ));
+    }
+    Ok(())
 }
 
 /// Removes the spaces after the first `max_length` characters. Fails with the first row that has anything else there.

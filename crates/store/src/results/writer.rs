@@ -17,14 +17,14 @@ use arrow::ipc::writer::StreamWriter;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
-use plimsoll_page::{Batch, MAX_ROW_BYTES};
+use plimsoll_page::Batch;
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::{ColumnConstraint, ResultPart, ResultSpec, ResultTarget};
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, Result, error};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Store;
-use crate::results::constraints::enforce_constraints;
+use crate::results::constraints::{check_row_sizes, enforce_constraints};
 use crate::results::manifest::check_quota;
 use crate::results::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
 use crate::results::part_file::{Destination, PartFile, get_attempt_prefix};
@@ -332,11 +332,7 @@ fn append_table_rows(
     reservation: &mut Reservation,
     batch: Batch,
 ) -> Result<bool> {
-    if batch.bound_row_bytes() > MAX_ROW_BYTES
-        && let Some(bytes) = batch.compute_row_bytes().into_iter().find(|&bytes| bytes > MAX_ROW_BYTES)
-    {
-        bail!(LimitExceeded, "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes");
-    }
+    check_row_sizes(&batch).map_err(|(_, error)| error)?;
     let mut try_reserve =
         |bytes: usize| reservation.try_resize(bytes.saturating_sub(UNRESERVED_FOOTER_BYTES));
     match try_reserve(encoder.bound_memory_bytes(Some(&batch))) {
