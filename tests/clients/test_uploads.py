@@ -100,6 +100,16 @@ def test_empty_binary_input_is_refused(cities):
         copy_bytes(cities, "COPY cities FROM STDIN (FORMAT binary)", b"")
 
 
+@pytest.mark.parametrize("prepare", [False, True])
+def test_failed_delivery_of_returned_rows_inserts_nothing(cities, prepare):
+    cities.execute("CREATE TEMP TABLE notes (note text)")
+    with cities.cursor().copy("COPY notes FROM STDIN (FORMAT binary)") as copy:
+        copy.write_row([b"\0"])
+    with raises_sqlstate("22021", "the text format cannot hold"):
+        cities.execute("INSERT INTO cities SELECT 1, note FROM notes RETURNING city", prepare=prepare)
+    assert cities.execute("SELECT id FROM cities").fetchall() == []
+
+
 def test_literal_with_digit_separators_is_inserted(cities):
     assert cities.execute("INSERT INTO cities VALUES (1_000) RETURNING id").fetchall() == [(1000,)]
 

@@ -17,6 +17,13 @@ pub struct Statement {
     pub command: Command,
 }
 
+impl Statement {
+    /// Such a statement must not commit before its rows are delivered, since the delivery can fail.
+    pub fn has_returning_clause(&self) -> bool {
+        matches!(&self.command, Command::Insert(insertion) if insertion.returning.is_some())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Command {
     Query(Query),

@@ -121,7 +121,7 @@ impl Session {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
                 Command::CreateTable { .. } | Command::Insert(_),
-            ) => self.end_implicit_transaction(interrupt).await,
+            ) if !statement.has_returning_clause() => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
     }

@@ -201,6 +201,8 @@ impl Connection {
         for statement in statements {
             if is_block {
                 self.session.begin_transaction(TransactionScope::Message);
+            } else if statement.has_returning_clause() {
+                self.session.begin_transaction(TransactionScope::Pipeline);
             }
             let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
             self.portals.insert(String::new(), Portal::new(state, Vec::new()));
