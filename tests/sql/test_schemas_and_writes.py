@@ -270,6 +270,9 @@ INSERT INTO with_defaults SELECT 2
 SELECT * FROM with_defaults ORDER BY id
 CREATE TABLE without_rows AS TABLE claims WITH NO DATA
 TABLE without_rows
+CREATE TABLE documents (original json, normalized jsonb)
+INSERT INTO documents VALUES ('[1,2]'::jsonb, '[1,2]'::json)
+INSERT INTO documents SELECT normalized, original FROM documents RETURNING *
 """
 TEMPORAL_DEFAULTS = """
 SET TimeZone = 'UTC'

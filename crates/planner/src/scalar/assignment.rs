@@ -32,7 +32,8 @@ pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
         | (_, Text)
         | (Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz)
         | (Timestamp | TimestampTz | Interval, Time)
-        | (Time, Interval) => Ok(()),
+        | (Time, Interval)
+        | (Json | Jsonb, Json | Jsonb) => Ok(()),
         (source, target) if source == target || is_number(&source) && is_number(&target) => Ok(()),
         (ref source, ref target) if let Some(mut pairs) = source.pair_parts(target) => {
             pairs.try_for_each(|(source, target)| {
