@@ -62,4 +62,7 @@ of 2,000 files with 200 string columns took 550 MB, at 1% of the limit. Earlier 
 
 **A stored `double` overrides its identity partition.** pyiceberg 0.12 records 0.1 as 0.10000000149. The generator rounded floats to 6 digits, so only a predicate showed it.
 
+**Two decimal partition fields of one type broke `apache_avro` in two ways.** Java refers to the first definition, which the crate does not register. Removing the annotation fixed that,
+and broke pyiceberg's manifests, which repeat the definition. Repeated ones are now renamed.
+
 Sail 0.7.2 is no reference for NaN: in a Delta file whose bounds are equal, it returns the bound instead.

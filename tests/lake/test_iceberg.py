@@ -77,6 +77,15 @@ def test_partition_fields_whose_names_avro_escapes(table, create_iceberg):
     assert table.fetch_rows() == [(1, 2, 3, 4)]
 
 
+@pytest.mark.parametrize(
+    ("value", "data_type"), [(Decimal("-1.25"), pa.decimal128(9, 2)), (b"ab", pa.binary(2))]
+)
+def test_two_partition_fields_of_one_named_avro_type(table, create_iceberg, value, data_type):
+    column = pa.array([value], data_type)
+    create_iceberg(pa.table({"id": [1], "decimal_a": column, "b": column}), "decimal_a", "b")
+    assert table.fetch_rows() == [(1, value, value)]
+
+
 def test_stored_double_overrides_its_rounded_partition_value(table, create_iceberg):
     writer = create_iceberg(pa.table({"id": [1], "x": [0.1]}), "x")
     [task] = writer.scan().plan_files()

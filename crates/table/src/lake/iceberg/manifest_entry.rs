@@ -3,11 +3,12 @@
 //! The `iceberg` crate's parser validates a manifest's partition spec as if it were new, which fails for a version 1
 //! table that has dropped a partition field. It also matches partition values by names that writers have escaped.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use apache_avro::types::Value;
 use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
 use iceberg::spec::{Datum, PrimitiveLiteral, Type};
+use memchr::memmem;
 use plimsoll_protocol::{Result, bail, error};
 
 const DELETED_STATUS: i64 = 2;
@@ -43,7 +44,11 @@ pub fn configure_avro() {
 
 /// Returns the entries of live files, each with the fields of its `data_file`.
 pub fn iterate_live_entries(bytes: &mut [u8]) -> Result<impl Iterator<Item = Result<Record>>> {
-    remove_fixed_annotations(bytes);
+    // The header and each block end with the same marker.
+    let header_length = bytes.last_chunk::<16>().and_then(|marker| memmem::find(bytes, marker));
+    let header = &mut bytes[..header_length.unwrap_or(0)];
+    remove_fixed_annotations(header);
+    rename_repeated_definitions(header);
     let convert_error = |source| error!(DataCorrupted, "the manifest is not a valid Avro file: {source}");
     let convert_entry = move |value: apache_avro::AvroResult<Value>| {
         let Value::Record(fields) = value.map_err(convert_error)? else {
@@ -63,18 +68,36 @@ pub fn iterate_live_entries(bytes: &mut [u8]) -> Result<impl Iterator<Item = Res
 
 /// `apache_avro` decodes a `fixed` that is annotated as a UUID as if it had a length, and cannot resolve a reference
 /// to one that is annotated as a decimal.
-fn remove_fixed_annotations(bytes: &mut [u8]) {
-    // The header and each block end with the same marker.
-    let Some(header_length) = bytes.last_chunk::<16>().and_then(|marker| memchr::memmem::find(bytes, marker))
-    else {
-        return;
-    };
-    let list_spellings = |name| ["", " "].map(|space| format!(r#""logicalType":{space}"{name}"#));
-    for annotation in ["uuid", "decimal"].into_iter().flat_map(list_spellings) {
-        while let Some(start) = memchr::memmem::find(&bytes[..header_length], annotation.as_bytes()) {
-            bytes[start + annotation.len() - 1] = b'_';
+fn remove_fixed_annotations(header: &mut [u8]) {
+    for start in find_json_values(header, "logicalType", &["uuid", "decimal"]) {
+        header[start] = b'_';
+    }
+}
+
+/// pyiceberg defines a `fixed` again for each field of that type, which Avro forbids.
+fn rename_repeated_definitions(header: &mut [u8]) {
+    let mut names = HashSet::new();
+    let starts = find_json_values(header, "name", &["decimal_", "fixed_", "uuid_"]);
+    for (start, number) in starts.into_iter().zip(0..=u16::MAX) {
+        if !names.insert(Vec::from_iter(header[start..].iter().copied().take_while(|&byte| byte != b'"'))) {
+            let prefix = format!("_{number:04x}");
+            header[start..][..prefix.len()].copy_from_slice(prefix.as_bytes());
         }
     }
+}
+
+/// Returns the offsets of the string values of `key` that start with one of `prefixes`.
+fn find_json_values(header: &[u8], key: &str, prefixes: &[&str]) -> Vec<usize> {
+    let mut starts = Vec::new();
+    for prefix in prefixes {
+        for space in ["", " "] {
+            let pattern = format!(r#""{key}":{space}"{prefix}"#);
+            starts.extend(
+                memmem::find_iter(header, &pattern).map(|start| start + pattern.len() - prefix.len()),
+            );
+        }
+    }
+    starts
 }
 
 impl Record {
