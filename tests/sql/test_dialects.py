@@ -224,3 +224,28 @@ def test_error(connection, sql, sqlstate, message):
     with pytest.raises(psycopg.Error, match=message) as raised:
         connection.execute(sql)
     assert raised.value.sqlstate == sqlstate
+
+
+def test_struct_with_a_null_field_is_not_a_null_argument(connection):
+    sql = """SELECT max_by(id, pair), min_by(id, pair), arg_max(pair, id)::text, arg_min(pair, pair)::text,
+            max(nvl2(pair, 1, 2)), max(try_cast(pair AS text))
+        FROM (SELECT id, ROW(id, NULL::int) AS pair FROM events WHERE id < 3) AS t"""
+    assert connection.execute(sql).fetchone() == (2, 0, "(2,)", "(0,)", 1, "(2,)")
+
+
+def test_volatile_argument_is_evaluated_once(connection):
+    # A correct result differs with a probability of 30 / 2^100.
+    sql = """SELECT arg_max(if(random() < 0.5, 1), id), min_by(1, if(random() < 0.5, id)),
+            min(cardinality(split(if(random() < 0.5, '', 'a'), ',')))
+        FROM events GROUP BY id % 30"""
+    assert connection.execute(sql).fetchall() == [(1, 1, 1)] * 30
+
+
+def test_try_cast_receives_a_parameter_as_text(connection):
+    sql = "SELECT id + %(step)s, id - %(step)s, try_cast(%(raw)s AS integer) FROM events WHERE id = 0"
+    assert connection.execute(sql, {"step": "1", "raw": "x"}).fetchall() == [(1, -1, None)]
+
+
+def test_split_by_a_null_delimiter_is_null(connection):
+    sql = "SELECT split('ab', NULL), split('', NULL), split('', ','), split('a,', ',')"
+    assert connection.execute(sql).fetchone() == (None, None, [""], ["a", ""])

@@ -18,7 +18,7 @@ EXPRESSIONS = [
         for template in [
             "a::JSON, JSON_typeof(a::JSON), JSON_strip_nulls(a::JSON), a::JSON::text",
             "a::JSON -> 'a', a::JSON ->> 'a', a::JSON -> 1, a::JSON ->> -1, a::JSON -> 'b' ->> (id % 3 - 1)",
-            "a::JSON #> '{a,0}', a::JSON #>> '{-1}', trim(a)::JSON #>> '{}', a::JSON #> '{a,NULL}'",
+            "a::JSON #> '{a,0}', a::JSON #>> '{-1}', a::JSON #>> '{}', a::JSON #> '{a,NULL}'",
             "JSON_extract_path(a::JSON, 'a', 'b'), JSON_extract_path_text(a::JSON, '0')",
             "JSON_build_object('k', a, id, a::JSON, true, NULL), JSON_build_object(), JSON_build_array()",
             "JSON_build_array(id / 7.0, b, ARRAY[id], timestamp '2026-01-01'), to_JSON(a), to_JSON(id > 3)",

@@ -153,6 +153,20 @@ def test_stored_values_match_postgres(connection, postgres):
     check_queries(connection, postgres, [(sql, None) for sql in queries])
 
 
+def test_stored_fields_that_parquet_holds_as_text(connection, postgres):
+    fields = "id / 7.0, id * interval '5 hours', to_jsonb(tags), to_json(word)"
+    connection.execute(f"CREATE TABLE structs AS SELECT ROW({fields}) AS s FROM t")
+    sql = "SELECT s.f1, s.f2, s.f3, s.f4 FROM {} WHERE s.f1 > 9 ORDER BY 1"
+    assert fetch_raw_result(connection, sql.format("structs")) == fetch_raw_result(
+        postgres, sql.format(f"(SELECT {fields} FROM t) AS s (f1, f2, f3, f4)")
+    )
+
+
+def test_set_returning_output_is_refused_with_distinct_on(connection):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="DISTINCT ON"):
+        connection.execute("SELECT DISTINCT ON (n) n, unnest(tags) FROM t ORDER BY n, id")
+
+
 def test_asyncpg_reads_and_sends_arrays(connection, postgres):
     async def fetch_rows(info):
         client = await asyncpg.connect(

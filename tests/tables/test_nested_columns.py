@@ -254,3 +254,29 @@ def test_huge_array_fails_its_query_alone(cluster, data, sql):
         cluster.fetch_rows(sql)
     assert cluster.fetch_value("SELECT sum(id) FROM huge_array") == 1
     assert cluster.list_worker_pids() == pids
+
+
+def test_field_count_limit(cluster, data):
+    structs = {f"s{count}": [{f"f{index}": index for index in range(count)}] for count in (1600, 1601)}
+    pq.write_table(pa.table(structs), data / "wide.parquet")
+    expected_text = f"({','.join(map(str, range(1600)))})"
+    assert cluster.fetch_rows("SELECT s1600::text, s1600.f77 FROM wide") == [(expected_text, 77)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="more than 1600 nested fields"):
+        cluster.fetch_rows("SELECT s1601::text FROM wide")
+    for value in ["ROW(s1600, 1)", "map(ARRAY[1], ARRAY[s1600])"]:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="limit of 1600"):
+            cluster.execute(f"CREATE TABLE wider AS SELECT {value} AS s FROM wide")
+
+
+@pytest.mark.parametrize("value", ["leg", "leg.duration", "legs[1].duration"])
+def test_nested_durations_of_different_units_are_refused(cluster, data, value):
+    if not (data / "trips").exists():
+        (data / "trips").mkdir()
+        for unit, duration in [("s", 1), ("ms", 1000)]:
+            leg_type = pa.struct({"delay": pa.duration("us"), "duration": pa.duration(unit)})
+            legs = pa.array([{"delay": 5, "duration": duration}], leg_type)
+            columns = {"leg": legs, "legs": pa.ListArray.from_arrays([0, 1], legs)}
+            pq.write_table(pa.table(columns), data / "trips" / f"{unit}.parquet")
+    assert cluster.fetch_value("SELECT sum(leg.delay) FROM trips") == 10
+    with pytest.raises(psycopg.errors.DatatypeMismatch, match="another unit"):
+        cluster.fetch_rows(f"SELECT {value} FROM trips")

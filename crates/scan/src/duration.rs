@@ -11,8 +11,8 @@ use plimsoll_protocol::{Result, error};
 use crate::metadata::FileMetadata;
 use crate::types::advise_declaration;
 
-/// Returns the name and the unit of each duration column.
-pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, TimeUnit)>> {
+/// Returns the name of each column that has durations, with the unit of each of its leaves.
+pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, Vec<Option<TimeUnit>>)>> {
     const CONTINUATION_MARKER: &[u8] = &[0xff; 4];
     let encoded = BASE64_STANDARD.decode(metadata.get_property("ARROW:schema")?).ok()?;
     // The marker precedes the message's length.
@@ -20,15 +20,23 @@ pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, TimeU
         encoded.strip_prefix(CONTINUATION_MARKER).map_or(Some(&encoded[..]), |rest| rest.get(4..))?;
     let fields = ipc::root_as_message(message).ok()?.header_as_schema()?.fields()?;
     let describe_field = |field: ipc::Field| {
-        let unit = match field.type_as_duration()?.unit() {
+        let mut units = Vec::new();
+        collect_leaf_units(field, &mut units);
+        Some((field.name().filter(|_| units.iter().any(Option::is_some))?.to_owned(), units))
+    };
+    Some(fields.iter().filter_map(describe_field).collect())
+}
+
+fn collect_leaf_units(field: ipc::Field, units: &mut Vec<Option<TimeUnit>>) {
+    match field.children().filter(|children| !children.is_empty()) {
+        Some(children) => children.iter().for_each(|child| collect_leaf_units(child, units)),
+        None => units.push(field.type_as_duration().map(|duration| match duration.unit() {
             ipc::TimeUnit::SECOND => TimeUnit::Second,
             ipc::TimeUnit::MILLISECOND => TimeUnit::Millisecond,
             ipc::TimeUnit::MICROSECOND => TimeUnit::Microsecond,
             _ => TimeUnit::Nanosecond,
-        };
-        Some((field.name()?.to_owned(), unit))
-    };
-    Some(fields.iter().filter_map(describe_field).collect())
+        })),
+    }
 }
 
 /// Fails on a duration that an interval cannot hold exactly.

@@ -1,7 +1,7 @@
 //! Interprets a file's schema as columns, which can be arrays, structs and maps.
 
 use plimsoll_expr::SqlType;
-use plimsoll_expr::nested::MAX_DEPTH;
+use plimsoll_expr::nested::{MAX_DEPTH, MAX_LEAF_COUNT};
 use plimsoll_protocol::scan::{ColumnFormat, Levels};
 
 use crate::metadata::SchemaElement;
@@ -96,6 +96,9 @@ impl<'a> Subtree<'a> {
         }
         if depth >= MAX_DEPTH {
             return self.build_column(Err(format!("more than {MAX_DEPTH} levels of nesting")));
+        }
+        if self.descendants.iter().filter(|element| element.child_count == 0).count() > MAX_LEAF_COUNT {
+            return self.build_column(Err(format!("more than {MAX_LEAF_COUNT} nested fields")));
         }
         let list_children = |tree: Self| tree.list_children().expect("the schema is a tree").0;
         let mut describe_children = |tree: Self, levels| {

@@ -179,7 +179,8 @@ pub fn summarize_file(
     let numeric_types =
         HashMap::<_, _>::from_iter(metadata.properties.iter().filter_map(parse_numeric_property));
     let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
-    let mut describe_leaf = |Subtree { element, first_leaf: leaf, .. }, levels, is_flat: bool| {
+    let mut describe_leaf = |Subtree { element, first_leaf: leaf, .. }, levels, column: Subtree| {
+        let is_flat = column.is_flat();
         let format = describe_column(element, levels, &writer).and_then(|format| {
             let description =
                 row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]));
@@ -195,7 +196,10 @@ pub fn summarize_file(
             _ => format,
         });
         let is_integer = format.as_ref().is_ok_and(|format| format.stored_type == DataType::Int64);
-        let duration_unit = duration_units.get(element.name).copied().filter(|_| is_integer && is_flat);
+        let duration_unit = duration_units
+            .get(column.element.name)
+            .filter(|_| is_integer)
+            .and_then(|units| *units.get(leaf - column.first_leaf)?);
         let stated_values = format.as_ref().ok().and_then(|format| {
             let order = metadata.column_orders.get(leaf).copied().or(Some(TYPE_DEFINED_ORDER));
             let chunks =
@@ -217,9 +221,11 @@ pub fn summarize_file(
         }
     };
     for field in fields {
-        columns.push(field.describe_column(Levels::default(), 0, &mut |leaf, levels| {
-            describe_leaf(leaf, levels, field.is_flat())
-        }));
+        columns.push(
+            field.describe_column(Levels::default(), 0, &mut |leaf, levels| {
+                describe_leaf(leaf, levels, field)
+            }),
+        );
     }
     let (mut summaries, mut total_row_count) = (Vec::with_capacity(metadata.row_groups.len()), 0u64);
     for (row_count, stored_chunks) in row_groups {

@@ -23,8 +23,8 @@ pub(crate) struct FieldColumn {
     pub field_index: usize,
     /// Whether its parent, and so itself, is an array.
     pub is_repeated: bool,
-    /// Whether no other column has its name, so that a scan can ask for it.
-    pub has_unique_name: bool,
+    /// Whether a scan can ask for it: no other column has its name, and only a nested column can parse text.
+    pub is_readable: bool,
 }
 
 impl TableDefinition {
@@ -48,7 +48,7 @@ impl TableDefinition {
                             SqlType::Array(field_types[field_index].1.clone().into()).get_physical_type();
                         (column.parts, column.statistics_index) = (vec![part.clone()], None);
                     }
-                    FieldColumn { column, parent_index, field_index, is_repeated, has_unique_name: false }
+                    FieldColumn { column, parent_index, field_index, is_repeated, is_readable: false }
                 };
                 let parts = if is_repeated { &parts[0].list_parts() } else { &parts };
                 let parts = Vec::from_iter(parts.iter().enumerate().map(build_field));
@@ -62,7 +62,9 @@ impl TableDefinition {
         {
             *name_counts.entry(column.name.clone()).or_default() += 1;
         }
-        fields.iter_mut().for_each(|field| field.has_unique_name = name_counts[&field.column.name] == 1);
+        for field in &mut fields {
+            field.is_readable = name_counts[&field.column.name] == 1 && !field.column.may_be_parsed();
+        }
         fields
     }
 }
@@ -111,6 +113,11 @@ fn get_group(stored: Option<&FileColumn>, kind: GroupKind) -> Result<Option<&Gro
     }
 }
 
+pub(crate) fn has_nested_duration(stored: &FileColumn) -> bool {
+    let mut parts = stored.group.iter().flat_map(|group| &group.parts);
+    parts.any(|part| part.duration_unit.is_some() || has_nested_duration(part))
+}
+
 /// The leaves of a [`NestedLayout`], and the index and format of each one's chunk.
 type Leaves = (Vec<NestedLeaf>, Vec<(usize, ColumnFormat)>);
 
@@ -139,6 +146,23 @@ impl TableColumn {
     /// Sets [`Self::parts`], which would otherwise be derived for each file.
     pub(crate) fn resolve_parts(self) -> Self {
         Self { parts: self.list_parts().into_owned(), ..self }
+    }
+
+    /// Gives each leaf that has no duration unit the one that it has in `stored`.
+    pub(crate) fn adopt_duration_units(&mut self, stored: &FileColumn) {
+        self.duration_unit = self.duration_unit.or(stored.duration_unit);
+        let Some(group) = self.match_group(stored) else { return };
+        self.parts = self.list_parts().into_owned();
+        for (index, part) in self.parts.iter_mut().enumerate() {
+            if let Ok(Some(stored)) = part.find_in_group(group, index) {
+                part.adopt_duration_units(stored);
+            }
+        }
+    }
+
+    /// `index` is that of this part in its parent.
+    fn find_in_group<'a>(&self, group: &'a Group, index: usize) -> Result<Option<&'a FileColumn>> {
+        if group.kind == GroupKind::Struct { self.find_in_struct(group) } else { Ok(group.parts.get(index)) }
     }
 
     fn find_in_struct<'a>(&self, group: &'a Group) -> Result<Option<&'a FileColumn>> {
@@ -181,11 +205,7 @@ impl TableColumn {
     fn build_group(&self, group: &Group, leaves: &mut Leaves) -> Result<NestedNode> {
         let (first_leaf, mut parts, mut found_count) = (leaves.0.len(), Vec::new(), 0);
         for (index, part) in self.list_parts().iter().enumerate() {
-            let stored = if group.kind == GroupKind::Struct {
-                part.find_in_struct(group)?
-            } else {
-                group.parts.get(index)
-            };
+            let stored = part.find_in_group(group, index)?;
             found_count += usize::from(stored.is_some());
             parts.push(stored.map_or(Ok(NestedNode::Null), |stored| part.build_node(stored, leaves))?);
         }
@@ -233,17 +253,17 @@ impl TableColumn {
         NestedNode::Group { leaves, definition_level, repetition_level, parts }
     }
 
+    /// Whether Parquet lacks its type, so that a nested column can store it as text.
+    fn may_be_parsed(&self) -> bool {
+        let data_type = &self.data_type;
+        self.type_source == TypeSource::Declaration
+            && (*data_type == INTERVAL || is_tagged_type(data_type) && !is_nested_type(data_type))
+    }
+
     fn build_node(&self, stored: &FileColumn, leaves: &mut Leaves) -> Result<NestedNode> {
-        // Parquet has no type for some of these, so a nested column stores them as text.
-        let is_parsed =
-            self.data_type == INTERVAL || is_tagged_type(&self.data_type) && !is_nested_type(&self.data_type);
         Ok(NestedNode::Leaf(match &stored.storage {
             Ok(_) if let Some(group) = self.match_group(stored) => return self.build_group(group, leaves),
-            Ok(chunk)
-                if is_parsed
-                    && self.type_source == TypeSource::Declaration
-                    && chunk.1.stored_type == DataType::Utf8View =>
-            {
+            Ok(chunk) if self.may_be_parsed() && chunk.1.stored_type == DataType::Utf8View => {
                 self.add_leaf(DataType::Utf8View, Some(self.data_type.clone()), chunk.clone(), leaves)
             }
             _ => match self.locate_chunk(stored)? {

@@ -133,7 +133,7 @@ impl Table {
                 (field.parent_index, field.field_index)
             })
             .ok()?;
-        fields[index].has_unique_name.then_some(self.schema.fields().len() + index)
+        fields[index].is_readable.then_some(self.schema.fields().len() + index)
     }
 
     fn list_field_columns(&self) -> &[FieldColumn] {

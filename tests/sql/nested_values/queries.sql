@@ -53,3 +53,19 @@ SELECT (unnest(items)).* FROM t WHERE id < 9 ORDER BY id
 SELECT word, percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY id), percentile_disc('{1,0.1}'::float8[]) WITHIN GROUP (ORDER BY n) FILTER (WHERE id < 9) FROM t GROUP BY 1 ORDER BY 1
 SELECT id, x FROM t, unnest(floats) WITH ORDINALITY u (x, position) ORDER BY id, position
 SELECT a.id, (b.item).sku, b.tags, b.items[1].quantity FROM t a JOIN t b ON a.id = (b.item).quantity ORDER BY a.id, b.id
+SELECT n, count(*) FROM (SELECT n, array_agg(id) a, array_agg(-id) b FROM t GROUP BY n) g, unnest(a, b) u (x, y) WHERE x = -y GROUP BY 1 ORDER BY 1
+SELECT u.* FROM (SELECT array_agg(n) a, string_agg(id::text, ',') b, json_agg(word) c FROM t) g, unnest(a, string_to_array(b, ','), ARRAY(SELECT json_array_elements_text(c))) u (x, y, z) ORDER BY y
+SELECT u.* FROM (SELECT array_agg(id ORDER BY n) FILTER (WHERE id > 9) a, array_agg(word ORDER BY n) FILTER (WHERE id > 9) b FROM t) g, unnest(a, b) u (x, y) ORDER BY x
+SELECT (array_agg(id ORDER BY n))[1] + (array_agg(-id ORDER BY n))[1], (array_agg(id) FILTER (WHERE n = 1))[2] + (array_agg(-id) FILTER (WHERE n = 1))[2] FROM t
+SELECT id, array_agg(x), string_agg(x, ','), json_agg(x) FROM t, unnest(tags) x GROUP BY 1 ORDER BY 1
+SELECT id, array_agg(x) FROM t LEFT JOIN unnest(numbers) x ON x <> n GROUP BY 1 ORDER BY 1
+SELECT id, array_agg(x) FROM (SELECT id, unnest(numbers) x FROM t) u GROUP BY 1 ORDER BY 1
+SELECT t.id, array_agg(u.id) FROM t, LATERAL (SELECT id FROM t u WHERE u.n = t.n ORDER BY id DESC LIMIT 3) u WHERE t.id = 1 GROUP BY 1
+SELECT x, row_number() OVER (PARTITION BY id) FROM (SELECT * FROM t ORDER BY id) s, unnest(numbers) x ORDER BY id, 2
+SELECT array_agg(x), json_agg(x), ARRAY(VALUES (3), ((SELECT 1)), (2)) FROM (VALUES (3), (1), (2)) v (x)
+SELECT array_agg(-x), ARRAY(SELECT generate_series(5, 1, -1)), ARRAY(SELECT generate_series(0.5, -2, -0.75)) FROM generate_series(1, 5) x
+SELECT id, u.* FROM t LEFT JOIN LATERAL (SELECT k, unnest(numbers) x FROM (SELECT coalesce(n, 7) k) s) u ON true ORDER BY id, x
+SELECT id, u.* FROM t LEFT JOIN LATERAL (SELECT a, unnest(a) x FROM (SELECT numbers a) s) u ON true ORDER BY id, x
+SELECT count(*) FROM (SELECT n, unnest(numbers) FROM t ORDER BY n FETCH FIRST ROW WITH TIES) u
+SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY ROW(id, NULL::int))::text FROM t
+SELECT DISTINCT ON (id) id, x FROM (SELECT * FROM t ORDER BY id) s, unnest(numbers) x ORDER BY id

@@ -237,7 +237,8 @@ impl Binder<'_> {
         }
         let attempt = Expr::build_call(Function::Try, vec![converted], data_type.clone());
         let null = Expr::Literal(Scalar::Null, data_type);
-        self.bind_call("case", vec![self.bind_call("is not null", vec![value])?, attempt, null])
+        let is_present = Expr::build_call(Function::IsNotNull, vec![value], DataType::Boolean);
+        self.bind_call("case", vec![is_present, attempt, null])
     }
 
     fn convert_numerics_to_floats<C: ColumnReference>(&self, values: Vec<Expr<C>>) -> Result<Vec<Expr<C>>> {

@@ -5,7 +5,7 @@ use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, is_nested
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, build_named_call, build_text_literal};
-use crate::nested::MAX_DEPTH;
+use crate::nested::{MAX_DEPTH, MAX_LEAF_COUNT};
 use crate::{SqlType, get_type_name, is_number};
 
 /// Each level of `ROW(r, r)` doubles a type.
@@ -37,6 +37,7 @@ pub(super) const NESTED_NAMES: &[&str] = &[
     "map_entries",
     "map_keys",
     "map_values",
+    "split",
     "string_to_array",
     "trim_array",
     "all elements",
@@ -73,10 +74,23 @@ fn measure_depth(sql_type: &SqlType) -> usize {
     sql_type.list_parts().into_iter().map(|part| 1 + measure_depth(part)).max().unwrap_or(0)
 }
 
-fn build_list<C: ColumnReference>(parts: Vec<Expr<C>>, list_type: SqlType) -> Result<Expr<C>> {
-    if measure_depth(&list_type) > MAX_DEPTH {
+fn count_leaves(sql_type: &SqlType) -> usize {
+    sql_type.list_parts().into_iter().map(count_leaves).sum::<usize>().max(1)
+}
+
+/// Refuses a type that a scan could not read from a stored table.
+fn check_type_limits(sql_type: &SqlType) -> Result<()> {
+    if measure_depth(sql_type) > MAX_DEPTH {
         bail!(LimitExceeded, "arrays and rows are nested more deeply than the limit of {MAX_DEPTH} levels");
     }
+    if count_leaves(sql_type) > MAX_LEAF_COUNT {
+        bail!(LimitExceeded, "a row or map has more nested fields than the limit of {MAX_LEAF_COUNT}");
+    }
+    Ok(())
+}
+
+fn build_list<C: ColumnReference>(parts: Vec<Expr<C>>, list_type: SqlType) -> Result<Expr<C>> {
+    check_type_limits(&list_type)?;
     let data_type = list_type.get_physical_type();
     if data_type.size() > MAX_TYPE_BYTES {
         bail!(LimitExceeded, "the description of a row's type exceeds the limit of {MAX_TYPE_BYTES} bytes");
@@ -220,11 +234,11 @@ impl Binder<'_> {
                     build_array_type(&parts[index]),
                 )
             }
-            ("map_from_arrays", [Array(key_type), Array(value_type)]) => build_named_call(
-                "zip_entries",
-                arguments,
-                Map([(**key_type).clone(), (**value_type).clone()].into()).get_physical_type(),
-            ),
+            ("map_from_arrays", [Array(key_type), Array(value_type)]) => {
+                let map_type = Map([(**key_type).clone(), (**value_type).clone()].into());
+                check_type_limits(&map_type)?;
+                build_named_call("zip_entries", arguments, map_type.get_physical_type())
+            }
             ("cardinality", [Array(_) | Map(_)]) => count_parts(self.flatten_array(get(0))?),
             ("array_length", [Array(_)]) => count_parts(get(0)),
             ("array_length" | "array_upper" | "array_lower", [Array(_), _]) => {
@@ -308,7 +322,9 @@ impl Binder<'_> {
             }
             ("array_to_string" | "array_join", [Array(_), _] | [Array(_), _, _]) => self
                 .bind_overload("join_elements", [&[self.flatten_array(get(0))?], &arguments[1..]].concat())?,
-            ("string_to_array", [_, _] | [_, _, _]) => self.bind_overload(name, arguments)?,
+            ("split", [_, _]) | ("string_to_array", [_, _] | [_, _, _]) => {
+                self.bind_overload(name, arguments)?
+            }
             _ => {
                 let names = Vec::from_iter(types.iter().map(SqlType::get_name));
                 return Err(match name {

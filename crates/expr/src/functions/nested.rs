@@ -134,6 +134,15 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .mark_variadic()
         .with_optional(1)
         .mark_overflowing(),
+    define_nested("split", &[Text, Text], |row, output| {
+        if !row.get_text(0).is_empty() {
+            return split_string(row, output);
+        }
+        output.start_list()?;
+        output.write_bytes(b"")?;
+        output.end_list()
+    })
+    .mark_overflowing(),
     define_nested("string_to_array", &[Text, Text, Text], split_string)
         .mark_variadic()
         .with_optional(1)

@@ -46,6 +46,8 @@ const ESCAPE: u8 = 1;
 
 /// The most levels of arrays, structs and maps in one type.
 pub const MAX_DEPTH: usize = 32;
+/// The scalar fields of one column, at all levels. It bounds the type, which a worker parses without a reservation.
+pub const MAX_LEAF_COUNT: usize = 1600;
 
 /// Returns the index of the first of the little-endian `bytes` that is below `limit`, which is at most 128, or else 16.
 #[inline(always)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
@@ -13,9 +14,10 @@ use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_cast, collect_columns};
-use crate::relation::{Expr, Relation};
+use crate::expression::{build_bigint, build_cast, collect_columns};
+use crate::relation::{Expr, Relation, SortKey};
 use crate::simplify::simplify_expr;
+use crate::sql::SERIES_NAME;
 
 /// Bounds the planner's memory. The plan carries only the rows and columns that the query uses.
 const MAX_INLINED_VALUES: usize = 1 << 20;
@@ -29,10 +31,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_values(&mut self, values: &logical::Values) -> Result<Bound> {
-        let columns = self.add_columns(&values.schema)?;
+        let mut columns = self.add_columns(&values.schema)?;
+        let is_numbered = values.values.len() > 1;
+        columns.extend(is_numbered.then(|| self.types.add_column(DataType::Int64)));
         let (mut literal_rows, mut inputs) = (Vec::new(), Vec::new());
-        for row in &values.values {
-            let (exprs, mut relation) = self.bind_row(row)?;
+        for (row, index) in values.values.iter().zip(0..) {
+            let (mut exprs, mut relation) = self.bind_row(row)?;
+            exprs.extend(is_numbered.then(|| build_bigint(index)));
             let types = &self.types;
             let convert = |(expr, &column)| simplify_expr(build_cast(expr, &types[column], types), types);
             let exprs: Vec<_> = exprs.into_iter().zip(&columns).map(convert).collect();
@@ -44,11 +49,16 @@ impl Binder<'_> {
             }
         }
         let literals = Bound::new(Relation::build_values(columns.clone(), literal_rows), columns);
-        if inputs.is_empty() {
-            return Ok(literals);
+        let mut bound = if inputs.is_empty() {
+            literals
+        } else {
+            inputs.push(literals);
+            self.build_union(inputs)
+        };
+        if let Some(column) = bound.columns.pop_if(|_| is_numbered) {
+            bound.source_order.push(SortKey { column, is_descending: false, nulls_first: false });
         }
-        inputs.push(literals);
-        Ok(self.build_union(inputs))
+        Ok(bound)
     }
 
     /// Reads a relation that exists only on the coordinator, such as a system table.
@@ -57,7 +67,7 @@ impl Binder<'_> {
         let physical_plan =
             self.runtime.block_on(self.state.create_physical_plan(plan)).map_err(convert_error)?;
         let mut batches = execute_stream(physical_plan, self.state.task_ctx()).map_err(convert_error)?;
-        let mut rows = Vec::new();
+        let mut rows = Vec::<Vec<Scalar>>::new();
         while let Some(batch) = self.runtime.block_on(batches.next()) {
             plimsoll_budget::check_budget();
             let batch = batch.map_err(convert_error)?;
@@ -75,7 +85,20 @@ impl Binder<'_> {
                 rows.push(arrays.iter().map(|array| get_scalar(array, row)).collect());
             }
         }
-        Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
+        let mut source_order = Vec::new();
+        if name.strip_suffix("()") == Some(SERIES_NAME)
+            && let [column] = columns[..]
+            && let [first, second, ..] = &rows[..]
+        {
+            let is_descending = match (&first[..], &second[..]) {
+                ([Scalar::Integer(first)], [Scalar::Integer(second)]) => first > second,
+                // The bytes of a `numeric` have the order of its values.
+                ([Scalar::Binary(first)], [Scalar::Binary(second)]) => first > second,
+                _ => false,
+            };
+            source_order.push(SortKey { column, is_descending, nulls_first: false });
+        }
+        Ok(Bound { source_order, ..Bound::new(Relation::build_values(columns.clone(), rows), columns) })
     }
 
     /// Evaluates the argument of `clause`, which is LIMIT or OFFSET. NULL is the same as no argument.

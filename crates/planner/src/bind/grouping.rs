@@ -70,8 +70,37 @@ struct Calls {
     distinct_arguments: HashMap<Expr, ColumnId>,
     windows: Vec<Window>,
     window_results: Vec<(ColumnId, Aggregate)>,
-    /// The ORDER BY of a subquery in FROM.
+    sequences: Vec<(Sequence, Window)>,
+    /// The order of the rows of FROM.
     input_order: Vec<SortKey>,
+}
+
+/// An ORDER BY, and a FILTER that affects the order. The calls that list values in one sequence share a sort,
+/// so that their elements at each position come from one row.
+type Sequence = (Vec<logical::SortExpr>, Option<Box<logical::Expr>>);
+
+fn get_sequence(name: &str, call: &AggregateFunctionParams) -> Option<Sequence> {
+    let is_repeatable =
+        !call.order_by.iter().map(|key| &key.expr).chain(call.filter.as_deref()).any(is_volatile);
+    (matches!(name, "array_agg" | "nth_value" | "string_agg") && !call.distinct && is_repeatable)
+        .then(|| (call.order_by.clone(), call.filter.clone().filter(|_| name == "nth_value")))
+}
+
+impl Calls {
+    /// Returns the window for a call that needs `order`. In a `sequence`, that only breaks the ties of earlier calls.
+    fn add_window(&mut self, sequence: Option<Sequence>, mut order: Vec<SortKey>) -> &mut Window {
+        let Some(sequence) = sequence else {
+            return Window::new(vec![], order).merge_into(&mut self.windows);
+        };
+        let index = self.sequences.iter().position(|known| known.0 == sequence).unwrap_or_else(|| {
+            self.sequences.push((sequence, Window::new(vec![], vec![])));
+            self.sequences.len() - 1
+        });
+        let window = &mut self.sequences[index].1;
+        order.retain(|key| !window.spec.order_keys.contains(key));
+        window.spec.order_keys.extend(order);
+        window
+    }
 }
 
 /// A grouping under construction.
@@ -133,7 +162,8 @@ fn guard_ordered_call(
 
 impl Binder<'_> {
     pub(super) fn bind_aggregate(&mut self, plan: &logical::Aggregate) -> Result<Bound> {
-        let (Bound { relation: mut input, order: input_order, .. }, scope) = self.bind_input(&plan.input)?;
+        let (bound, scope) = self.bind_input(&plan.input)?;
+        let (input_order, mut input) = (bound.get_full_order(), bound.relation);
         let key_exprs = grouping_set_to_exprlist(&plan.group_expr).map_err(convert_error)?;
         let sets = list_grouping_sets(&plan.group_expr, &key_exprs);
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
@@ -189,7 +219,7 @@ impl Binder<'_> {
                 "nth_value" => self.bind_array_element(call, input_order, scope, input)?,
                 _ => self.bind_ordered_aggregate(name, call, input_order, scope, input)?,
             };
-            let window = Window::new(vec![], order).merge_into(&mut calls.windows);
+            let window = calls.add_window(get_sequence(name, call), order);
             let column = window.add_function(function, &mut self.types);
             let output = self.types.copy_column(column);
             calls
@@ -221,6 +251,7 @@ impl Binder<'_> {
     fn apply_grouping(&mut self, grouping: &mut Grouping, sets: Option<&[Vec<bool>]>, mut calls: Calls) {
         grouping.aggregates = calls.plain.compute_arguments(&mut self.types, &mut grouping.input);
         grouping.aggregates.extend(calls.window_results);
+        calls.windows.extend(calls.sequences.into_iter().map(|(_, window)| window));
         let mut distinct_columns: ColumnSet = calls.distinct_arguments.into_values().collect();
         let is_mergeable = distinct_columns.is_empty() && calls.windows.is_empty();
         if let Some(sets) = sets.filter(|_| !is_mergeable) {

@@ -23,6 +23,8 @@ impl Binder<'_> {
         self.outer_scopes.pop();
         let mut is_lateral =
             !right.relation.collect_outer_columns().is_disjoint(&left.relation.collect_columns());
+        let mut source_order =
+            if is_lateral { [left.get_full_order(), right.get_full_order()].concat() } else { vec![] };
         let kind = match join.join_type {
             JoinType::Inner => JoinKind::Inner,
             JoinType::Left => JoinKind::Left,
@@ -104,7 +106,7 @@ impl Binder<'_> {
         if is_lateral && conditions.is_empty() && is_single_row(&right) {
             self.join_single_row(&mut left, right)?;
         } else if is_lateral {
-            if !try_expand_laterally(&mut left, kind, &mut right, &conditions) {
+            if !try_expand_laterally(&mut left, kind, &mut right, &right_scope.columns, &conditions) {
                 self.join_subquery(&mut left, kind, right, conditions)?;
             }
         } else {
@@ -117,7 +119,11 @@ impl Binder<'_> {
         if kind == JoinKind::Anti {
             left.add_barrier();
         }
-        Ok(Bound::new(left, columns))
+        if !source_order.is_empty() {
+            let own_columns = left.collect_columns();
+            source_order.retain(|key| own_columns.contains(&key.column));
+        }
+        Ok(Bound { source_order, ..Bound::new(left, columns) })
     }
 
     /// Binds the ON clause of an outer join, joining each subquery to one input. If some subquery needs both,

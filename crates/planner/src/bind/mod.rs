@@ -84,11 +84,18 @@ struct Bound {
     columns: Vec<ColumnId>,
     /// An ORDER BY that no operator has used yet.
     order: Vec<SortKey>,
+    /// The order of the rows that tie in `order`, as VALUES or a set-returning function produced them.
+    /// Only aggregates and windows follow it.
+    source_order: Vec<SortKey>,
 }
 
 impl Bound {
     fn new(relation: Relation, columns: Vec<ColumnId>) -> Self {
-        Self { relation, columns, order: vec![] }
+        Self { relation, columns, order: vec![], source_order: vec![] }
+    }
+
+    fn get_full_order(&self) -> Vec<SortKey> {
+        [&self.order[..], &self.source_order].concat()
     }
 }
 

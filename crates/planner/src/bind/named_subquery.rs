@@ -102,9 +102,9 @@ impl Binder<'_> {
             let (relation, renames) = self.types.copy_relation(&known.relation);
             let rename = |column| *renames.get(&column).unwrap_or(&column);
             let columns = known.columns.iter().copied().map(rename).collect();
-            let order =
-                known.order.iter().map(|key| SortKey { column: rename(key.column), ..*key }).collect();
-            return Ok(Bound { relation, columns, order });
+            let [order, source_order] = [&known.order, &known.source_order]
+                .map(|keys| keys.iter().map(|key| SortKey { column: rename(key.column), ..*key }).collect());
+            return Ok(Bound { relation, columns, order, source_order });
         }
         let view_count = self.view_marks.len();
         self.view_marks.extend((mark.alias.schema() == Some(VIEW_MARK)).then(|| mark.alias.clone()));

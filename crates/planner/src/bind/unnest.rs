@@ -7,7 +7,7 @@ use plimsoll_protocol::Result;
 use super::subquery::is_single_row;
 use super::{Binder, Bound};
 use crate::expression::build_boolean;
-use crate::relation::{Expr, JoinKind, Operator, Relation, SortKey};
+use crate::relation::{ColumnId, Expr, JoinKind, Operator, Relation, SortKey};
 use crate::scalar::{ARRAY_ELEMENT, get_engine_type};
 
 /// Returns the arrays that `projection` expands. If there are any, it has its input's columns, their elements and the position.
@@ -32,11 +32,8 @@ impl Binder<'_> {
         }
         let position = self.types.add_column(DataType::Int64);
         bound.columns.extend(elements.iter().map(|(element, _)| *element).chain([position]));
-        bound.order.extend(is_ordered.then_some(SortKey {
-            column: position,
-            is_descending: false,
-            nulls_first: false,
-        }));
+        let order = if is_ordered { &mut bound.order } else { &mut bound.source_order };
+        order.push(SortKey { column: position, is_descending: false, nulls_first: false });
         bound.relation.add_operator(Operator::Unnest {
             has_equal_lengths: elements.len() == 1,
             elements,
@@ -61,6 +58,7 @@ pub(super) fn try_expand_laterally(
     left: &mut Relation,
     kind: JoinKind,
     right: &mut Relation,
+    right_columns: &[ColumnId],
     conditions: &[Expr],
 ) -> bool {
     let is_allowed: fn(&Operator) -> bool = match kind {
@@ -73,7 +71,12 @@ pub(super) fn try_expand_laterally(
         _ if conditions.iter().any(|condition| *condition != build_boolean(true)) => None,
         _ if right.has_only(&|operator| !matches!(operator, Operator::Unnest { .. })) => None,
         (JoinKind::Inner, _) => find_initial_row(right, is_allowed),
-        (JoinKind::Left, Operator::Unnest { .. }) => find_initial_row(&mut right.inputs[0], is_allowed),
+        // An outer `Unnest` sets only its own columns to NULL.
+        (JoinKind::Left, unnest @ Operator::Unnest { .. })
+            if right_columns.iter().all(|column| unnest.list_definitions().contains(column)) =>
+        {
+            find_initial_row(&mut right.inputs[0], is_allowed)
+        }
         _ => None,
     };
     let Some(initial_row) = initial_row else { return false };

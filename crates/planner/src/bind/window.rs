@@ -166,7 +166,8 @@ pub fn break_ties(relation: &mut Relation, shared: &[Relation], types: &mut Colu
 
 impl Binder<'_> {
     pub(super) fn bind_distinct_on(&mut self, plan: &DistinctOn) -> Result<Bound> {
-        let (Bound { mut relation, order: input_order, .. }, scope) = self.bind_input(&plan.input)?;
+        let (bound, scope) = self.bind_input(&plan.input)?;
+        let (input_order, mut relation) = (bound.get_full_order(), bound.relation);
         let keys = self.bind_columns(&plan.on_expr, &scope, &mut relation)?;
         let mut order =
             self.bind_order(plan.sort_expr.as_deref().unwrap_or_default(), &scope, &mut relation)?;
@@ -174,11 +175,12 @@ impl Binder<'_> {
         let choice = [order.split_off(order.len().min(keys.len())), input_order].concat();
         limit_groups(&mut relation, &keys, choice, 0, Some(1), &mut self.types);
         let columns = self.bind_columns(&plan.select_expr, &scope, &mut relation)?;
-        Ok(Bound { relation, columns, order })
+        Ok(Bound { order, ..Bound::new(relation, columns) })
     }
 
     pub(super) fn bind_window(&mut self, plan: &logical::Window) -> Result<Bound> {
-        let (Bound { mut relation, mut columns, order }, scope) = self.bind_input(&plan.input)?;
+        let (Bound { mut relation, mut columns, order, source_order }, scope) =
+            self.bind_input(&plan.input)?;
         let (mut windows, mut results) = (Vec::new(), Vec::new());
         // Equal keys of different calls must become the same column.
         let mut key_columns = std::collections::HashMap::new();
@@ -198,6 +200,10 @@ impl Binder<'_> {
                 self.bind_frame(&call.params.window_frame, range_offsets, &order_keys, &mut relation)?;
             // DataFusion orders a RANGE frame without ORDER BY by a constant.
             let is_unordered = order_by.iter().all(|key| key.expr.as_literal().is_some());
+            // A window that needs no sort does not get one for the source order.
+            let is_sorted =
+                !order.is_empty() || !partition_keys.is_empty() || call.fun.name() == "string_agg";
+            let input_order = if is_sorted { [&order[..], &source_order].concat() } else { vec![] };
             if matches!(call.fun.name(), "median" | "string_agg") {
                 let is_edge =
                     |bound| bound == FrameBound::Unbounded || is_unordered && bound == FrameBound::Groups(0);
@@ -208,7 +214,7 @@ impl Binder<'_> {
                         call.fun.name()
                     );
                 }
-                let order = if is_unordered { &order } else { &order_keys };
+                let order = if is_unordered { &input_order } else { &order_keys };
                 results.push(self.bind_ordered_window(
                     &call,
                     partition_keys,
@@ -218,8 +224,8 @@ impl Binder<'_> {
                 )?);
                 continue;
             }
-            if is_unordered && !order.is_empty() && depends_on_input_order(call.fun.name(), &frame) {
-                order_keys.clone_from(&order);
+            if is_unordered && !input_order.is_empty() && depends_on_input_order(call.fun.name(), &frame) {
+                order_keys = input_order;
                 let bounds = [&mut frame.start, &mut frame.end].into_iter();
                 bounds
                     .filter(|bound| **bound == FrameBound::Groups(0))
@@ -270,7 +276,7 @@ impl Binder<'_> {
             .sort_by_key(|window| (window.spec.partition_keys.is_empty(), window.spec.partition_keys.len()));
         windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
         columns.extend(self.types.compute_columns(&mut relation, results));
-        Ok(Bound { relation, columns, order })
+        Ok(Bound { relation, columns, order, source_order })
     }
 
     /// Binds an ordered aggregate whose frame is the whole partition.

@@ -49,6 +49,7 @@ pub use operators::build_cast as build_logical_cast;
 pub use parameters::{contains_parameter, infer_parameter_types, prepend_ctes};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
+pub use row_comparison::{bind_shared_operands, share_volatile_operand};
 pub use series::scan_table_function;
 pub use syntax::{build_call, get_function_name, has_clause, list_arguments, rewrite_statement};
 

@@ -114,6 +114,6 @@ pub(super) fn expand_fractions(call: &Function) -> Result<Option<Expr>> {
         Expr::Function(call)
     };
     let percentiles = Vec::from_iter(fractions.into_iter().map(build_percentile));
-    let has_rows = build_call("is not null", [percentiles[0].clone()]);
+    let has_rows = build_call("is distinct from", [percentiles[0].clone(), build_null()]);
     Ok(Some(build_call("case", [has_rows, build_call("build array", percentiles), build_null()])))
 }

@@ -184,6 +184,10 @@ impl Inference {
 
     fn type_operands(&mut self, expr: &Expr, schema: &DFSchema) -> Result<()> {
         match expr {
+            // With the target type, an invalid value would fail before the cast.
+            Expr::ScalarFunction(call) if call.name() == "try cast" => {
+                self.record_type(&call.args, &DataType::Utf8View)
+            }
             Expr::ScalarFunction(call) => self.type_arguments(call, schema)?,
             Expr::BinaryExpr(conjunction) => {
                 self.record_type([&*conjunction.left, &*conjunction.right], &DataType::Boolean)

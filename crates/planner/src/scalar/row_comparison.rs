@@ -80,7 +80,7 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
 }
 
 /// If `operand` is volatile, moves it to `shared` and leaves a variable, which can be repeated.
-fn share_volatile_operand(operand: &mut Expr, shared: &mut Vec<Expr>) {
+pub fn share_volatile_operand(operand: &mut Expr, shared: &mut Vec<Expr>) {
     let search = visit_expressions(operand, |expr| match expr {
         Expr::Function(call) if get_function_name(&call.name).is_some_and(|name| is_volatile_name(&name)) => {
             ControlFlow::Break(())
@@ -93,7 +93,7 @@ fn share_volatile_operand(operand: &mut Expr, shared: &mut Vec<Expr>) {
     }
 }
 
-fn bind_shared_operands(shared: Vec<Expr>, body: Expr) -> Expr {
+pub fn bind_shared_operands(shared: Vec<Expr>, body: Expr) -> Expr {
     if shared.is_empty() { body } else { build_call("let", shared.into_iter().chain([body])) }
 }
 

@@ -1,6 +1,7 @@
 //! The functions that are defined in SQL, in terms of others. Most are the spellings of Trino, Snowflake and DuckDB.
 //!
 //! A definition has the placeholder `$n` for argument `n`, and its largest one is its argument count.
+//! An argument can be volatile, so only an aggregate of one argument may repeat a placeholder.
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Value,
@@ -8,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{fill_template, normalize_name, take_expr};
-use crate::scalar::{get_function_name, has_clause};
+use crate::scalar::{bind_shared_operands, get_function_name, has_clause, share_volatile_operand};
 
 /// Each name with a definition.
 const SCALAR_MACROS: &[(&str, &str)] = &[
@@ -39,12 +40,11 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("minute", "extract(minute FROM $1)::bigint"),
     ("month", "extract(month FROM $1)::bigint"),
     ("nvl", "coalesce($1, $2)"),
-    ("nvl2", "CASE WHEN ($1) IS NOT NULL THEN $2 ELSE $3 END"),
+    ("nvl2", "CASE WHEN ($1) IS DISTINCT FROM NULL THEN $2 ELSE $3 END"),
     ("quarter", "extract(quarter FROM $1)::bigint"),
     ("regexp_extract", "regexp_substr($1, $2)"),
     ("regexp_extract", "regexp_substr($1, $2, 1, 1, '', $3)"),
     ("second", "trunc(extract(second FROM $1))::bigint"),
-    ("split", "CASE ($1) WHEN '' THEN ARRAY[''] ELSE string_to_array($1, $2) END"),
     ("strftime", r#"to_char($1, "translate c format"($2))"#),
     ("to_unixtime", "date_part('epoch', $1)"),
     ("week", "extract(week FROM $1)::bigint"),
@@ -60,12 +60,14 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
     ("arbitrary", "any_value($1)", "$1"),
     (
         "arg_max",
-        r#"max(CASE WHEN ($1) IS NOT NULL AND ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#"max(CASE WHEN (($1) IS DISTINCT FROM NULL) AND (($2) IS DISTINCT FROM NULL)
+            THEN "build row"('key', $2, 'value', $1) END)"#,
         r#""get field"($1, 'value')"#,
     ),
     (
         "arg_min",
-        r#"min(CASE WHEN ($1) IS NOT NULL AND ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#"min(CASE WHEN (($1) IS DISTINCT FROM NULL) AND (($2) IS DISTINCT FROM NULL)
+            THEN "build row"('key', $2, 'value', $1) END)"#,
         r#""get field"($1, 'value')"#,
     ),
     ("count_if", "count(CASE WHEN $1 THEN true END)", "$1"),
@@ -85,12 +87,12 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
     ("listagg", "string_agg($1, $2)", "$1"),
     (
         "max_by",
-        r#"max(CASE WHEN ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#"max(CASE WHEN ($2) IS DISTINCT FROM NULL THEN "build row"('key', $2, 'value', $1) END)"#,
         r#""get field"($1, 'value')"#,
     ),
     (
         "min_by",
-        r#"min(CASE WHEN ($2) IS NOT NULL THEN "build row"('key', $2, 'value', $1) END)"#,
+        r#"min(CASE WHEN ($2) IS DISTINCT FROM NULL THEN "build row"('key', $2, 'value', $1) END)"#,
         r#""get field"($1, 'value')"#,
     ),
     ("quantile_disc", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
@@ -114,7 +116,7 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
     if overloads.peek().is_none() {
         return Ok(());
     }
-    let arguments = take_arguments(call, &name)?;
+    let mut arguments = take_arguments(call, &name)?;
     let expand =
         |definition, arguments: &[Expr]| fill_template(definition, |parser| parser.parse_expr(), arguments);
     *expr = match overloads.find(|overload| count_parameters(overload.1) == arguments.len()) {
@@ -124,9 +126,20 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
         }
         Some((_, definition, None)) => expand(definition, &arguments)?,
         Some((_, definition, Some(result))) => {
+            let mut shared = Vec::new();
+            for (argument, number) in arguments.iter_mut().zip(1..) {
+                if definition.matches(&format!("${number}")).count() > 1 {
+                    share_volatile_operand(argument, &mut shared);
+                }
+            }
             let Expr::Function(mut aggregate) = expand(definition, &arguments)? else {
                 bail!(Internal, "the definition of {name} is not a call");
             };
+            if let FunctionArguments::List(list) = &mut aggregate.args
+                && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(value))] = &mut list.args[..]
+            {
+                *value = bind_shared_operands(shared, take_expr(value));
+            }
             move_clauses(call, &mut aggregate);
             expand(result, &[Expr::Function(aggregate)])?
         }

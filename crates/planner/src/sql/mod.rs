@@ -46,6 +46,7 @@ pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, name
 use plimsoll_protocol::{Result, bail};
 pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile, is_volatile_plan};
+pub use set_functions::SERIES_NAME;
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
 pub use unnest::is_table_function;

@@ -29,7 +29,10 @@ use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::projection::build_projection;
-use crate::scalar::{build_logical_cast, build_values, contains_parameter, prepend_ctes, unify_plans};
+use crate::scalar::{
+    WITH_TIES, build_logical_cast, build_values, contains_parameter, get_function_name, prepend_ctes,
+    unify_plans,
+};
 
 /// The schemas in the names of the marks of [`Planner::mark_shared`].
 pub const CTE_MARK: &str = "CTE";
@@ -73,6 +76,8 @@ pub struct Level {
     pub windows: Vec<Definition>,
     /// The calls of set-returning functions outside FROM.
     pub set_calls: Vec<Definition>,
+    /// Whether the query has `FETCH ... WITH TIES`.
+    pub keeps_ties: bool,
     pub outer_references: Vec<Expr>,
     relation_count: usize,
 }
@@ -280,6 +285,9 @@ impl<'a> Planner<'a> {
                 Some(ast::OrderByKind::Expressions(keys)) => keys,
                 Some(ast::OrderByKind::All(_)) => bail!(Syntax, "ORDER BY ALL is not supported"),
             };
+            planner.get_level().keeps_ties = matches!(&query.limit_clause,
+                Some(LimitClause::LimitOffset { limit: Some(ast::Expr::Function(call)), .. })
+                    if get_function_name(&call.name).is_some_and(|name| name == WITH_TIES));
             let mut result = planner.plan_body(*query.body, sort_keys)?;
             let (offset, count) = match query.limit_clause {
                 None => return Ok(result),

@@ -75,9 +75,18 @@ impl Planner<'_> {
             plan = self.add_filter(plan, condition)?;
         }
         if !set_calls.is_empty() {
+            // PostgreSQL expands the rows before or after DISTINCT ON, depending on its plan.
+            if targets.has_distinct_on() {
+                bail!(
+                    Unsupported,
+                    "a set-returning function is not supported with DISTINCT ON; move it to FROM"
+                );
+            }
             let position;
             (plan, position) = self.expand_arrays(plan, &set_calls)?;
-            targets.break_ties(position);
+            if !self.get_level().keeps_ties {
+                targets.break_ties(position);
+            }
         }
         self.apply_targets(plan, targets)
     }

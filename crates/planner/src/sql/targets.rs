@@ -24,6 +24,10 @@ pub struct Targets {
 }
 
 impl Targets {
+    pub fn has_distinct_on(&self) -> bool {
+        matches!(self.distinct, Some(DistinctKeys::On(_)))
+    }
+
     /// Makes `value` the last key of ORDER BY, if the query has one.
     pub fn break_ties(&mut self, value: Expr) {
         if !self.order.is_empty() && self.distinct.is_none() {

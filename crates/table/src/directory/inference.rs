@@ -13,6 +13,7 @@ use super::sample::SampledFile;
 use crate::column::{
     FieldId, INTERVAL, PartitionRole, TableColumn, TableDefinition, TypeSource, is_same_name,
 };
+use crate::nested::has_nested_duration;
 use crate::partition::{compare_stored_values, find_partition_text};
 
 /// The columns are the declared ones, if those are a complete list. Otherwise they are the files' columns and then
@@ -43,6 +44,8 @@ pub fn build_definition(
     }
     let stored_columns =
         sample.iter().flat_map(|(_, footer)| &footer.columns).filter(|stored| !stored.is_all_null);
+    let nested_durations =
+        Vec::from_iter(stored_columns.clone().filter(|stored| has_nested_duration(stored)));
     let duration_units: HashMap<_, _> = stored_columns
         .filter_map(|stored| stored.duration_unit.map(|unit| (stored.name.to_lowercase(), unit)))
         .collect();
@@ -52,6 +55,11 @@ pub fn build_definition(
     let time_zone = if has_instants { &declaration.time_zone } else { "UTC" };
     for column in &mut columns {
         column.duration_unit = duration_units.get(&column.name.to_lowercase()).copied();
+        for stored in &nested_durations {
+            if column.id.matches_name(&stored.name) {
+                column.adopt_duration_units(stored);
+            }
+        }
         let roles = sample.iter().filter_map(|file| find_partition_role(column, file, time_zone));
         column.partition_role = roles.max().unwrap_or(PartitionRole::Source);
     }

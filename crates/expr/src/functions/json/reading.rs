@@ -119,7 +119,12 @@ fn find_part<'a>(row: &Row<'a>, is_jsonb: bool) -> Result<Option<&'a str>> {
 fn find_path<'a>(document: &'a str, mut steps: Parts, is_jsonb: bool) -> Result<Option<&'a str>> {
     let step = match steps.next() {
         Some(step) if !step.is_null() => step.get_bytes(),
-        step => return count_entries(document).map(|_| step.is_none().then(|| document.trim_ascii())),
+        step => {
+            // PostgreSQL keeps the whitespace before a `json` that is a scalar.
+            let keeps_whitespace = !is_jsonb && Kind::from_document(document).is_scalar();
+            let part = if keeps_whitespace { document.trim_ascii_end() } else { document.trim_ascii() };
+            return count_entries(document).map(|_| step.is_none().then_some(part));
+        }
     };
     let (step, mut found) = (convert_to_text(&step)?, None);
     if is_jsonb || Kind::from_document(document) != Kind::Object {
@@ -152,7 +157,7 @@ fn extract_text(row: &Row, normalizes: bool, output: &mut TextWriter) -> Result<
 fn write_text(row: &Row, document: &str, output: &mut TextWriter) -> Result<()> {
     match Kind::from_document(document) {
         Kind::Null => row.return_null(),
-        Kind::String => output.push_str(&decode_string(document)?),
+        Kind::String => output.push_str(&decode_string(document.trim_ascii_start())?),
         _ => output.push_str(document),
     }
 }
