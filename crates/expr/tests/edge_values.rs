@@ -4,12 +4,12 @@
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{IntervalUnit, TimeUnit};
 use plimsoll_expr::{
-    Binder, CompiledExpr, build_array, build_timestamptz_type, evaluate_constant, get_scalar,
+    Binder, CompiledExpr, SqlType, build_array, build_timestamptz_type, evaluate_constant, get_scalar,
     is_deterministic, is_infallible, is_partial, list_function_names,
 };
 use plimsoll_page::Batch;
 use plimsoll_protocol::ErrorKind;
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::{Expr, Scalar, is_nested_type};
 use rand::prelude::*;
 
 const OPERATORS: &[&str] = &[
@@ -66,7 +66,20 @@ const TEXTS: &[&str] = &[
     "%2$-3s%",
     "g",
     "2147483647 2147483647",
+    "$.g[0]",
 ];
+const DOCUMENTS: &[&str] = &[
+    "null",
+    " -0.50",
+    "1e300",
+    r#""\u00e9\n""#,
+    "[]",
+    "{}",
+    r#"[1, "g", null, [true, {"": 1}]]"#,
+    r#"{"g": [1], "é": {"hex": null}, "g": [2, "a string of more than twelve bytes"]}"#,
+];
+/// For the arguments that must be constant, which are operators and field names.
+const LITERALS: &[&str] = &["=", "<", "key"];
 
 fn list_types() -> Vec<DataType> {
     let temporal =
@@ -74,6 +87,51 @@ fn list_types() -> Vec<DataType> {
     let others = [Boolean, Int16, Int32, Int64, Float32, Float64, Date32, Utf8View, BinaryView, Null];
     let decimals = [Decimal128(38, 0), Decimal128(38, 38), Decimal128(12, 2), Decimal128(38, 20)];
     [&temporal[..], &others, &decimals, &[Interval(IntervalUnit::MonthDayNano)]].concat()
+}
+
+fn list_nested_types() -> Vec<DataType> {
+    let descriptors = [
+        "json",
+        "jsonb",
+        "array<text>",
+        "array<int4>",
+        "array<float8>",
+        "array<array<int4>>",
+        "struct<key:timestamptz,value:interval>",
+        "array<struct<key:text,value:jsonb>>",
+        "map<text,int4>",
+    ];
+    descriptors.map(|descriptor| descriptor.parse::<SqlType>().unwrap().get_physical_type()).into()
+}
+
+/// Returns NULL instead of an invalid value, such as a map with a NULL key.
+fn draw_nested_scalar(random: &mut StdRng, data_type: &DataType) -> Scalar {
+    let (binder, trimmed_count) = (Binder::new(&[], "UTC"), random.random_range(0..4));
+    let build_text = |text: &str| Expr::Literal(Scalar::Text(text.into()), Utf8);
+    let document = build_text(DOCUMENTS.choose(random).unwrap());
+    let mut draw_literal = |sql_type: &SqlType| -> Expr {
+        let data_type = sql_type.get_physical_type();
+        Expr::Literal(draw_scalar(random, &data_type), data_type)
+    };
+    let value = match SqlType::from_arrow(data_type).unwrap() {
+        SqlType::Array(element) => {
+            let array = binder.bind_call("build array", (0..3).map(|_| draw_literal(&element)).collect());
+            binder.bind_call(
+                "trim_array",
+                vec![array.unwrap(), Expr::Literal(Scalar::Integer(trimmed_count), Int32)],
+            )
+        }
+        SqlType::Struct(fields) => {
+            let arguments = fields.iter().flat_map(|(name, field)| [build_text(name), draw_literal(field)]);
+            binder.bind_call("build row", arguments.collect())
+        }
+        SqlType::Map(parts) => {
+            let arrays = parts.iter().map(|part| draw_literal(&SqlType::Array(part.clone().into())));
+            binder.bind_call("map_from_arrays", arrays.collect())
+        }
+        _ => Ok(document),
+    };
+    evaluate_constant(&binder.cast(value.unwrap(), data_type).unwrap()).unwrap_or(Scalar::Null)
 }
 
 fn draw_integer(random: &mut StdRng, max: i128) -> i128 {
@@ -94,6 +152,7 @@ fn draw_scalar(random: &mut StdRng, data_type: &DataType) -> Scalar {
             days: draw_signed(4) as i32,
             nanoseconds: draw_signed(8) as i64,
         },
+        Struct(_) => draw_nested_scalar(random, data_type),
         Boolean => Scalar::Boolean(random.random()),
         Float32 => Scalar::Float(f64::from(*floats.choose(random).unwrap() as f32).to_bits()),
         Float64 => Scalar::Float(floats.choose(random).unwrap().to_bits()),
@@ -124,6 +183,7 @@ fn check_expr(expr: &Expr, types: &[DataType], random: &mut StdRng) -> usize {
         let result = std::panic::catch_unwind(|| evaluate_constant::<usize>(&constant));
         match result.unwrap_or_else(|_| panic!("{constant:?} panicked")) {
             Ok(Scalar::Text(text)) if text.len() > 10_000 => {}
+            Ok(Scalar::Binary(bytes)) if bytes.len() > 10_000 && is_nested_type(&expr.get_type(types)) => {}
             Ok(value) => {
                 rows.push(row);
                 expected.push(normalize_scalar(value));
@@ -167,14 +227,41 @@ fn check_expr(expr: &Expr, types: &[DataType], random: &mut StdRng) -> usize {
     rows.len()
 }
 
+/// Calls `name` with nested and JSON arguments. Returns the number of rows that gave a value.
+fn check_nested_calls(name: &str, random: &mut StdRng) -> usize {
+    let nested_types = list_nested_types();
+    let pool = [&nested_types[..], &[Utf8View, Int32, Int64, Float64, Boolean, Null]].concat();
+    let (mut bound_count, mut value_count) = (0, 0);
+    for attempt in 0..8000 {
+        let types = Vec::from_iter((0..=attempt % 4).map(|_| pool.choose(random).unwrap().clone()));
+        let mut arguments = Vec::from_iter((0..types.len()).map(Expr::Column));
+        if random.random_bool(0.3) {
+            let literal = Expr::Literal(Scalar::Text(LITERALS.choose(random).unwrap().to_string()), Utf8);
+            arguments.insert(random.random_range(0..=types.len()), literal);
+        }
+        if bound_count < 40
+            && types.iter().any(|data_type| nested_types.contains(data_type))
+            && let Ok(expr) = Binder::new(&types, "UTC").bind_call(name, arguments)
+            && is_deterministic(&expr)
+        {
+            bound_count += 1;
+            value_count += check_expr(&expr, &types, random);
+        }
+    }
+    value_count
+}
+
 #[test]
 fn calls_agree_on_columns_and_literals() {
     let all_types = list_types();
+    let mut untested_names = Vec::new();
     let mut names = [list_function_names(), OPERATORS.to_vec()].concat();
     names.sort_unstable();
     for (seed, name) in names.into_iter().enumerate() {
         let mut random = StdRng::seed_from_u64(seed as u64);
         let (mut bound_count, mut value_count) = (0, 0);
+        // Random bounds often make a series of the largest size.
+        let max_bound_count = if name == "generate_series list" { 8 } else { 150 };
         for attempt in 0..20_000 {
             let common_types = [Utf8View, Int32, Timestamp(TimeUnit::Microsecond, None)];
             let pool = [
@@ -187,15 +274,17 @@ fn calls_agree_on_columns_and_literals() {
             let binder = Binder::new(&types, ["UTC", "America/New_York"][attempt / 8 % 2]);
             match binder.bind_call(name, (0..types.len()).map(Expr::Column).collect()) {
                 Ok(expr) if !is_deterministic(&expr) => value_count += 1,
-                Ok(expr) if bound_count < 150 => {
+                Ok(expr) if bound_count < max_bound_count => {
                     bound_count += 1;
                     value_count += check_expr(&expr, &types, &mut random);
                 }
                 _ => {}
             }
         }
-        assert!(value_count > 0, "no call of {name} gave a value");
+        value_count += check_nested_calls(name, &mut random);
+        untested_names.extend((value_count == 0).then_some(name));
     }
+    assert!(untested_names.is_empty(), "no call of {untested_names:?} gave a value");
 }
 
 #[test]

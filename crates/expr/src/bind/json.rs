@@ -23,6 +23,16 @@ pub(super) const PACKING_FUNCTIONS: &[(&str, &str)] = &[
     ("to_jsonb", "format json value"),
 ];
 
+/// Whether the overload `name`, whose signature accepts any tagged type, can read a value of `sql_type`.
+fn is_packed_type(name: &str, sql_type: &SqlType) -> bool {
+    match (name, sql_type) {
+        ("finish json_agg", SqlType::Array(_)) => true,
+        ("finish json_object_agg", SqlType::Array(element)) => matches!(**element, SqlType::Struct(_)),
+        (_, SqlType::Struct(_)) => name.starts_with("format json "),
+        _ => false,
+    }
+}
+
 impl Binder<'_> {
     /// Returns `None` if the call needs no rule of JSON.
     pub(super) fn bind_json_call<C: ColumnReference>(
@@ -33,6 +43,12 @@ impl Binder<'_> {
         if let Some((_, overload)) = PACKING_FUNCTIONS.iter().find(|function| function.0 == name) {
             let json_type = if name.contains("jsonb") { SqlType::Jsonb } else { SqlType::Json };
             return self.bind_packing_call(overload, arguments, &json_type.get_physical_type()).map(Some);
+        }
+        if let [value] = arguments
+            && (name.starts_with("format json ") || name.starts_with("finish json_"))
+            && !is_packed_type(name, &SqlType::from_arrow(&self.get_known_type(value)?)?)
+        {
+            bail!(UndefinedFunction, "function \"{name}\" does not exist for the type of its argument");
         }
         let [left, right] = arguments else { return Ok(None) };
         let [Ok(left), Ok(right)] =

@@ -203,7 +203,7 @@ impl Binder<'_> {
                     parts[1].get_physical_type(),
                 )
             }
-            ("slice array", [array_type @ Array(_), bounds @ ..]) if bounds.len() % 2 == 0 => {
+            ("slice array", [array_type @ Array(_), _, _, bounds @ ..]) if bounds.len() % 2 == 0 => {
                 let mut bounds = (1..arguments.len())
                     .map(|index| self.coerce_subscript(get(index)))
                     .collect::<Result<Vec<_>>>()?;

@@ -45,7 +45,12 @@ pub(crate) const OVERLOADS: &[Overload] = &[
         let types = row.get_nested_type(1)?.list_parts()[0].list_parts().into_iter().cycle();
         write_object(
             row,
-            &mut row.get_nested(1).iterate_parts().flat_map(Value::iterate_parts).zip(types),
+            &mut row
+                .get_nested(1)
+                .iterate_parts()
+                .filter(|entry| !entry.is_null())
+                .flat_map(Value::iterate_parts)
+                .zip(types),
             " ",
             output,
         )
