@@ -127,6 +127,22 @@ def test_a_warm_query_shuffles_only_its_groups(cluster):
     wait_until(lambda: cluster.fetch_value(worker_sql) == disk_bytes, "the workers report their caches")
 
 
+@pytest.mark.parametrize(("order", "null_placement"), [("ascending", "at_start"), ("descending", "at_end")])
+def test_hot_keys_are_found_in_files_that_are_sorted_by_the_key(cluster, tables, order, null_placement):
+    shutil.rmtree(tables / "facts")
+    (tables / "facts").mkdir()
+    rng, row_count = np.random.default_rng(1), 100_000
+    for index in range(4):
+        draws = rng.random(row_count)
+        ids = np.where(draws < 0.2, KEY_COUNT // 2, rng.integers(0, KEY_COUNT, row_count))
+        table = pa.table({"id": pa.array(ids, mask=draws > 0.8), "amount": ids % 10})
+        table = table.sort_by([("id", order, null_placement)])
+        pq.write_table(table, tables / f"facts/{index}.parquet")
+    check_query(cluster)
+    sql = "SELECT hot_key_count FROM system.partition_cache WHERE table_name = 'facts'"
+    assert cluster.fetch_value(sql) == 2
+
+
 def test_only_changed_files_and_new_columns_are_shuffled(cluster, tables):
     full_bytes, warm_bytes = (check_query(cluster).shuffled_bytes for _ in range(2))
     for change_table, fill_count in [
@@ -224,6 +240,22 @@ def test_a_shared_pass_reads_the_cache(cluster):
 def test_a_query_does_without_a_cache_that_is_too_small(tables, tmp_path, size):
     with start_cluster(tables, tmp_path / "state", f"--partition-cache-size={size}") as cluster:
         assert check_query(cluster).shuffled_bytes > FILE_COUNT * FILE_ROW_COUNT
+
+
+def test_a_cached_plan_that_exceeds_the_spill_quota_is_retried_without_the_cache(tmp_path):
+    """The sample misses the key 7, whose groups take 260 MB. An exchange gives each worker 40 MB."""
+    ids = np.concatenate([np.random.default_rng(1).permutation(100_000), np.full(400_000, 7)])
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"id": ids, "amount": np.arange(len(ids))}), data / "facts.parquet")
+    sql = """SELECT count(*), max(note) FROM
+        (SELECT max(repeat(md5(amount::text), 20)) AS note FROM facts GROUP BY id, amount) notes"""
+    arguments = ["--reported-speed=1", "--query-spill-quota=60MB"]
+    config = ClusterConfig(
+        data, worker_count=8, thread_count=1, memory_cap_bytes=120_000_000, worker_arguments=arguments
+    )
+    with Cluster(config, tmp_path / "state") as cluster:
+        wait_for_buckets(cluster, 8)
+        assert check_query(cluster, sql).attempt_count == 2
 
 
 def test_rows_that_the_filter_skips_do_not_fail_the_query(cluster, tables):

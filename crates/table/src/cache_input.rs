@@ -14,7 +14,7 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn, ScanSpec, Split};
 
 use crate::file::load_footers;
-use crate::row_sample::sample_first_rows;
+use crate::row_sample::sample_row_group;
 use crate::selector::Selector;
 use crate::snapshot::{TableSnapshot, select_files};
 use crate::splits::group_into_splits;
@@ -125,15 +125,24 @@ impl CacheInput {
     ) -> Result<Vec<(Batch, u64)>> {
         let stride = row_counts.iter().sum::<u64>().div_ceil(SAMPLED_ROW_GROUP_COUNT as u64).max(1);
         let mut row_groups = self.list_row_groups(file_indexes, columns)?;
-        let (mut samples, mut position) = (Vec::new(), stride / 2);
+        let (mut chosen, mut position) = (Vec::new(), stride / 2);
         while let Some(row_group) = row_groups.try_next().await? {
             position += row_group.rows.end - row_group.rows.start;
             if let weight @ 1.. = position - position % stride {
                 position -= weight;
-                let sampling = sample_first_rows(self.table.source.get_storage(), columns, row_group);
-                samples.push(async move { Some((sampling.await?, weight)) });
+                chosen.push((row_group, weight));
             }
         }
+        // If each row group is sorted by itself, their strata together span all values.
+        let count = chosen.len() as u64;
+        let samples = chosen.into_iter().zip(0..count).map(|((row_group, weight), index)| async move {
+            let (start, length) = (row_group.rows.start, row_group.rows.end - row_group.rows.start);
+            let stratum = start + length * index / count..start + (length * (index + 1)).div_ceil(count);
+            Some((
+                sample_row_group(self.table.source.get_storage(), columns, &row_group, stratum).await?,
+                weight,
+            ))
+        });
         Ok(futures::future::join_all(samples).await.into_iter().flatten().collect())
     }
 

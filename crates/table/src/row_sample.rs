@@ -3,6 +3,7 @@
 //! A sample comes from the first rows of a few row groups. The row positions depend only on the row group's size,
 //! so each column chunk is read and cached by itself, and any set of them forms rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,17 @@ struct ChunkSample {
     quarter_bounds: Vec<(Scalar, Scalar)>,
 }
 
+impl ChunkSample {
+    /// Whether the quarters ascend or descend, as they also do if all values are equal or NULL.
+    fn is_sorted(&self) -> bool {
+        let is_before = |(_, max): &&(Scalar, Scalar), (min, _): &&(Scalar, Scalar)| {
+            compare_scalars(max, min).is_some_and(|ordering| ordering.is_le())
+        };
+        let bounds = self.quarter_bounds.iter();
+        bounds.clone().is_sorted_by(is_before) || bounds.rev().is_sorted_by(is_before)
+    }
+}
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct ChunkKey {
     url: Arc<str>,
@@ -46,7 +58,7 @@ struct ChunkKey {
     data_type: DataType,
     /// `None` for a constant column.
     offset: Option<u64>,
-    row_count: u64,
+    rows: Range<u64>,
 }
 
 #[derive(Clone)]
@@ -111,25 +123,33 @@ pub async fn sample_column(
     concat(&Vec::from_iter(slices.iter().map(AsRef::as_ref))).ok()
 }
 
-/// Returns a sample of the first rows of `row_group`, whose first columns are `columns`, if it can be read in time.
-pub async fn sample_first_rows(
+/// Returns a sample of `row_group`, whose first columns are `columns`, if it can be read in time. Its first rows stand for
+/// all, unless they look sorted. The sample is then of `stratum`, a non-empty range of its rows.
+pub async fn sample_row_group(
     storage: &MetadataStorage,
     columns: &[ScanColumn],
-    row_group: RowGroup,
+    row_group: &RowGroup,
+    stratum: Range<u64>,
 ) -> Option<Batch> {
-    let rows = 0..row_group.rows.end.min(4 * MAX_KEPT_ROWS);
-    let loads = columns.iter().zip(&row_group.columns).map(|(column, source)| {
-        let chunk = RowGroup {
-            rows: rows.clone(),
-            columns: vec![source.clone()],
-            deleted_rows: None,
-            ..row_group.clone()
-        };
-        load_chunk_sample(storage.clone(), column.clone(), chunk)
-    });
-    let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
-    let columns =
-        samples.into_iter().map(|sample| Some(sample?.values.clone())).collect::<Option<Vec<_>>>()?;
+    let load_samples = |rows: Range<u64>| async move {
+        let loads = columns.iter().zip(&row_group.columns).map(|(column, source)| {
+            let chunk = RowGroup {
+                rows: rows.clone(),
+                columns: vec![source.clone()],
+                deleted_rows: None,
+                ..row_group.clone()
+            };
+            load_chunk_sample(storage.clone(), column.clone(), chunk)
+        });
+        let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
+        samples.into_iter().collect::<Option<Vec<_>>>()
+    };
+    let first_rows = row_group.rows.start..row_group.rows.end.min(row_group.rows.start + 4 * MAX_KEPT_ROWS);
+    let mut samples = load_samples(first_rows.clone()).await?;
+    if first_rows != row_group.rows && samples.iter().any(|sample| sample.is_sorted()) {
+        samples = load_samples(stratum).await.unwrap_or(samples);
+    }
+    let columns = Vec::from_iter(samples.iter().map(|sample| sample.values.clone()));
     Some(Batch { row_count: columns.first()?.len(), columns })
 }
 
@@ -145,7 +165,7 @@ async fn load_chunk_sample(
         column_name: column.name.clone(),
         data_type: column.data_type.clone(),
         offset: row_group.list_chunks().next().map(|chunk| chunk.byte_range.start),
-        row_count: row_group.rows.end,
+        rows: row_group.rows.clone(),
     };
     if let Some(sample) = cache.samples.get(&key) {
         return sample;
@@ -166,7 +186,8 @@ async fn load_chunk_sample(
 
 /// `row_group` has only `column`.
 fn read_chunk_sample(storage: &TableStorage, column: ScanColumn, row_group: RowGroup) -> Result<ChunkSample> {
-    let (decoded_count, kept_count) = (row_group.rows.end, row_group.rows.end.min(MAX_KEPT_ROWS));
+    let decoded_count = row_group.rows.end - row_group.rows.start;
+    let kept_count = decoded_count.min(MAX_KEPT_ROWS);
     // One random row of each stratum, since a fixed stride can coincide with a period of the values.
     let get_stratum_start = |index: u64| index * decoded_count / kept_count;
     let choose_row = |index: u64| {

@@ -353,6 +353,12 @@ impl Scheduler {
                 let insufficient = Capacity::infer_from_memory(member.get_capacity(), capacities);
                 return Symptom::Shortage(scratch, self.check_larger_worker(&execution.unit, insufficient));
             }
+            // The cache may have concentrated rows on one worker that an exchange would spread.
+            (_, Cause::QuotaExceeded)
+                if !execution.unit.is_shared() && !execution.unit.plan.decoded.cached_inputs.is_empty() =>
+            {
+                return Symptom::Cache(cause);
+            }
             (_, Cause::QuotaExceeded) => {
                 let insufficient = Capacity::infer_from_spill_quota(member.get_capacity());
                 return Symptom::Shortage(

@@ -52,7 +52,7 @@ pub enum Symptom {
     Drain,
     Slowness,
     Preemption,
-    /// A worker could not read or write its partition cache.
+    /// A worker could not read or write its partition cache, or a plan that reads it has exceeded the spill quota.
     Cache(Cause),
 }
 
@@ -340,10 +340,12 @@ impl History {
         self.count_entries(|entry| entry.symptom == Symptom::Slowness) + 1 < MAX_FAILURE_COUNT
     }
 
-    /// A query that has twice found the cache lacking, or once hanging, does without it.
+    /// A query that has twice found the cache lacking, or once hanging or over a limit, does without it.
     pub fn may_read_cache(&self) -> bool {
         self.count_entries(|entry| matches!(entry.symptom, Symptom::Cache(_))) < MAX_FAILURE_COUNT / 2
-            && self.count_entries(|entry| entry.symptom == Symptom::Cache(Cause::Unresponsive)) == 0
+            && self.count_entries(|entry| {
+                matches!(entry.symptom, Symptom::Cache(Cause::Unresponsive | Cause::QuotaExceeded))
+            }) == 0
     }
 
     /// A fill uses every worker, and could meet the query's storage error again.
