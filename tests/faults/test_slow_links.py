@@ -16,7 +16,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.process import REPOSITORY_ROOT, run_command, wait_until
 from harness.session import run_in_background
 
-ROW_COUNT, HOST_ADDRESS, SLOW_ADDRESS = 1_600_000, "10.77.0.1", "10.77.0.2"
+ROW_COUNT, HOST_ADDRESS, SLOW_ADDRESS = 1_600_000, "198.18.0.1", "198.18.0.2"
 JOIN_SQL = "SELECT max(a.note), max(b.note) FROM parcels a JOIN parcels b ON a.id = b.id + 1"
 GATHER_SQL = "SELECT count(previous_note) FROM (SELECT lag(note) OVER () AS previous_note FROM parcels) t"
 
