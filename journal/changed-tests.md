@@ -140,3 +140,8 @@ bounds its output row itself. The known-bug test of a stored partition key had b
 
 Five cancellations took over 2 s at the client, which was still receiving results that had been sent. Ending them at `elapsed_ms` was **weaker**, as an independent reviewer found: that excludes the delivery.
 They now end with the timeline's `delivery` span. The reviewer also found that excusing all of the cache's directory would hide a leaked fill. Only published segments are excused now.
+
+## Seed 19 again
+
+It passed or failed with the size of the worker's binary: the smallest cap is rounded to a MiB, and the plan needed 30.15 MB of about 30. Cutting the pipeline directly after the scan was a wrong guess, and changed nothing.
+One projection makes a row of 3.69 MB, which was rounded up to 256 KiB and then counted six times. It is now rounded to 64 KiB. That projection also outputs two expressions twice, which costs 3.6 MB and remains.

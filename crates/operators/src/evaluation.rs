@@ -131,7 +131,7 @@ impl Evaluation {
                     {
                         // Rounding limits how often rows of increasing size are deferred.
                         let [added_row_bytes, grown_row_bytes] = [row_bytes - input_bytes, row_bytes]
-                            .map(|bytes| bytes.next_multiple_of(MAX_BATCH_BYTES / 2));
+                            .map(|bytes| bytes.next_multiple_of(MAX_BATCH_BYTES / 8));
                         require(RowScratch { text_bytes: 0, added_row_bytes, grown_row_bytes })?;
                     }
                     row_count += rows.row_count;
