@@ -146,6 +146,9 @@ impl SqlType {
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
+            Self::Array(_) if self.get_element_id_type().is_some() => {
+                Self::Array(Self::Bigint.into()).get_physical_type()
+            }
             Self::Json | Self::Jsonb | Self::Array(_) | Self::Struct(_) | Self::Map(_) => {
                 build_tagged_type(self.to_string())
             }
@@ -160,7 +163,16 @@ impl SqlType {
             Self::Id(IdType::Relation) => build_id_type(DataType::UInt8),
             Self::Id(IdType::Type) => build_id_type(DataType::UInt16),
             Self::Id(IdType::Schema) => build_id_type(DataType::UInt32),
+            Self::Array(_) => build_tagged_type(self.to_string()),
             _ => self.get_physical_type(),
+        }
+    }
+
+    /// Returns `None` unless this is a one-dimensional array of object ids.
+    pub fn get_element_id_type(&self) -> Option<IdType> {
+        match self.split_dimensions() {
+            (&Self::Id(id_type), 1) => Some(id_type),
+            _ => None,
         }
     }
 

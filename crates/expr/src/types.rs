@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{IntervalUnit, TimeUnit};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{build_numeric_type, get_static_scale, is_nested_type, is_numeric_type};
+use plimsoll_protocol::expr::{
+    build_numeric_type, get_static_scale, get_type_tag, is_nested_type, is_numeric_type,
+};
 
 use crate::sql_type::{Category, SqlType};
 
@@ -21,7 +23,8 @@ pub fn build_timestamptz_type() -> DataType {
 
 /// Returns the type in which the engine computes on values of `data_type`.
 pub fn get_engine_type(data_type: &DataType) -> Result<DataType> {
-    if is_nested_type(data_type) {
+    // Of the nested types, only an array of object ids has another physical type. The others need no parsing.
+    if is_nested_type(data_type) && !get_type_tag(data_type).is_some_and(|tag| tag.starts_with("array<reg")) {
         return Ok(data_type.clone());
     }
     Ok(SqlType::from_arrow(data_type)?.get_physical_type())

@@ -10,11 +10,12 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{Binder, IdType, get_engine_type, get_type_name, is_exact_number, is_number};
+use plimsoll_expr::{Binder, SqlType, get_engine_type, get_type_name, is_exact_number, is_number};
 use plimsoll_protocol::error;
 use plimsoll_protocol::expr::{Expr, build_numeric_type};
 
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES, derive_sum_type};
+use crate::id_arrays::build_id_array_type;
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
 const AGGREGATES: &[(&str, &[usize])] = &[
@@ -68,12 +69,17 @@ impl Declaration {
 
     fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
         let wrap_error = |error| DataFusionError::External(Box::new(error));
-        let id_type = argument_type.filter(|data_type| IdType::from_arrow(data_type).is_some());
+        let id_type = argument_type
+            .and_then(|data_type| SqlType::from_arrow(data_type).ok())
+            .filter(|sql_type| matches!(sql_type.split_dimensions().0, SqlType::Id(_)));
         let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
         let is_number = is_number(&argument_type) || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
         Ok(match (self.name, is_exact_number(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
+            ("array_agg", _) if let Some(id_type) = &id_type => {
+                build_id_array_type(id_type.clone()).map_err(wrap_error)?
+            }
             ("array_agg", _) => {
                 let array = Binder::new(std::slice::from_ref(&argument_type), "UTC")
                     .bind_call("build array", vec![Expr::Column(0)]);
@@ -81,7 +87,7 @@ impl Declaration {
             }
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
-                id_type.cloned().unwrap_or(argument_type)
+                id_type.map_or(argument_type, |id_type| id_type.get_logical_type())
             }
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,

@@ -18,6 +18,8 @@ mod expression;
 mod format_1_scale;
 mod function_types;
 mod guard;
+mod id_arrays;
+mod lineage;
 mod merge;
 mod optimize;
 mod projection;

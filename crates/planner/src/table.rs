@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, Visit, Visitor};
 use futures::future::try_join_all;
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_table::{NameUsage, Table};
 
@@ -33,6 +34,8 @@ pub struct ParquetTable {
     format_1_scales: BTreeMap<String, String>,
     /// The columns whose static scale was not [declared](crate::declared_scale).
     inferred_scale_indexes: Vec<usize>,
+    /// The `n` of each column that is declared `varchar(n)`.
+    type_modifiers: Vec<Option<u32>>,
 }
 
 impl ParquetTable {
@@ -42,6 +45,7 @@ impl ParquetTable {
             table: table.into(),
             format_1_scales: BTreeMap::new(),
             inferred_scale_indexes: Vec::new(),
+            type_modifiers: Vec::new(),
         }
     }
 
@@ -51,6 +55,22 @@ impl ParquetTable {
 
     pub(crate) fn has_inferred_scale(&self, index: usize) -> bool {
         self.inferred_scale_indexes.contains(&index)
+    }
+
+    /// `type_modifiers` has an entry for each column. A text column that has a modifier becomes a `varchar`.
+    pub fn with_type_modifiers(mut self, type_modifiers: Vec<Option<u32>>) -> Self {
+        self.type_modifiers = type_modifiers;
+        let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
+            match field.data_type().is_string() && self.get_type_modifier(index).is_some() {
+                true => field.as_ref().clone().with_data_type(SqlType::Varchar.get_logical_type()),
+                false => field.as_ref().clone(),
+            }
+        });
+        Self { schema: Arc::new(Schema::new(Vec::from_iter(fields))), ..self }
+    }
+
+    pub(crate) fn get_type_modifier(&self, index: usize) -> Option<u32> {
+        *self.type_modifiers.get(index)?
     }
 
     pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {

@@ -83,17 +83,18 @@ impl Service {
             Some((name.clone(), scale.clone()))
         };
         let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
+            .with_type_modifiers(columns.iter().map(|column| column.max_length).collect())
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
         let table =
             Arc::new(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()));
         if !columns.iter().any(is_stored_as_text) {
             return Ok(table);
         }
-        build_casting_view(
-            name,
-            table,
-            &Vec::from_iter(columns.iter().map(|column| get_data_type(column.sql_type.clone()))),
-        )
+        let get_logical_type = |column: &Column| match column.max_length {
+            Some(_) => plimsoll_expr::SqlType::Varchar.get_logical_type(),
+            None => get_data_type(column.sql_type.clone()),
+        };
+        build_casting_view(name, table, &Vec::from_iter(columns.iter().map(get_logical_type)))
     }
 
     fn build_managed_url(&self, relation_id: RelationId) -> String {

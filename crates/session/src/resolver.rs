@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::ast::{ObjectName, TableFactor, Visit, Visitor};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
+use plimsoll_expr::SqlType;
 use plimsoll_pgformat::Parameter;
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::{
@@ -157,9 +158,13 @@ impl<'a> Resolver<'a> {
         let provider = outcome?;
         if provider.get_logical_plan().is_none() {
             let fields = provider.schema().fields().clone();
-            let remove_metadata =
-                |field: &Arc<Field>| field.as_ref().clone().with_metadata(Default::default());
-            return Ok(Arc::new(Schema::new(Vec::from_iter(fields.iter().map(remove_metadata)))));
+            let describe_field = |field: &Arc<Field>| {
+                let is_varchar = *field.data_type() == SqlType::Varchar.get_logical_type();
+                let data_type =
+                    if is_varchar { SqlType::Text.get_physical_type() } else { field.data_type().clone() };
+                Field::new(field.name(), data_type, field.is_nullable())
+            };
+            return Ok(Arc::new(Schema::new(Vec::from_iter(fields.iter().map(describe_field)))));
         }
         run_planning_task(&self.state, move |state, _| {
             compute_result_schema(state, &provider.get_logical_plan().expect("it is a view"))

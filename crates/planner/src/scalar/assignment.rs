@@ -23,7 +23,7 @@ pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
     match (SqlType::from_arrow(data_type)?, SqlType::from_arrow(field.data_type())?) {
         // That is the type of a quoted literal.
         _ if *data_type == DataType::Utf8 => Ok(()),
-        (Id(_), _) => bail!(
+        (source, _) if matches!(source.split_dimensions().0, Id(_)) => bail!(
             Unsupported,
             "the value for column \"{}\" is an object id; cast it to text or bigint",
             field.name()

@@ -14,6 +14,7 @@ use super::lower::convert_argument;
 use super::operators::build_cast;
 use super::parameters::get_placeholder;
 use super::wrap_error;
+use crate::id_arrays::find_id_array;
 use crate::projection::build_projection;
 
 /// A value whose type is to be unified with others: its type, and the value itself if it is a literal.
@@ -67,13 +68,26 @@ pub fn find_common_id_type(candidates: &[Candidate]) -> Option<IdType> {
     preceding.filter_map(|(data_type, _)| IdType::from_arrow(data_type)).next()
 }
 
+/// Of `text` and `varchar`, the first is the common type.
+pub(super) fn starts_with_varchar<'a>(mut types: impl Iterator<Item = &'a DataType>) -> bool {
+    types.find(|data_type| !matches!(data_type, DataType::Null | DataType::Utf8))
+        == Some(&SqlType::Varchar.get_logical_type())
+}
+
 /// A column of only NULLs stays untyped.
 fn find_column_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
     match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
         true => Ok(DataType::Null),
         false => Ok(match (find_common_type(candidates, construct)?, find_common_id_type(candidates)) {
             (DataType::Int64, Some(id_type)) => SqlType::Id(id_type).get_logical_type(),
-            (common_type, _) => common_type,
+            (DataType::Utf8View, _)
+                if starts_with_varchar(candidates.iter().map(|candidate| &candidate.0)) =>
+            {
+                SqlType::Varchar.get_logical_type()
+            }
+            (common_type, _) => find_id_array(candidates.iter().map(|candidate| &candidate.0))
+                .filter(|array_type| array_type.get_physical_type() == common_type)
+                .map_or(common_type, |array_type| array_type.get_logical_type()),
         }),
     }
 }
@@ -140,11 +154,12 @@ fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<DataType> {
     let schema = DFSchema::empty();
     let candidates = exprs.iter().map(|expr| describe_expr(expr, &schema)).collect::<Result<Vec<_>>>()?;
     let common_type = find_column_type(&candidates, construct)?;
+    let literal_type = if common_type.is_string() { &DataType::Utf8View } else { &common_type };
     for expr in exprs {
         // Lowering gives a literal its engine type, which spares long lists of strings a cast for each.
         if expr
             .as_literal()
-            .is_none_or(|value| get_engine_type(&value.data_type()).as_ref() != Ok(&common_type))
+            .is_none_or(|value| get_engine_type(&value.data_type()).as_ref() != Ok(literal_type))
         {
             *expr = convert_expr(std::mem::take(expr), &schema, &common_type)?;
         }

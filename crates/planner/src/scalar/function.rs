@@ -16,10 +16,13 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, error};
 
+use super::common_type::starts_with_varchar;
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
 use super::resolve::get_time_zone;
 use super::wrap_error;
+use crate::id_arrays::{find_id_array, restore_id_type};
+use crate::lineage::list_choices;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
 pub const RANGE_OFFSETS: &str = "range offsets";
@@ -31,6 +34,10 @@ pub const ARRAY_ELEMENT: &str = "array element";
 pub const AS_OF_MARK: &str = "as of";
 /// Encloses the row count of `FETCH ... WITH TIES`.
 pub const WITH_TIES: &str = "with ties";
+/// Returns its argument, which is the text of a `char(n)` without trailing spaces.
+pub(super) const BPCHAR_MARK: &str = "bpchar value";
+/// The cast to `"char"`.
+pub(super) const CHAR_CAST: &str = "cast to char";
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
@@ -59,6 +66,8 @@ const SYNTAX_NAMES: &[&str] = &[
     "variable",
     ARRAY_ELEMENT,
     AS_OF_MARK,
+    BPCHAR_MARK,
+    CHAR_CAST,
     WITH_TIES,
     COUNT_OFFSETS,
     PARAMETER,
@@ -119,6 +128,14 @@ impl SqlFunction {
                 Ok(Expr::Literal(Scalar::Null, DataType::Boolean))
             }
             (WITH_TIES, [_]) => binder.cast(arguments.remove(0), &DataType::Int64),
+            (BPCHAR_MARK, [_]) => binder.cast(arguments.remove(0), &DataType::Utf8View),
+            (CHAR_CAST, [value]) if plimsoll_expr::is_number(&value.get_type(input_types)) => {
+                Err(error!(Unsupported, "a cast of a number to \"char\" is not supported: use chr"))
+            }
+            (CHAR_CAST, [_]) => {
+                let text = binder.cast(arguments.remove(0), &DataType::Utf8View)?;
+                binder.bind_call("left", vec![text, Expr::Literal(Scalar::Integer(1), DataType::Int32)])
+            }
             // The last argument names the cast, which takes the others.
             ("try cast", [value, parameters @ .., Expr::Literal(Scalar::Text(name), _)]) => {
                 let cast = Self { name: name.clone(), ..self.clone() };
@@ -211,14 +228,28 @@ impl ScalarUDFImpl for SqlFunction {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
-        let expr = self.bind_for_types(call.scalar_arguments, &types).map_err(wrap_error)?;
+        let engine_types = Vec::from_iter(types.iter().map(|data_type| {
+            find_id_array([data_type])
+                .map_or_else(|| data_type.clone(), |array_type| array_type.get_physical_type())
+        }));
+        let expr = self.bind_for_types(call.scalar_arguments, &engine_types).map_err(wrap_error)?;
         if let ("cast", [_, Some(ScalarValue::Utf8(Some(target)))]) =
             (self.name.as_str(), call.scalar_arguments)
-            && let Ok(target @ (SqlType::Varchar | SqlType::Id(_))) = SqlType::from_arrow(&target.parse()?)
+            && let Ok(target) = SqlType::from_arrow(&target.parse()?)
+            && matches!(target.split_dimensions(), (SqlType::Varchar, 0) | (SqlType::Id(_), _))
         {
             return Ok(Arc::new(Field::new(&self.name, target.get_logical_type(), true)));
         }
-        Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
+        let data_type =
+            restore_id_type(&self.name, &types, call.scalar_arguments, expr.get_type(&engine_types))
+                .map_err(wrap_error)?;
+        // NULLIF returns the operand of its `=`, which is `text`.
+        let is_varchar = matches!(self.name.as_str(), BPCHAR_MARK | CHAR_CAST)
+            || data_type.is_string()
+                && self.name != "nullif"
+                && starts_with_varchar(list_choices(&self.name, &types).into_iter());
+        let data_type = if is_varchar { SqlType::Varchar.get_logical_type() } else { data_type };
+        Ok(Arc::new(Field::new(&self.name, data_type, true)))
     }
 
     /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.

@@ -1,14 +1,18 @@
 //! `char(n)` and `bpchar`, whose trailing spaces are shown but not compared.
 //!
 //! The engine has no such type. A cast to one becomes text where its consumer ignores the spaces, and is
-//! refused elsewhere, unless it is of a literal that has none.
+//! refused elsewhere, unless it is of a literal that has none. [`resolve_char_types`] completes its comparisons.
+
+mod resolution;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType as SqlType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
     SelectItem, Value, ValueWithSpan,
 };
 use plimsoll_protocol::{Result, bail};
+pub(super) use resolution::resolve_char_types;
 
+use super::function::BPCHAR_MARK;
 use super::literals::is_parameter;
 use super::parameters::PARAMETER;
 use super::sql_types::{build_named_cast, get_length};
@@ -35,7 +39,7 @@ const TEXT_FUNCTIONS: &[&str] = &[
 ];
 
 /// Returns `None` for another type, and `Some(None)` for `bpchar` of any length.
-fn get_padded_length(sql_type: &SqlType) -> Option<Option<u64>> {
+pub(super) fn get_padded_length(sql_type: &SqlType) -> Option<Option<u64>> {
     match sql_type {
         SqlType::Char(length) | SqlType::Character(length) => Some(Some(length.map_or(1, get_length))),
         SqlType::Custom(name, modifiers) if get_function_name(name).is_some_and(|name| name == "bpchar") => {
@@ -103,30 +107,12 @@ fn convert_to_text(expr: &mut Expr) -> bool {
     true
 }
 
-/// A quoted literal or a `varchar` takes the type of the padded value that it is compared with. A `text` does not.
-fn convert_comparison<'a>(value: &'a mut Expr, others: impl IntoIterator<Item = &'a mut Expr>) {
-    let is_value_padded = convert_to_text(value);
-    let mut are_others_padded = true;
-    for other in others {
-        are_others_padded &= convert_to_text(other);
-        if is_value_padded {
-            trim_untyped(other);
+/// Like [`convert_to_text`], for the operands of a comparison, whose types still matter.
+fn mark_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>) {
+    for operand in operands {
+        if convert_to_text(operand) {
+            *operand = build_call(BPCHAR_MARK, [std::mem::replace(operand, build_null())]);
         }
-    }
-    if are_others_padded {
-        trim_untyped(value);
-    }
-}
-
-fn trim_untyped(expr: &mut Expr) {
-    match remove_parentheses(expr) {
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
-            *expr = build_text(text.trim_end_matches(' '))
-        }
-        Expr::Cast { data_type: SqlType::Varchar(_) | SqlType::CharacterVarying(_), .. } => {
-            *expr = build_call("rtrim", [std::mem::replace(expr, build_null())])
-        }
-        _ => {}
     }
 }
 
@@ -136,24 +122,35 @@ pub(super) fn remove_padding(expr: &mut Expr) {
     match expr {
         Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
         | Expr::IsDistinctFrom(left, right)
-        | Expr::IsNotDistinctFrom(left, right) => convert_comparison(left, [&mut **right]),
-        // One padded element gives its type to all the quoted literals.
-        Expr::InList { expr: value, list, .. }
-            if list.iter().any(is_padded)
-                && list.iter().chain([&**value]).all(|operand| is_padded(operand) || is_untyped(operand)) =>
-        {
-            for operand in list.iter_mut().chain([&mut **value]) {
-                convert_to_text(operand);
-                trim_untyped(operand);
-            }
-        }
+        | Expr::IsNotDistinctFrom(left, right) => match (&mut **left, &mut **right) {
+            (Expr::Tuple(left), Expr::Tuple(right)) => mark_operands(left.iter_mut().chain(right)),
+            (left, right) => mark_operands([left, right]),
+        },
         // PostgreSQL converts a list of constants to one type, even if they are `text`.
         Expr::InList { expr: value, list, .. }
             if list.iter().all(|element| !matches!(element, Expr::Cast { data_type: SqlType::Text, .. })) =>
         {
-            convert_comparison(value, list)
+            mark_operands(list.iter_mut().chain([&mut **value]))
         }
-        Expr::Between { expr: value, low, high, .. } => convert_comparison(value, [&mut **low, &mut **high]),
+        Expr::Between { expr: value, low, high, .. } => {
+            mark_operands([&mut **value, &mut **low, &mut **high])
+        }
+        Expr::AnyOp { left, compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right, .. }
+        | Expr::AllOp { left, compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => {
+            mark_operands([&mut **left]);
+            // Unlike `'{"a "}'`, which expands to the same list, `ARRAY['a ']` is `text[]` and keeps its spaces.
+            let mut right = &mut **right;
+            while let Expr::Nested(inner) = right {
+                right = inner;
+            }
+            if let Expr::Array(array) = right
+                && array.elem.iter().all(is_untyped)
+            {
+                for element in array.elem.iter_mut().filter(|element| element.to_string().ends_with(" '")) {
+                    *element = build_named_cast(element.clone(), "Utf8View");
+                }
+            }
+        }
         Expr::BinaryOp { left, op: StringConcat, right } => {
             _ = (convert_to_text(left), convert_to_text(right))
         }

@@ -8,8 +8,9 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_expr::{IdType, build_timestamptz_type};
 use plimsoll_protocol::{Result, bail};
 
+use super::function::BPCHAR_MARK;
 use super::literals::is_quoted;
-use super::padding::check_padded_cast;
+use super::padding::{check_padded_cast, get_padded_length};
 use super::row_comparison::list_array_elements;
 use super::syntax::{build_call, build_text, remove_parentheses};
 use crate::sql::{build_number, derive_type_name};
@@ -51,6 +52,7 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         SqlType::Time(Some(digit_count @ ..6), _) => {
             bail!(Unsupported, "type time({digit_count}) is not supported: use time")
         }
+        _ if get_padded_length(&sql_type).is_some() => build_call(BPCHAR_MARK, [cast(expr)]),
         _ => cast(expr),
     })
 }

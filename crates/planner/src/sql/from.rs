@@ -9,7 +9,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
-use plimsoll_expr::{get_engine_type, get_type_name};
+use plimsoll_expr::{SqlType, get_engine_type, get_type_name};
 use plimsoll_protocol::expr::{get_static_scale, is_numeric_type};
 use plimsoll_protocol::{Result, bail, error};
 
@@ -20,7 +20,8 @@ use super::spellings::Spellings;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::declared_scale::is_declared;
-use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function};
+use crate::lineage::find_type_modifier;
+use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function, wrap_error};
 
 /// An extension of a state's configuration: the relation that each name means, unless it is the one of that name.
 pub struct RelationTargets(pub HashMap<TableReference, TableReference>);
@@ -275,7 +276,18 @@ fn merge_values(
     join_type: JoinType,
 ) -> datafusion::common::Result<Expr> {
     let either = build_logical_call("coalesce", vec![left.clone(), right.clone()]);
-    let common_type = either.get_type(&DFSchema::empty())?;
+    let logical_type = either.get_type(&DFSchema::empty())?;
+    let common_type = get_engine_type(&logical_type).map_err(wrap_error)?;
+    // PostgreSQL converts a side to drop its length or precision, or between `text` and `varchar`.
+    let is_varchar = |data_type: &_| *data_type == SqlType::Varchar.get_logical_type();
+    let modifiers = [find_type_modifier(&left, left_plan), find_type_modifier(&right, right_plan)];
+    let [converts_left, converts_right] =
+        [(&left, modifiers[0]), (&right, modifiers[1])].map(|(value, modifier)| {
+            modifier.is_some() && modifiers[0] != modifiers[1]
+                || value
+                    .get_type(&DFSchema::empty())
+                    .is_ok_and(|own| is_varchar(&own) != is_varchar(&logical_type))
+        });
     let get_type =
         |value: &Expr| value.get_type(&DFSchema::empty()).ok().and_then(|own| get_engine_type(&own).ok());
     let has_common_type = |value: &Expr| {
@@ -291,13 +303,21 @@ fn merge_values(
     let has_one_declaration = get_type(&left) == get_type(&right)
         && is_declared(&left, left_plan)
         && is_declared(&right, right_plan);
-    let value = match join_type {
+    let prefers_right = !converts_right
+        && is_unconverted(&right, right_plan)
+        && (converts_left || !is_unconverted(&left, left_plan));
+    let (value, is_converted) = match join_type {
         JoinType::Full => return Ok(either),
-        JoinType::Right => right,
-        JoinType::Inner if is_unconverted(&right, right_plan) && !is_unconverted(&left, left_plan) => right,
-        _ => left,
+        JoinType::Right => (right, converts_right),
+        JoinType::Inner if prefers_right => (right, false),
+        _ => (left, converts_left),
     };
-    let value = if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) };
+    let value = match has_common_type(&value) {
+        false => build_logical_cast(value, &common_type),
+        // This cast returns `value`, but is another grouping key.
+        true if is_converted => build_logical_cast(value, &logical_type),
+        true => value,
+    };
     // The merged column is a `numeric(p,s)` only if both sides are the same one.
     let drops_declaration = !has_one_declaration
         && (common_type.is_decimal() || is_numeric_type(&common_type))

@@ -18,13 +18,36 @@ use plimsoll_protocol::{Result, bail};
 use super::query::{NamedPlan, Planner};
 use super::scope::{NamedValue, Scope};
 use super::subqueries::build_subquery;
+use super::syntax::fill_template;
 use crate::convert_error;
+use crate::id_arrays::find_id_array;
 use crate::scalar::{build_logical_call, build_logical_cast, build_values, find_common_id_type};
 
 /// The column by which an [`IdConversion`] reads its operand.
 pub const CONVERSION_OPERAND: &str = "$operand";
 /// A name that is only compared need not exist. It then equals no id.
 const UNKNOWN_ID: i64 = -1;
+/// The functions that take the name of an id.
+const NAME_FUNCTIONS: &[&str] = &[
+    "||",
+    "array_join",
+    "array_to_json",
+    "array_to_string",
+    "build row",
+    "cast",
+    "concat",
+    "concat_ws",
+    "finish json_agg",
+    "format",
+    "json_build_array",
+    "json_build_object",
+    "jsonb_build_array",
+    "jsonb_build_object",
+    "quote_literal",
+    "quote_nullable",
+    "to_json",
+    "to_jsonb",
+];
 
 /// Two expressions, which are NULL for an unknown object.
 pub struct IdConversion {
@@ -76,8 +99,9 @@ fn is_quoted(expr: &Expr) -> bool {
 impl Planner<'_> {
     /// Returns `query` with a name for each id in its result.
     pub fn convert_output_ids(&mut self, query: NamedPlan) -> Result<NamedPlan> {
-        match query.plan.schema().fields().iter().any(|field| IdType::from_arrow(field.data_type()).is_some())
-        {
+        let has_ids =
+            |data_type| IdType::from_arrow(data_type).is_some() || find_id_array([data_type]).is_some();
+        match query.plan.schema().fields().iter().any(|field| has_ids(field.data_type())) {
             true => self.convert_outputs(query, Self::convert_to_name),
             false => Ok(query),
         }
@@ -128,13 +152,18 @@ impl Planner<'_> {
             }
             "cast"
                 if !matches!(
-                    get_type(&function.call(arguments.clone()))?,
+                    get_type(&function.call(arguments.clone()))?.split_dimensions().0,
                     SqlType::Text | SqlType::Varchar
                 ) =>
             {
                 (vec![], vec![])
             }
-            "cast" | "||" | "concat" | "concat_ws" | "format" | "quote_literal" | "quote_nullable" => {
+            "||" if get_type(&function.call(arguments.clone()))
+                .is_ok_and(|result| matches!(result, SqlType::Array(_))) =>
+            {
+                (vec![], vec![])
+            }
+            name if NAME_FUNCTIONS.contains(&name) => {
                 let names = arguments.into_iter().map(|argument| self.convert_to_name(argument));
                 return Ok(function.call(names.collect::<Result<_>>()?));
             }
@@ -228,9 +257,21 @@ impl Planner<'_> {
         Ok(build_logical_cast(id, &target.get_logical_type()))
     }
 
-    /// Returns the name of `value` if it is an id, and otherwise `value`. An unknown id is its own name.
+    /// Returns the name of `value` if it is an id, the names of an array of ids, and otherwise `value`. An unknown id is its own name.
     fn convert_to_name(&mut self, value: Expr) -> Result<Expr> {
-        let SqlType::Id(id_type) = get_type(&value)? else { return Ok(value) };
+        let value_type = get_type(&value)?;
+        if let Some(id_type) = value_type.get_element_id_type() {
+            let template = format!(
+                r#"CASE WHEN "{CONVERSION_OPERAND}" IS NOT NULL THEN coalesce((
+                    SELECT array_agg(id::{}::text ORDER BY ordinal)
+                    FROM unnest("{CONVERSION_OPERAND}") WITH ORDINALITY AS elements (id, ordinal)
+                ), '{{}}') END"#,
+                SqlType::Id(id_type).get_name()
+            );
+            let body = fill_template(&template, |parser| parser.parse_expr(), &[])?;
+            return self.plan_conversion(value, body, |names, _| names);
+        }
+        let SqlType::Id(id_type) = value_type else { return Ok(value) };
         self.apply_conversion(
             build_logical_cast(value, &DataType::Int64),
             id_type,
@@ -253,7 +294,16 @@ impl Planner<'_> {
     ) -> Result<Expr> {
         let conversions: Arc<IdConversions> =
             self.state.config().get_extension().expect("the state of a statement has IdConversions");
-        let mut body = select(&conversions.0[&id_type]).clone();
+        self.plan_conversion(operand, select(&conversions.0[&id_type]).clone(), finish)
+    }
+
+    /// `body` reads `operand` as the column [`CONVERSION_OPERAND`].
+    fn plan_conversion(
+        &mut self,
+        operand: Expr,
+        mut body: ast::Expr,
+        finish: impl FnOnce(Expr, Expr) -> Expr,
+    ) -> Result<Expr> {
         super::rewrite::rewrite_expr(&mut body)?;
         let field = Field::new(CONVERSION_OPERAND, get_type(&operand)?.get_physical_type(), true);
         let reference = Expr::OuterReferenceColumn(field.into(), Column::from_name(CONVERSION_OPERAND));

@@ -169,7 +169,7 @@ impl Expander {
                 return Ok(None);
             }
             "oid" => "bigint",
-            "char" => "varchar(1)",
+            "char" => return Ok(Some(build_call("cast to char", [operand.clone()]))),
             "name" | "regproc" => "text",
             other => other,
         };

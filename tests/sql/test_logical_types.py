@@ -1,0 +1,141 @@
+"""The types that only the planner distinguishes: varchar, char(n), "char" and arrays of object ids."""
+
+from collections import Counter
+
+import pytest
+
+from harness.postgres import run_statement
+from harness.session import raises_sqlstate
+
+DEFINITIONS = [
+    "CREATE TABLE a (x varchar(3), y text)",
+    "CREATE TABLE b (x varchar(5), duration interval)",
+    "INSERT INTO a VALUES ('a ', 'a '), ('b', 'b'), (NULL, NULL)",
+    "INSERT INTO b SELECT x, interval '1 day' FROM a",
+    "CREATE VIEW v AS SELECT x, x::text AS y FROM a",
+]
+RELATIONS = [
+    "a",
+    "b",
+    "v",
+    "(SELECT y AS x FROM v) q",
+    "(SELECT 'a '::varchar(3) x) q",
+    "(SELECT 'a ' x) q",
+    "(SELECT 'a'::char x) q",
+    "(SELECT 'a'::char x UNION SELECT 'b') q",
+    "(SELECT x FROM a UNION SELECT 'c ') q",
+    "(SELECT y AS x FROM a UNION ALL SELECT x FROM a) q",
+    "(SELECT x FROM a INTERSECT SELECT y FROM a) q",
+    "(VALUES ('a '), ('b'::varchar(3))) q (x)",
+    "(SELECT x FROM a GROUP BY x) q",
+    "(SELECT min(x) AS x FROM a) q",
+    "(SELECT coalesce(x, 'a  ') AS x FROM a) q",
+    "a JOIN b USING (x)",
+    "a FULL JOIN b USING (x)",
+]
+CONDITIONS = [
+    "x = 'a'::char(3)",
+    "'a'::char(3) < x",
+    "x = 'a '",
+    "x::text = 'a '",
+    "x::text = 'a'::char(3)",
+    "x IS DISTINCT FROM 'a'::char(3)",
+    "x BETWEEN 'a'::char(2) AND 'a'::char(3)",
+    "x IN ('a'::char(3), 'z')",
+    "x IN ('a'::char(3))",
+    "(x, 1) = ('a'::char, 1)",
+    "x = ANY (SELECT 'a'::char)",
+    "(SELECT x = 'a'::char(3))",
+]
+CHAR_QUERIES = """
+SELECT ('a'::char, 1) = ('a ', 1), ('a'::char(3), 1) < ('a ', 1), ('a'::char, 1) IN (('a ', 1), ('b', 2))
+SELECT 'a'::char = ANY ('{"a "}'), 'a'::char <> ALL ('{"a ",b}'), 'a'::char < ANY ('{"a "}')
+SELECT 'a'::char = ANY (ARRAY['a ']), 'a'::char < ANY (ARRAY['a ']), 'a ' = ANY (ARRAY['a'::char])
+SELECT 'a'::char = ANY (ARRAY['a '::varchar]), 'a'::char = ANY (SELECT x FROM a)
+SELECT 'a'::char = ANY (SELECT y FROM a), 'a ' = ANY (SELECT 'a'::char)
+SELECT CASE 'a'::char WHEN 'a ' THEN 1 END, coalesce('a'::char, 'b') = 'a ', (SELECT 'a'::char) = 'a '
+SELECT is_equal FROM a, LATERAL (SELECT x = 'a'::char(3) AS is_equal) q ORDER BY 1
+SELECT '1'::"char"::int, 'abc'::"char"::int, ''::"char"::int, NULL::"char"::int, '1'::"char"::text::int
+SELECT c::int FROM (SELECT t::"char" AS c FROM (VALUES ('1'), ('é'), ('€'), ('😀')) s (t)) q ORDER BY 1
+SELECT '1'::"char"::bigint
+SELECT '1'::"char"::numeric
+"""
+ID_QUERIES = """
+SELECT array_agg(oid::regclass ORDER BY relname DESC)::text FROM pg_class WHERE relname IN ('a', 'b')
+SELECT array_agg(oid::regclass)::text FROM pg_class WHERE relname = 'missing'
+SELECT ARRAY['a'::regclass, NULL]::text, ARRAY['int4'::regtype]::text[]
+SELECT unnest(ARRAY['b'::regclass, 'a'::regclass])::text
+SELECT (ARRAY['b'::regclass])[1]::text, (ARRAY['b'::regclass] || 'a'::regclass)::text
+SELECT to_json('a'::regclass), to_jsonb(ARRAY['a'::regclass]), json_build_object('type', 'int4'::regtype)
+SELECT json_agg(oid::regclass), jsonb_agg(oid::regclass) FROM pg_class WHERE relname = 'a'
+SELECT json_object_agg(oid::regclass, oid::regclass) FROM pg_class WHERE relname = 'a'
+SELECT array_to_string(ARRAY(SELECT oid::regclass FROM pg_class WHERE relname = 'a'), ',')
+SELECT relname FROM pg_class WHERE oid = ANY (ARRAY(SELECT 'a'::regclass))
+SELECT ids::text FROM (SELECT ARRAY['a'::regclass] AS ids UNION SELECT ARRAY['b'::regclass]) q ORDER BY 1
+SELECT ids::text FROM (SELECT ARRAY['a'::regclass] AS ids UNION SELECT NULL) q ORDER BY 1
+SELECT row_to_json(ROW('a'::regclass, 1))
+"""
+
+
+@pytest.fixture(scope="module")
+def connection(empty_cluster, postgres):
+    with empty_cluster.connect() as connection:
+        for sql in DEFINITIONS:
+            connection.execute(sql)
+            postgres.execute(sql)
+        yield connection
+
+
+@pytest.mark.parametrize("relation", RELATIONS)
+def test_comparison_with_char_depends_on_the_column_type(connection, postgres, relation):
+    for condition in CONDITIONS:
+        sql = f"SELECT x, {condition} FROM {relation} ORDER BY 1"
+        assert connection.execute(sql).fetchall() == postgres.execute(sql).fetchall(), sql
+
+
+@pytest.mark.parametrize("sql", CHAR_QUERIES.strip().splitlines())
+def test_char_value_keeps_its_type(connection, postgres, sql):
+    assert run_statement(connection, sql) == run_statement(postgres, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 'a'::char UNION SELECT 'a '",
+        "SELECT 'a'::char INTERSECT SELECT x FROM a",
+        "SELECT DISTINCT * FROM (VALUES ('a'::char), ('a ')) q",
+        "SELECT coalesce(NULL::char, 'a ') = 'a'",
+        'SELECT 65::"char"',
+        "SELECT ARRAY[ARRAY['a'::regclass]]",
+        "INSERT INTO a (y) VALUES (ARRAY['a'::regclass])",
+    ],
+)
+def test_value_that_would_differ_is_refused(connection, sql):
+    with raises_sqlstate("0A000"):
+        connection.execute(sql)
+
+
+@pytest.mark.parametrize("sql", ID_QUERIES.strip().splitlines())
+def test_nested_object_id_is_shown_as_a_name(connection, postgres, sql):
+    assert connection.execute(sql).fetchall() == postgres.execute(sql).fetchall()
+
+
+def test_client_receives_the_names_of_an_id_array(connection, postgres):
+    sql = "SELECT array_agg(oid::regclass) FROM pg_class WHERE relname = 'a'"
+    actual, expected = (server.execute(sql).pgresult.get_value(0, 0) for server in (connection, postgres))
+    assert actual == expected == b"{a}"
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN", "RIGHT JOIN"])
+@pytest.mark.parametrize(
+    "type_names",
+    [["timestamp", "timestamp(0)", "timestamp(3)"], ["text", "varchar", "varchar(10)", "varchar(11)"]],
+)
+def test_converted_using_column_is_another_grouping_key(connection, postgres, join, type_names):
+    # PostgreSQL 15 omits sort keys that the join makes equal, so the rows are compared in any order.
+    for left_type in type_names:
+        for right_type in type_names:
+            sql = f"""SELECT x, l.x, r.x FROM (SELECT '2026-01-05'::{left_type} AS x) l
+                {join} (SELECT '2026-01-05'::{right_type} AS x) r USING (x)
+                GROUP BY CUBE (x, l.x, r.x)"""
+            assert Counter(connection.execute(sql)) == Counter(postgres.execute(sql)), sql
