@@ -11,7 +11,7 @@ wrong row changes it. The test fails unless a quarter of the answers read pieces
 | Overlapping segments both supply a file (a double read) | All fail. The check of row counts cannot see it, since both segments are whole |
 | A column's identity lacks the session's time zone | All fail |
 
-Without them, 1,702 answers of nine histories had no difference, and 1,309 of those read the cache. Its first run only found a hang of every fill, which the author had found too.
+Without them, 3,076 answers of 15 histories had no difference, and 2,474 of those read the cache. Its first run only found a hang of every fill, which the author had found too.
 
 ## Under the fault check
 

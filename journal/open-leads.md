@@ -13,6 +13,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text. `RETURNING` accepts set-returning functions. A two-dimensional literal for a `text[]` column gives XX000.
 - Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
+- Binary `regtype` parameters fail. `(-1)::oid`, a `name` of over 63 bytes and `'123'::regclass` differ from PostgreSQL's.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures

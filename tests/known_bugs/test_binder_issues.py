@@ -1,0 +1,123 @@
+"""Guards, keys, literals and parameters that differ from PostgreSQL. Each test is expected to fail."""
+
+import pytest
+
+from harness.postgres import fetch_text_or_sqlstate
+
+
+class ResultMismatch(Exception):
+    pass
+
+
+pytestmark = pytest.mark.xfail(raises=ResultMismatch, strict=True, reason="a known issue")
+
+
+@pytest.fixture(scope="module")
+def compare_results(empty_cluster, postgres):
+    """A function that raises `ResultMismatch` unless `sql` returns the same text rows as in PostgreSQL."""
+    with empty_cluster.connect() as connection:
+        for server in (connection, postgres):
+            server.execute("CREATE TABLE items (id int, divisor int, code varchar(3))")
+            server.execute("INSERT INTO items VALUES (1, 1, 'a '), (2, 0, 'a')")
+
+        def compare(sql, parameters=()):
+            expected = fetch_text_or_sqlstate(postgres, sql, parameters)
+            assert isinstance(expected, list), f"PostgreSQL failed with SQLSTATE {expected}"
+            actual = fetch_text_or_sqlstate(connection, sql, parameters)
+            if actual != expected:
+                raise ResultMismatch(f"expected {expected}, got {actual}")
+
+        yield compare
+
+
+@pytest.mark.parametrize("output", ["sum(CASE WHEN id = 1 THEN x END)", "sum(x) FILTER (WHERE id = 1)"])
+def test_guard_prevents_overflow_in_subquery_output(compare_results, output):
+    compare_results(f"SELECT {output} FROM (SELECT id, id * 2000000000 AS x FROM items) AS q")
+
+
+def test_guard_protects_output_of_lateral_values(compare_results):
+    compare_results(
+        "SELECT sum(CASE WHEN divisor > 0 THEN x END) FROM items, LATERAL (VALUES (10 / divisor)) AS v (x)"
+    )
+
+
+def test_in_subquery_filters_rows_before_left_join_condition(compare_results):
+    compare_results(
+        """SELECT l.id FROM items AS l LEFT JOIN items AS r ON l.id = r.id AND 10 / l.divisor > r.divisor
+            WHERE l.divisor IN (SELECT id FROM items)"""
+    )
+
+
+def test_where_filters_rows_before_right_join_condition_with_subquery(compare_results):
+    compare_results(
+        """SELECT l.id FROM (SELECT id, divisor, 10 / divisor AS x FROM items) AS l
+            RIGHT JOIN items AS r
+                ON l.id = r.id AND (x IN (SELECT id FROM items))::int < r.id
+            WHERE l.divisor::boolean"""
+    )
+
+
+def test_in_list_stops_at_first_match(compare_results):
+    compare_results("SELECT divisor IN (0, 10 / divisor) FROM items ORDER BY id")
+
+
+def test_internal_char_casts_to_its_character_code(compare_results):
+    compare_results("""SELECT '1'::"char"::int, 65::"char" """)
+
+
+def test_array_type_name_casts_to_regtype(compare_results):
+    compare_results("SELECT 'int[]'::regtype")
+
+
+def test_grouping_keys_of_different_types_are_distinct(compare_results):
+    compare_results(
+        """SELECT x, l.x FROM (SELECT code::varchar(2) AS x FROM items) AS l
+            LEFT JOIN (SELECT 'a'::text AS x) AS r USING (x)
+            GROUP BY GROUPING SETS (x, l.x) ORDER BY 1, 2"""
+    )
+
+
+@pytest.mark.parametrize(
+    ("sql", "values"),
+    [
+        pytest.param(
+            "SELECT $1 BETWEEN date '2024-01-01' AND timestamp '2024-01-01 06:00'",
+            ["2024-01-01 12:00"],
+            id="between",
+        ),
+        pytest.param("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"], id="compared_with_parameter"),
+        pytest.param("SELECT $1::regtype, $1", ["int4"], id="regtype"),
+        pytest.param("SELECT 'a'::char(2) = $1, $1 || 'x'", ["a "], id="char"),
+        pytest.param("SELECT $1::timestamp IN (SELECT $1::date)", ["2024-01-01 12:00"], id="in_subquery"),
+    ],
+)
+def test_repeated_untyped_parameter_has_inferred_type(compare_results, sql, values):
+    compare_results(sql, [(None, value) for value in values])
+
+
+def test_literal_in_any_array_has_element_type(compare_results):
+    compare_results("SELECT timestamp '2024-01-01 12:00' = ANY(ARRAY[date '2024-01-02', '2024-01-01 12:00'])")
+
+
+def test_real_array_keeps_its_type_when_integer_is_appended(compare_results):
+    compare_results("SELECT ARRAY[0.1::real] || 1")
+
+
+def test_sum_of_negative_zero_keeps_its_sign(compare_results):
+    compare_results("SELECT sum('-0'::float8)")
+
+
+def test_boolean_aggregate_accepts_quoted_literal(compare_results):
+    compare_results("SELECT bool_and('t')")
+
+
+def test_union_converts_quoted_literal_in_operand_with_limit(compare_results):
+    compare_results("(SELECT '01' LIMIT 1) UNION SELECT 1")
+
+
+def test_group_by_accepts_distinct(compare_results):
+    compare_results("SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id) ORDER BY id")
+
+
+def test_using_accepts_alias(compare_results):
+    compare_results("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j ORDER BY 1")
