@@ -8,7 +8,7 @@ Testers are models that wrote none of what they tested.
 1. Fix the differences under "Answers" in the known issues, and examine the leads on answers.
 2. **The 60 s promise:** a preempted query waits without a deadline. Seeds 383, 1046 and 1488 of [the simulation with fills](cache-fills.md), and [2938 of groups](fault-policy.md).
 3. **The slowest machine sets a warm burst's time,** while the others idle 28% to 47% ([16 machines](cache-on-machines.md)). Design that together with recovery: other workers must be able to take its buckets.
-4. The fill costs too much, and a refill scans every file. A segment that lost a file cannot be completed.
+4. The fill costs too much, so that a burst on an empty cache is slower than one without a cache. Also, a refill scans every file. A segment that lost a file cannot be completed.
 5. Warm CPU time: filter before decoding, shrink the partial groups, and share reads on the worker or across coordinators.
 6. A quarantined query must not block a cluster of one worker (49 s; 0.03 s at edab888).
 
@@ -68,11 +68,18 @@ Several timeouts are longer than at edab888, and some fault tests could not keep
 ## 33. Shuffle once: built and on by default; open
 
 Decisions: [storage](cache-storage.md), [fills](cache-fills.md), [plans](cached-plans.md), [the loop](bucket-loop.md), [exactness](cache-exactness.md), [16 machines](cache-on-machines.md).
-"Loaded" is one run at scale 0.02 beside compilers, where the cold query does not spill.
+The first six rows are from 4b0da4b on an idle machine, with the standard cluster at 200 MB and **scale 0.05, not 0.1**. Ratios are to the same build with the cache off, since edab888 was not run.
+Timeouts ended the checks of the first run and of all bursts, so **their answers are unchecked**. "Loaded" is one run at scale 0.02 beside compilers, where the cold query does not spill.
 
 | Case | Must | Result |
 |---|---|---|
-BENCH| `varied` for 180 s from an empty cache | 0.15 | Not run |
+| Network bytes of a warm `route_day` | 0.1 | Met: 0.022 |
+| Its CPU time | 0.4 | **Missed**: 0.48, 0.51, 0.42. On 16 machines, 0.41 |
+| Its bytes read for each event | 10 | Met: 8.9 to 9.1 |
+| Its time over DuckDB's | 0.40 | Met: 0.28, 0.30, 0.37. With the cache off: 0.42, 0.40, 0.60 |
+| A warm burst's slowest one over DuckDB's | 0.10 | **Missed**: 0.17, 0.16, or 11.8 and 11.6 s. Off: 20.0 and 19.9 s. **From an empty cache: 30.0 and 22.9 s** |
+| The query that fills the cache | 1.3 | **Missed**: 1.9, 2.2, 2.3 |
+| `varied` for 180 s from an empty cache | 0.15 | Not run |
 | A warm text join | 0.4 | 0.39 of the CPU time, loaded. `string_join` itself was not timed |
 | Keys that never repeat; three times the cache | 1.05 | Not run; 0.88 and 0.68 of the CPU time at four times, loaded |
 | 1% of the files added, replaced, removed | 3% | Met: 0.9%, 0.9%, 0 |
