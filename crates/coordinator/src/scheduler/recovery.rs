@@ -390,7 +390,8 @@ impl Scheduler {
         let execution = &self.workload.executions[&execution_id];
         let query_ids = execution.unit.select_members(selection);
         let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
-        self.interrupt_queries(query_ids, Interruption { attempt, ..interruption });
+        let connections = execution.connections.as_slice().into();
+        self.interrupt_queries(query_ids, Interruption { attempt, connections, ..interruption });
     }
 
     /// Applies the retry policy to each query.
@@ -482,8 +483,18 @@ impl Scheduler {
                 }
             } else if let Some(error) = self.find_timeout_error(query, now) {
                 self.end_query(query_id, Err(error), now);
+            } else if let Some(restart) = self.find_late_restart(query, now) {
+                self.workload.get_query_mut(query_id).restart = Some(restart);
             }
         }
+    }
+
+    /// A preemption, or any other interruption that only requeues a query, may end an attempt that an unnoticed fault
+    /// has already hit. So the query becomes a restart if a worker of that attempt turns out to be unusable.
+    fn find_late_restart(&self, query: &Query, now: Duration) -> Option<Restart> {
+        let requeue = query.get_history().find_recent_requeue(now).filter(|_| query.restart.is_none())?;
+        (!self.list_candidates(query.get_requirements()).contains_all(&requeue.connections))
+            .then(|| Restart::new(requeue.clone(), Duration::ZERO, true))
     }
 
     /// Whether a query that has waited for `wait_duration` gives up on a worker that meets `requirements`. It waits for at least

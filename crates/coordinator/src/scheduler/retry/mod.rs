@@ -8,9 +8,11 @@ mod restart;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
+use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::execution::{ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
@@ -120,12 +122,21 @@ pub struct Interruption {
     /// How long the fault had lasted by then.
     pub age: Duration,
     pub attempt: Attempt,
+    /// The workers of that attempt.
+    pub connections: Arc<[ConnectionId]>,
 }
 
 impl Interruption {
     pub fn new(symptom: Symptom, error: Error, now: Duration) -> Self {
         let age = error.get_failure().map_or(Duration::ZERO, |failure| failure.age);
-        Self { symptom, error, noticed_at: now, age, attempt: Attempt::default() }
+        Self {
+            symptom,
+            error,
+            noticed_at: now,
+            age,
+            attempt: Attempt::default(),
+            connections: Arc::default(),
+        }
     }
 
     /// Whether this is a further report of the outage that caused `previous`: it has blocked the attempt from its start.
@@ -375,6 +386,12 @@ impl History {
         let reporter_ids =
             BTreeSet::from_iter(outage.iter().filter_map(|entry| entry.get_storage_reporter()));
         (reporter_ids.len() > 1).then(|| outage[0].compute_query_age(now))
+    }
+
+    /// Returns the last interruption if it was no fault, and a fault that its attempt had met could be noticed only now.
+    pub fn find_recent_requeue(&self, now: Duration) -> Option<&Interruption> {
+        let last = self.interruptions.last()?;
+        (!last.symptom.is_fault() && now < last.noticed_at + MAX_DETECTION_DURATION).then_some(last)
     }
 
     pub fn find_last_error(&self, predicate: impl Fn(Symptom) -> bool) -> Option<&Error> {
