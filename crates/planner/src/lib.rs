@@ -55,6 +55,7 @@ pub use scalar::{
     resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
+pub use sql::{ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
     RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,

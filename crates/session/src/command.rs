@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use plimsoll_pgformat::RowFormat;
 use plimsoll_pgformat::input::InputFormat;
+use plimsoll_planner::ChangeClauses;
 use plimsoll_protocol::execution::{QueryId, UserPriority};
 use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
@@ -20,7 +21,11 @@ pub struct Statement {
 impl Statement {
     /// Such a statement must not commit before its rows are delivered, since the delivery can fail.
     pub fn has_returning_clause(&self) -> bool {
-        matches!(&self.command, Command::Insert(insertion) if insertion.returning.is_some())
+        match &self.command {
+            Command::Insert(insertion) => insertion.returning.is_some(),
+            Command::ChangeRows(change) => change.has_returning_clause,
+            _ => false,
+        }
     }
 }
 
@@ -71,6 +76,7 @@ pub enum Command {
         includes_defaults: bool,
     },
     Insert(Insertion),
+    ChangeRows(Box<RowChange>),
     /// The session issues this itself, for the rows of a transaction's earlier `INSERT`s.
     WriteBufferedRows(Arc<BufferedTable>),
     Comment(Comment),
@@ -214,6 +220,17 @@ pub struct Insertion {
     pub returning: Option<Box<Query>>,
 }
 
+/// An `UPDATE`, a `DELETE` or a `MERGE`.
+#[derive(Clone, Debug)]
+pub struct RowChange {
+    pub target: TargetName,
+    pub alias: Option<String>,
+    /// Has the sources, and the expressions of `clauses`.
+    pub query: Query,
+    pub clauses: ChangeClauses,
+    pub has_returning_clause: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct DropRelations {
     pub names: Vec<RelationName>,
@@ -267,6 +284,7 @@ impl Command {
             | Self::CopyToClient { .. }
             | Self::CopyFromClient { .. } => true,
             Self::Insert(insertion) => insertion.returning.is_some(),
+            Self::ChangeRows(change) => change.has_returning_clause,
             Self::CreateTable { target, .. }
             | Self::CreateEmptyTable { target, .. }
             | Self::CreateTableLike { target, .. }
@@ -295,6 +313,7 @@ impl Command {
             | Self::CopyToFile { query, .. }
             | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
+            Self::ChangeRows(change) => Some(&change.query),
             Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
             _ => None,
         }

@@ -31,6 +31,7 @@ mod plans;
 mod query;
 mod relations;
 mod resolver;
+mod row_changes;
 mod rows;
 mod saved_result;
 mod schemas;
@@ -180,6 +181,7 @@ impl Session {
             Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
             Command::CallSettings(calls) => Some(setting_calls::build_setting_row(calls, &[])?.schema),
             Command::Insert(insertion) => self.describe_returning(insertion, parameters).await?,
+            Command::ChangeRows(change) => self.describe_change(change, parameters).await?,
             _ => None,
         })
     }
@@ -198,6 +200,7 @@ impl Session {
         }
         self.refresh_identity()?;
         self.count_statement(&statement.command);
+        self.fix_snapshot(&statement.command).await?;
         match &statement.command {
             Command::Insert(insertion)
                 if let Some(tag) = self.buffer_insertion(statement, insertion, parameters).await? =>

@@ -105,6 +105,12 @@ impl Namespace {
         self.transaction.lock().record_read(&self.committed, key, relation);
     }
 
+    /// Notes that the statement reads the table at `key`, and may delete rows of it.
+    pub fn begin_deletion(&self, key: &RelationKey) {
+        self.catalog.get_relation(key).inspect(|relation| self.record_read(key, relation));
+        self.transaction.lock().begin_deletion(&self.committed);
+    }
+
     /// Called when the statement is planned. Until then, the files of all tables stay.
     pub fn release_unread_tables(&self) {
         self.table_claim.release_unopened_tables();
@@ -235,9 +241,8 @@ impl Namespace {
 impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
-        let committed = store.read_catalog().await?;
+        let (committed, catalog) = CatalogTransaction::read_catalog(&self.catalog_transaction, store).await?;
         let table_claim = store.claim_tables(committed.clone());
-        let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         let mut search_path = self.list_visible_schemas(&catalog).search_path;
         let current_schema = search_path.first().cloned();
         if !search_path.contains(&TEMPORARY_SCHEMA.into()) {

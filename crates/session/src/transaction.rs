@@ -1,14 +1,16 @@
 //! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::{Catalog, Change};
+use plimsoll_store::{Catalog, CatalogTransaction, Change};
 
 use crate::command::{Command, Statement, TransactionCommand};
-use crate::compaction::list_appended_tables;
+use crate::compaction::list_changed_tables;
 use crate::definition::plan_removals;
+use crate::settings::REPEATABLE_READ;
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -59,6 +61,11 @@ pub(crate) struct Transaction {
     has_queried: bool,
 }
 
+/// Returns whether `command` counts as a transaction's first query, which fixes its modes and its snapshot.
+fn is_query(command: &Command) -> bool {
+    !matches!(command, Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_))
+}
+
 impl Session {
     pub fn get_transaction_status(&self) -> TransactionStatus {
         match &self.transaction {
@@ -94,7 +101,7 @@ impl Session {
             start_time: None,
             has_queried: false,
         });
-        self.settings.current.set_read_only(self.settings.current.is_read_only());
+        self.settings.current.set_transaction_modes(self.settings.current.get_transaction_modes());
     }
 
     /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
@@ -120,7 +127,7 @@ impl Session {
         match (&self.transaction, &statement.command) {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
-                Command::CreateTable { .. } | Command::Insert(_),
+                Command::CreateTable { .. } | Command::Insert(_) | Command::ChangeRows(_),
             ) if !statement.has_returning_clause() => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
@@ -131,13 +138,23 @@ impl Session {
             Some(transaction) => {
                 transaction.statement_count += 1;
                 transaction.start_time.get_or_insert(self.statement_start);
-                transaction.has_queried |= !matches!(
-                    command,
-                    Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_)
-                );
+                transaction.has_queried |= is_query(command);
             }
             None => self.discard_changes(),
         }
+    }
+
+    pub(crate) fn is_repeatable_read(&self) -> bool {
+        self.transaction.is_some() && self.get_settings().get_isolation() == REPEATABLE_READ
+    }
+
+    pub(crate) async fn fix_snapshot(&self, command: &Command) -> Result<()> {
+        if self.is_repeatable_read() && is_query(command) {
+            self.interrupt
+                .run(CatalogTransaction::fix_snapshot(&self.catalog_transaction, &self.service.store))
+                .await?;
+        }
+        Ok(())
     }
 
     /// Adds a statement's changes to the open transaction, or commits them if there is none.
@@ -152,11 +169,12 @@ impl Session {
                 "at most {MAX_CHANGING_STATEMENT_COUNT} statements of a transaction may change the catalog"
             );
         }
-        self.service.store.read_catalog().await?;
+        let (_, catalog) =
+            CatalogTransaction::read_catalog(&self.catalog_transaction, &self.service.store).await?;
         let (service, identity) = (self.service.clone(), self.identity.clone());
         let plan_changes =
             move |catalog: &Catalog| plan_changes(catalog, &service.refresh_identity(&identity)?);
-        self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
+        self.catalog_transaction.lock().add_step(&self.service.store, &catalog, plan_changes)?;
         match self.transaction {
             Some(_) => Ok(self.identity.clone()),
             None => self.commit_changes().await,
@@ -171,7 +189,8 @@ impl Session {
         }
         if !changes.transient_ids.is_empty() {
             let (relation_ids, identity) = (changes.transient_ids.clone(), self.identity.clone());
-            changes.add_step(&self.service.store, move |catalog| {
+            let catalog = changes.overlay_changes(self.service.store.get_cached_catalog());
+            changes.add_step(&self.service.store, &catalog, move |catalog| {
                 let tables = catalog.list_relations().filter(|(_, table)| relation_ids.contains(&table.id));
                 plan_removals(catalog, &identity, tables.map(|(key, _)| key).collect(), true)
             })?;
@@ -179,18 +198,20 @@ impl Session {
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
-        let planned = Mutex::default();
+        let (changes, planned) = (&Mutex::new(changes), &Mutex::default());
         // Each call follows a version that this commit has not written, so nothing is in doubt.
-        let plan_commit = |catalog: &Catalog| {
+        let plan_commit = |catalog: Arc<Catalog>| async move {
+            CatalogTransaction::rebase_deletions(changes, &self.service.store, &catalog).await?;
             self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
-            let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
-            *planned.lock() = (relations, list_appended_tables(catalog, &durable_changes));
+            let (durable_changes, relations) = changes.lock().plan_commit(&catalog, is_single_statement)?;
+            *planned.lock() = (relations, list_changed_tables(&catalog, &durable_changes));
             Ok(durable_changes)
         };
-        let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
-        let (temporary_relations, appended_tables) = planned.into_inner();
-        self.service.appended_tables.lock().extend(appended_tables);
+        let catalog =
+            self.interrupt.run(self.service.store.update_catalog_asynchronously(plan_commit)).await?;
+        let (temporary_relations, changed_tables) = std::mem::take(&mut *planned.lock());
+        self.service.changed_tables.lock().extend(changed_tables);
         self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
@@ -244,10 +265,10 @@ impl Session {
 
     /// Restores the settings with which the session started. An open transaction keeps its mode.
     pub fn reset_settings(&mut self) {
-        let (defaults, is_read_only) = (&self.default_settings, self.settings.current.is_read_only());
+        let (defaults, modes) = (&self.default_settings, self.settings.current.get_transaction_modes());
         self.settings = ScopedSettings { current: defaults.clone(), committed: defaults.clone() };
         if self.transaction.is_some() {
-            self.settings.current.set_read_only(is_read_only);
+            self.settings.current.set_transaction_modes(modes);
         }
     }
 
@@ -277,7 +298,13 @@ impl Session {
                     "READ WRITE must be set before any query or savepoint of a transaction"
                 );
             }
-            settings.current.set_read_only(is_read_only);
+            if is_mode_final && self.settings.current.get_isolation() != settings.current.get_isolation() {
+                bail!(
+                    ActiveTransaction,
+                    "ISOLATION LEVEL must be set before any query or savepoint of a transaction"
+                );
+            }
+            settings.current.set_transaction_modes(settings.current.get_transaction_modes());
         } else {
             settings.current = settings.committed.clone();
         }

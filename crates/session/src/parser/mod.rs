@@ -4,6 +4,7 @@ mod control;
 mod copy;
 mod definition;
 pub mod insertion;
+mod row_changes;
 mod setting_calls;
 pub mod spelling;
 mod tables;
@@ -106,6 +107,7 @@ fn parse_command(tokens: &mut Tokens) -> Result<Command> {
         definition::parse_command,
         tables::parse_command,
         insertion::parse_command,
+        row_changes::parse_command,
         setting_calls::parse_command,
     ] {
         if let Some(command) = parse(tokens)? {

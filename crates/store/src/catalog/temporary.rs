@@ -17,7 +17,8 @@ impl Claim for TemporaryRelations {
     fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
         for change in &self.0 {
             let Change::AddFiles { files, .. } = change else { continue };
-            let attempt_ids = files.iter().filter_map(|file| parse_attempt_id(&file.key));
+            let attempt_ids =
+                files.iter().flat_map(|file| file.list_keys()).filter_map(|key| parse_attempt_id(key));
             claims.query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
         }
     }
@@ -46,15 +47,20 @@ pub(super) fn select_durable_changes(
     mut changes: Vec<Change>,
     temporary_ids: &BTreeSet<RelationId>,
 ) -> Vec<Change> {
-    let has_temporary_files = changes
-        .iter()
-        .any(|change| matches!(change, Change::AddFiles { relation_id, .. } if temporary_ids.contains(relation_id)));
+    let has_temporary_files = changes.iter().any(|change| match change {
+        Change::AddFiles { relation_id, .. } | Change::DeleteRows { relation_id, .. } => {
+            temporary_ids.contains(relation_id)
+        }
+        _ => false,
+    });
     changes.retain(|change| match change {
         Change::SetRelation { key, .. } | Change::RemoveInferredScales { key } => {
             key.schema_id != SchemaId::TEMPORARY
         }
         Change::AddFiles { relation_id, .. }
         | Change::RemoveFiles { relation_id, .. }
+        | Change::DeleteRows { relation_id, .. }
+        | Change::MergeVectors { relation_id, .. }
         | Change::RemoveAllFiles { relation_id } => !temporary_ids.contains(relation_id),
         Change::EndWrite { .. } => !has_temporary_files,
         Change::SetSchema { .. }
