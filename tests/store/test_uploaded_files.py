@@ -71,7 +71,7 @@ def test_concurrent_rows_cannot_evade_a_constraint_or_a_default(cluster, change)
 
 
 def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
-    with start_cluster(worker_count=1) as cluster:
+    with start_cluster("--result-retention=3s", worker_count=1) as cluster:
         first, second = cluster.connect(), cluster.connect()
         first.execute("CREATE TEMP TABLE mine AS SELECT 1 AS id")
         first_directories = store.list_table_directories()
@@ -85,3 +85,17 @@ def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
         cluster.coordinators[0].start()
         store.wait_for_table_directories(set())
         first.close()
+
+
+def test_temporary_table_outlasts_a_pause_of_its_coordinator(start_cluster, store):
+    with start_cluster(coordinator_count=2, worker_count=1) as cluster, cluster.connect() as connection:
+        paused, other = cluster.coordinators
+        connection.execute("CREATE TEMP TABLE mine AS TABLE numbers; DELETE FROM mine WHERE value > 9")
+        query_ids = [directory.split(".")[0] for directory in store.list_table_directories()]
+        claim = '"temporary_query_ids":["{}","{}"]'.format(*sorted(query_ids))
+        wait_until(lambda: store.is_claimed(claim), "the table is claimed")
+        paused.pause()
+        for _ in range(2):
+            store.wait_for_collection(other)
+        paused.resume()
+        assert connection.execute("SELECT sum(value) FROM mine").fetchone() == (45,)

@@ -50,11 +50,11 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
+pub use scalar::{ARRAY_ELEMENT, build_casting_view, check_assignment};
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
     resolve_calls, type_null_columns,
 };
-pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,

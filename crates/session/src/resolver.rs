@@ -410,13 +410,10 @@ impl<'a> Resolver<'a> {
                 .await?
             }
             _ if may_be_iceberg => {
-                self.build_provider(
-                    self.session
-                        .service
-                        .open_iceberg_table(schema_name, remove_version(name), revision)
-                        .await?,
-                )
-                .await?
+                let opening =
+                    self.session.service.open_iceberg_table(schema_name, remove_version(name), revision);
+                let key = format!("{:?}", (schema_name, name));
+                self.build_provider(self.session.pin_table(key, opening).await?).await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
@@ -460,10 +457,9 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
         let declaration = Declaration { columns, has_column_list, time_zone };
-        self.build_provider(
-            Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?,
-        )
-        .await
+        let opening = Table::open_revision(&self.session.service.storage, url, &declaration, revision);
+        let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision));
+        self.build_provider(self.session.pin_table(key, opening).await?).await
     }
 
     async fn build_provider(&self, table: Arc<Table>) -> Result<Arc<dyn TableProvider>> {

@@ -1,11 +1,13 @@
 //! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, CatalogTransaction, Change};
+use plimsoll_table::{Table, TableSource};
 
 use crate::command::{Command, Statement, TransactionCommand};
 use crate::compaction::list_changed_tables;
@@ -59,6 +61,8 @@ pub(crate) struct Transaction {
     start_time: Option<SystemTime>,
     /// Whether a statement has read or written data.
     has_queried: bool,
+    /// Under `REPEATABLE READ`, the tables outside the store that it has read.
+    pinned_sources: Mutex<HashMap<String, Arc<dyn TableSource>>>,
 }
 
 /// Returns whether `command` counts as a transaction's first query, which fixes its modes and its snapshot.
@@ -100,6 +104,7 @@ impl Session {
             statement_count: 0,
             start_time: None,
             has_queried: false,
+            pinned_sources: Mutex::default(),
         });
         self.settings.current.set_transaction_modes(self.settings.current.get_transaction_modes());
     }
@@ -144,7 +149,7 @@ impl Session {
         }
     }
 
-    pub(crate) fn is_repeatable_read(&self) -> bool {
+    fn is_repeatable_read(&self) -> bool {
         self.transaction.is_some() && self.get_settings().get_isolation() == REPEATABLE_READ
     }
 
@@ -155,6 +160,24 @@ impl Session {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Returns the table of `opening`, or under `REPEATABLE READ` that of the transaction's first call with this `key`.
+    pub(crate) async fn pin_table(
+        &self,
+        key: String,
+        opening: impl Future<Output = Result<Arc<Table>>>,
+    ) -> Result<Arc<Table>> {
+        let Some(Transaction { pinned_sources, .. }) =
+            self.transaction.as_ref().filter(|_| self.is_repeatable_read())
+        else {
+            return opening.await;
+        };
+        if !pinned_sources.lock().contains_key(&key) {
+            let source = opening.await?.pin_source().await?;
+            pinned_sources.lock().entry(key.clone()).or_insert(source);
+        }
+        Ok(Table::from_source(pinned_sources.lock()[&key].clone(), None))
     }
 
     /// Adds a statement's changes to the open transaction, or commits them if there is none.

@@ -22,6 +22,7 @@ mod lake;
 mod managed;
 mod nested;
 mod partition;
+mod pinned;
 mod record;
 mod row_sample;
 mod selector;

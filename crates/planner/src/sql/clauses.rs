@@ -107,7 +107,10 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         check_alias(alias)?;
     }
     if !locks.is_empty() {
-        bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
+        bail!(
+            Unsupported,
+            "FOR UPDATE and FOR SHARE are not supported; use REPEATABLE READ, and retry after SQLSTATE 40001"
+        );
     }
     if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");

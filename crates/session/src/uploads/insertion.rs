@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{get_result_schema, normalize_name, plan_local_query};
+use plimsoll_planner::{ARRAY_ELEMENT, get_result_schema, normalize_name, plan_local_query};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, DataFiles};
 
@@ -63,11 +63,18 @@ impl VisitorMut for SchemaRemover<'_> {
     }
 }
 
+fn is_set_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::Alias(alias) if matches!(&*alias.expr, Expr::ScalarFunction(call) if call.name() == ARRAY_ELEMENT))
+}
+
 /// Fails unless each output row of `plan` is computed from one inserted row.
 fn check_returning_plan(plan: &LogicalPlan) -> Result<()> {
     match plan {
         LogicalPlan::Aggregate(_) => bail!(Grouping, "aggregate functions are not allowed in RETURNING"),
         LogicalPlan::Window(_) => bail!(Windowing, "window functions are not allowed in RETURNING"),
+        LogicalPlan::Projection(projection) if projection.expr.iter().any(is_set_call) => {
+            bail!(Unsupported, "set-returning functions are not allowed in RETURNING")
+        }
         _ => plan.inputs().into_iter().take(1).try_for_each(check_returning_plan),
     }
 }

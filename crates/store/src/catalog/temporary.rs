@@ -1,7 +1,7 @@
 //! A session's temporary tables and views, which only its coordinator knows.
 //!
 //! The queries that wrote their files stay pending, and the session claims them. So the collector deletes the files once
-//! the table, the session or the coordinator is gone, and nothing needs to be written for that.
+//! the table or the session is gone, or the coordinator has been silent for the retention of results.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ impl Claim for TemporaryRelations {
             let Change::AddFiles { files, .. } = change else { continue };
             let attempt_ids =
                 files.iter().flat_map(|file| file.list_keys()).filter_map(|key| parse_attempt_id(key));
-            claims.query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
+            claims.temporary_query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
         }
     }
 }

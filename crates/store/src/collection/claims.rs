@@ -20,6 +20,8 @@ const TRANSACTION_CLAIM_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub struct Claims {
     /// The queries whose results are being read, or whose files are in an open transaction.
     pub query_ids: BTreeSet<String>,
+    /// The queries that wrote the files of temporary tables.
+    pub temporary_query_ids: BTreeSet<String>,
     /// The oldest version of the catalog at which each table is being read. Its size does not grow with the files.
     pub table_versions: BTreeMap<RelationId, u64>,
 }
@@ -35,6 +37,10 @@ impl Claims {
         let removals = catalog.removed_files.values().filter(|removal| self.includes_file(removal));
         let query_ids = Vec::from_iter(removals.filter_map(|removal| removal.merge_query_id.clone()));
         self.query_ids.extend(query_ids);
+    }
+
+    pub(crate) fn includes_query(&self, query_id: &str) -> bool {
+        self.query_ids.contains(query_id) || self.temporary_query_ids.contains(query_id)
     }
 
     pub(crate) fn includes_file(&self, removal: &FileRemoval) -> bool {

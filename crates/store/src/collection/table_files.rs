@@ -63,7 +63,7 @@ impl Collector {
         query_id: &str,
         attempts: &HashSet<AttemptId>,
     ) -> Result<()> {
-        if pass.claims.query_ids.contains(query_id) {
+        if pass.claims.includes_query(query_id) {
             return Ok(());
         }
         let parsed_id = query_id.parse()?;
