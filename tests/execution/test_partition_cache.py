@@ -102,11 +102,29 @@ def wait_for_complete_segments(endpoint, segment_count):
     wait_until(lambda: endpoint.fetch_value(sql) == segment_count, f"{segment_count} segments are complete")
 
 
-def list_piece_files(cluster, worker_index):
+def wait_for_second_copies(cluster, segment_count=2):
+    sql = "SELECT count(*) FROM system.partition_cache WHERE copy_count >= 2"
+    wait_until(lambda: cluster.fetch_value(sql) == segment_count, f"{segment_count} segments have two copies")
+
+
+def kill_worker(cluster, worker):
+    worker.kill()
+    wait_until(lambda: worker.pid not in cluster.list_worker_pids(), "the worker is lost")
+
+
+def check_warm_query(cluster, fill_count=2):
+    usage = check_query(cluster)
+    assert usage.partition_cache_read_bytes > 0
+    assert count_fills(cluster) == fill_count
+    return usage
+
+
+def list_piece_files(cluster, worker_index, table_name):
+    """A file's manifest has the table's name, after its length."""
     paths = []
-    for path in (cluster.state_directory / f"cache/worker-{worker_index}").rglob("*"):
+    for path in (cluster.state_directory / f"cache/worker-{worker_index}").rglob("pieces-*"):
         with suppress(FileNotFoundError):
-            if path.is_file() and path.stat().st_size > 1000:
+            if bytes([len(table_name)]) + table_name.encode() in path.read_bytes():
                 paths.append(path)
     return paths
 
@@ -122,9 +140,9 @@ def test_a_warm_query_shuffles_only_its_groups(cluster):
         """SELECT table_name, key_names, file_count, row_count, hot_key_count, complete_column_count
         FROM system.partition_cache ORDER BY 1"""
     ) == [("facts", "id", FILE_COUNT, FILE_COUNT * FILE_ROW_COUNT, 2, 2), ("keys", "id", 1, KEY_COUNT, 0, 2)]
-    disk_bytes = cluster.fetch_value("SELECT sum(disk_bytes) FROM system.partition_cache")
-    worker_sql = "SELECT sum(partition_cache_bytes) FROM system.workers"
-    wait_until(lambda: cluster.fetch_value(worker_sql) == disk_bytes, "the workers report their caches")
+    sql = """SELECT sum(disk_bytes) = (SELECT sum(partition_cache_bytes) FROM system.workers)
+        FROM system.partition_cache"""
+    wait_until(lambda: cluster.fetch_value(sql), "the workers report their caches")
 
 
 @pytest.mark.parametrize(("order", "null_placement"), [("ascending", "at_start"), ("descending", "at_end")])
@@ -200,28 +218,82 @@ def test_restarts_and_other_coordinators_need_no_fill(cluster):
     assert count_fills(cluster) == 0
 
 
-def test_a_lost_or_added_worker_moves_only_its_share(cluster):
+def test_lost_and_added_workers_need_no_fill_even_of_a_segment_that_has_lost_a_file(cluster, tables):
+    check_query(cluster)
+    (tables / "facts/day=7/71.parquet").unlink()
+    for worker in cluster.workers[:4]:
+        wait_for_second_copies(cluster)
+        kill_worker(cluster, worker)
+        check_warm_query(cluster)
+        cluster.wait_for_workers([cluster.add_worker()])
+        check_warm_query(cluster)
+
+
+def test_a_shrinking_cluster_restores_its_second_copies(cluster):
+    check_query(cluster)
+    for worker in cluster.workers[:3]:
+        wait_for_second_copies(cluster)
+        kill_worker(cluster, worker)
+        check_warm_query(cluster)
+
+
+def test_a_rolling_restart_and_a_paused_worker_need_no_fill(cluster):
+    check_query(cluster)
+    for worker in cluster.workers:
+        wait_for_second_copies(cluster)
+        assert worker.stop() == 0
+        check_warm_query(cluster)
+        worker.start()
+        cluster.wait_until_whole()
+    wait_for_second_copies(cluster)
+    cluster.workers[0].pause()
+    check_warm_query(cluster)
+
+
+def test_only_the_buckets_that_have_lost_both_copies_are_filled_again(cluster):
+    for _ in range(4):
+        cluster.add_worker()
+    wait_for_buckets(cluster, 8)
     full_bytes = check_query(cluster).shuffled_bytes
-    cluster.add_worker()
-    wait_for_buckets(cluster, 5)
-    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
-    cluster.workers[0].kill()
-    wait_for_buckets(cluster, 4)
-    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
+    wait_for_second_copies(cluster)
+    for worker in cluster.workers[:2]:
+        kill_worker(cluster, worker)
+    assert check_query(cluster).shuffled_bytes < 0.35 * full_bytes
     assert check_query(cluster).shuffled_bytes < 0.05 * full_bytes
 
 
+@pytest.mark.parametrize("size", ["0", "4KiB"])
+def test_one_worker_without_a_usable_cache_leaves_the_buckets_to_the_others(cluster, size):
+    cluster.wait_for_workers([cluster.add_worker(f"--partition-cache-size={size}")])
+    check_warm_query(cluster)
+    wait_for_second_copies(cluster)
+    check_warm_query(cluster)
+
+
+def damage_facts(cluster, damage):
+    for path in list_piece_files(cluster, 0, "facts"):
+        if damage == "delete":
+            path.unlink()
+        else:
+            path.write_bytes(bytes(path.stat().st_size))
+
+
 @pytest.mark.parametrize("damage", ["overwrite", "delete"])
-def test_a_damaged_piece_is_filled_again(cluster, damage):
+def test_a_damaged_piece_is_read_from_its_second_copy(cluster, damage):
     check_query(cluster)
-    path = max(list_piece_files(cluster, 1), key=lambda path: path.stat().st_size)
-    if damage == "delete":
-        path.unlink()
-    else:
-        path.write_bytes(bytes(path.stat().st_size))
-    usage = check_query(cluster)
-    assert (usage.attempt_count, count_fills(cluster)) == (2, 3)
-    assert check_query(cluster).attempt_count == 1
+    wait_for_second_copies(cluster)
+    damage_facts(cluster, damage)
+    assert check_warm_query(cluster).attempt_count == 2
+    wait_for_second_copies(cluster)
+
+
+@pytest.mark.parametrize("damage", ["overwrite", "delete"])
+def test_a_damaged_piece_without_a_second_copy_is_filled_again(tables, tmp_path, damage):
+    with Cluster(ClusterConfig(tables, worker_count=1), tmp_path / "state") as cluster:
+        cluster.wait_for_workers([cluster.add_worker("--partition-cache-size=0")])
+        check_query(cluster)
+        damage_facts(cluster, damage)
+        assert [check_warm_query(cluster, fill_count=3).attempt_count for _ in range(2)] == [2, 1]
 
 
 def test_a_shared_pass_reads_the_cache(cluster):
@@ -274,9 +346,10 @@ def test_the_pieces_of_a_dropped_table_are_deleted(cluster):
     cluster.execute("CREATE TABLE copied AS SELECT * FROM facts")
     with cluster.connect(options=FORCE) as connection:
         connection.execute(JOIN_SQL.replace("facts", "copied"))
-    assert len(list_piece_files(cluster, 0)) == 2
+    wait_for_second_copies(cluster)
+    assert list_piece_files(cluster, 0, "copied")
     cluster.execute("DROP TABLE copied")
-    wait_until(lambda: len(list_piece_files(cluster, 0)) == 1, "the table's pieces are deleted")
+    wait_until(lambda: not list_piece_files(cluster, 0, "copied"), "the table's pieces are deleted")
     wait_for_complete_segments(cluster, 1)
 
 

@@ -121,6 +121,8 @@ pub struct Registration {
 pub struct WorkerStatus {
     pub node: NodeClaim,
     pub cpu_times: CpuTimes,
+    /// The time for which compute tasks have held a thread that was not running on a core.
+    pub cpu_wait_ms: u64,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,

@@ -171,6 +171,12 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
             "partition_cache_capacity_bytes",
             build_integers(workers, |worker| worker.partition_cache_capacity_bytes),
         ),
+        (
+            "partition_cache_speed",
+            Arc::new(Float64Array::from_iter_values(
+                workers.iter().map(|worker| worker.partition_cache_speed),
+            )),
+        ),
     ]
 }
 
@@ -183,6 +189,7 @@ fn list_segment_columns(segments: &[SegmentInfo]) -> Columns {
         ("row_count", build_integers(segments, |segment| segment.row_count)),
         ("hot_key_count", build_integers(segments, |segment| segment.hot_key_count)),
         ("complete_column_count", build_integers(segments, |segment| segment.complete_column_count)),
+        ("copy_count", build_integers(segments, |segment| segment.copy_count)),
         ("disk_bytes", build_integers(segments, |segment| segment.disk_bytes)),
     ]
 }

@@ -17,6 +17,7 @@ use super::scan::{Scan, compute_saving};
 use crate::ExecutablePlan;
 use crate::cluster::Shared;
 use crate::execution::PlanningOutcome;
+use crate::scheduler::CacheAccess;
 
 /// The CPU nanoseconds that an execution costs each of its workers, however few rows it has.
 const EXECUTION_COST: f64 = 2e6;
@@ -88,7 +89,7 @@ pub async fn apply_cache(
         plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
     });
     let query_id = requester.get_waiter_id();
-    let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_id, shape));
+    let find_access = || shared.update_state(|state, _| state.find_cache_access(query_id, shape));
     let Some((cacheable, access)) = cacheable.and_then(|cacheable| Some((cacheable, find_access()?))) else {
         return PlanningOutcome::Plan(cold_plan);
     };
@@ -136,8 +137,13 @@ pub async fn apply_cache(
             }
         }
     });
-    chosen.cache_usage.ownership =
-        chosen.plan.uses_partition_cache().then_some(consultation.access.ownership);
+    chosen.cache_usage.ownership = chosen.plan.uses_partition_cache().then(|| {
+        let CacheAccess { ownership, speeds, .. } = &consultation.access;
+        let readable_buckets = shared.update_state(|state, _| {
+            state.cache.directory.list_readable_buckets(&chosen.plan.cached_inputs, ownership)
+        });
+        Arc::new(ownership.balance_buckets(&readable_buckets, speeds))
+    });
     chosen.cache_usage.uncached_layouts = uncached_layouts;
     PlanningOutcome::Plan(chosen)
 }

@@ -42,6 +42,8 @@ pub struct CacheState {
 /// How a plan that is being made may use the cache.
 pub struct CacheAccess {
     pub ownership: Arc<Ownership>,
+    /// Of each owner on cached rows, in their order.
+    pub speeds: Vec<f64>,
     /// What the owners hold together once the first of them is full.
     pub capacity_bytes: u64,
     pub may_wait: bool,
@@ -68,11 +70,18 @@ impl Scheduler {
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
         }
+        let processes = self.membership.list_processes(&usable.connections);
+        let caching = processes.iter().filter(|process| process.has_cache).map(|process| process.connection);
+        let caching = Vec::from_iter(caching);
         let min_bytes =
-            self.membership.find_minimum(&usable.connections, |worker| worker.status.cache.capacity_bytes)?;
-        (usable.shape == Some(shape) && min_bytes > 0).then(|| CacheAccess {
-            ownership: self.buckets.get_ownership(&self.membership.list_processes(&usable.connections)),
-            capacity_bytes: min_bytes.saturating_mul(shape.worker_count.into()),
+            self.membership.find_minimum(&caching, |worker| worker.status.cache.capacity_bytes)?;
+        let members = usable.connections.iter().map(|connection| &self.membership[*connection]);
+        (usable.shape == Some(shape)).then(|| CacheAccess {
+            ownership: self.buckets.get_ownership(&processes),
+            speeds: members
+                .map(|member| member.get_cache_speed() * f64::from(member.registration.thread_count))
+                .collect(),
+            capacity_bytes: min_bytes.saturating_mul(caching.len() as u64),
             may_wait,
         })
     }

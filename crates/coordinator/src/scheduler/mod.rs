@@ -28,8 +28,10 @@
 
 mod admission;
 mod affinity;
+mod balance;
 mod buckets;
 mod cache_reads;
+mod cache_speed;
 mod execution;
 mod faults;
 mod fills;
@@ -59,7 +61,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-pub use buckets::Ownership;
+pub use buckets::{CachingWorker, Ownership};
 pub use execution::UnitId;
 pub use fills::CacheAccess;
 use health::WorkerHealth;
@@ -122,6 +124,7 @@ pub enum Directive {
 pub struct Scheduler {
     membership: Membership,
     pub(crate) buckets: buckets::BucketTracker,
+    stage_samples: cache_speed::StageSamples,
     health: WorkerHealth,
     placer: Placer,
     admission: Admission,
@@ -140,6 +143,7 @@ impl Scheduler {
         Self {
             membership: Membership::default(),
             buckets: Default::default(),
+            stage_samples: Default::default(),
             health: WorkerHealth::default(),
             placer: Placer::default(),
             admission: Admission::new(limits),
@@ -352,6 +356,8 @@ impl Scheduler {
             let message = CoordinatorMessage::RenewNodeId(duplicate.claim.node_id);
             self.workload.effects.push(Effect::Send(vec![duplicate.connection], message));
         }
+        self.stage_samples
+            .update_speeds(&mut self.membership, |id| !self.workload.executions.contains_key(&id));
         self.admission.advance_tick(&self.workload);
         for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
             self.drive_stages(execution_id, now, StageDriver::handle_tick);
@@ -400,8 +406,16 @@ impl Scheduler {
         now: Duration,
     ) {
         let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        if let StageEvent::Finished { stage, nodes, .. } = &event {
+            self.stage_samples.record_partition((execution_id, *stage), from, nodes);
+        }
         match event {
             StageEvent::Failed { error, stage } => {
+                if error.get_failure().is_some_and(|failure| failure.resource == Resource::Cache)
+                    && let Some(member) = self.membership.find_member(from)
+                {
+                    member.cache_speed.record_failure();
+                }
                 self.handle_failure(execution_id, Some(from), stage, error, now)
             }
             event => self.drive_stages(execution_id, now, |driver| driver.handle_event(partition, event)),

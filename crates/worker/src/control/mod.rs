@@ -11,6 +11,7 @@ mod preemption;
 mod slots;
 mod speed_meter;
 pub mod state;
+mod transfers;
 mod worker;
 
 use std::net::SocketAddr;
@@ -61,6 +62,10 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
         }
         for address in &worker.config.coordinator {
             tokio::spawn(connection::maintain_connection(worker.clone(), address.clone()));
+        }
+        tokio::spawn(transfers::run_orders(worker.clone()).boxed());
+        for _ in 0..transfers::SENDER_COUNT {
+            tokio::spawn(transfers::answer_requests(worker.clone()).boxed());
         }
         // On a networking thread, so that heartbeats stop if that thread is stuck.
         tokio::spawn(run_ticks(worker.clone()));

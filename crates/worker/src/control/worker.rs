@@ -32,6 +32,7 @@ use super::manifests::send_manifests;
 use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
+use super::transfers::TransferQueue;
 use crate::execution::{Executor, ExecutorConfig};
 
 /// The input cache's index takes at most this fraction of the unreserved heap.
@@ -58,6 +59,8 @@ pub struct Worker {
     pub start_time: Instant,
     pub pool: Arc<MemoryPool>,
     pub partition_cache: Arc<PartitionCache>,
+    pub transfers: TransferQueue,
+    pub transport: Arc<Transport>,
     /// Cancelled by SIGTERM.
     pub draining: CancellationToken,
     /// Cancelled once a draining worker has no executions.
@@ -66,7 +69,6 @@ pub struct Worker {
     node: NodeIdentity,
     spill_directory: Arc<SpillDirectory>,
     cache_directory: Arc<SpillDirectory>,
-    transport: Arc<Transport>,
     /// The store's URL comes from the first coordinator that answers.
     executor: OnceCell<(Store, Executor)>,
     control: Mutex<Control>,
@@ -107,6 +109,7 @@ impl Worker {
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             node,
             partition_cache,
+            transfers: TransferQueue::default(),
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -198,9 +201,12 @@ impl Worker {
             Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
         };
         let query_time = self.executor.get().map(|(_, executor)| executor.get_total_cpu_time());
+        let counters =
+            self.executor.get().map(|(_, executor)| executor.get_cpu_counters()).unwrap_or_default();
         WorkerStatus {
             node: self.node.get_claim(),
             cpu_times: measure_cpu_times(query_time.unwrap_or_default()),
+            cpu_wait_ms: counters.held_time.saturating_sub(counters.cpu_time).as_millis() as u64,
             rss_bytes: parse_bytes("VmRSS:").unwrap_or(0),
             peak_rss_bytes: parse_bytes("VmHWM:").unwrap_or(0),
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
@@ -211,6 +217,10 @@ impl Worker {
             outages: self.list_outages(),
             is_occupied: false,
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.control.lock().state.is_idle()
     }
 
     /// Returns why the worker gets no queries, if it does not.
@@ -294,7 +304,11 @@ impl Worker {
                 Effect::Cache(connection, CacheCommand::SendManifest(segment_id)) => {
                     _ = connections[&connection].manifest_requests.send(segment_id)
                 }
+                Effect::Cache(connection, CacheCommand::RunTransfers(transfers)) => {
+                    self.transfers.add_order(transfers, connections[&connection].frames.clone())
+                }
                 Effect::Cache(_, CacheCommand::DropSegments(segment_ids)) => {
+                    self.transfers.cancel_orders(&segment_ids);
                     segment_ids.into_iter().for_each(|id| self.partition_cache.drop_segment(id))
                 }
                 Effect::Close(connection) => {
