@@ -23,8 +23,9 @@ use plimsoll_pgformat::{Kind, Parameter, Type};
 use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Dependency, Role};
+use plimsoll_store::{Catalog, Dependency};
 
+use crate::access::Rights;
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
@@ -52,6 +53,8 @@ pub struct BoundQuery {
     pub required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
     pub dependencies: Option<Vec<Dependency>>,
+    /// The rights with which a stored view reads. Any other query has those of the session.
+    pub view_owner: Option<Rights>,
     /// Set if it is the query of an `INSERT`.
     pub insertion_target: Option<InsertionTarget>,
 }
@@ -112,7 +115,7 @@ struct BindingContext {
     mode: BindingMode,
     parameters: Vec<Parameter>,
     user_name: String,
-    is_writer: bool,
+    role_name: String,
     settings: Settings,
     schemas: VisibleSchemas,
     backend_pid: i32,
@@ -140,12 +143,12 @@ impl Session {
         let catalog = self.get_cached_catalog();
         let context = BindingContext {
             schemas: self.list_visible_schemas(&catalog),
+            role_name: self.identity.get_role_name(&catalog).into(),
             catalog,
             dependencies,
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
-            is_writer: self.identity.role >= Role::Writer,
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
         };
@@ -207,6 +210,7 @@ impl BindingContext {
             described_relations,
             required_relations,
             dependencies: self.dependencies.clone(),
+            view_owner: None,
             insertion_target: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
@@ -221,8 +225,9 @@ impl BindingContext {
         let Some((name, arguments)) = parse_plain_call(expr) else { return Ok(None) };
         let is_function = matches!(expr, Expr::Function(_));
         let value: &str = match (name.as_str(), arguments) {
-            ("current_user" | "session_user" | "current_role", []) => &self.user_name,
-            ("user", []) if is_function => &self.user_name,
+            ("session_user", []) => &self.user_name,
+            ("current_user" | "current_role", []) => &self.role_name,
+            ("user", []) if is_function => &self.role_name,
             ("current_catalog", []) => CATALOG_NAME,
             ("current_database", []) if is_function => CATALOG_NAME,
             ("current_schema", []) => match self.schemas.search_path.first() {
@@ -232,7 +237,6 @@ impl BindingContext {
             ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
-            ("$is_writer", []) => return Ok(Some((name, Value::Boolean(self.is_writer)))),
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,

@@ -65,7 +65,7 @@ impl Execution<'_> {
         format: Option<&RowFormat>,
     ) -> Result<String> {
         let service = &self.session.service;
-        let url = service.locations.resolve_writable(location).await?;
+        let url = self.resolve_export(location).await?;
         FileUpload::check_absent(&service.storage, &url).await?;
         let check_schema = |schema: &Schema| match format {
             None => get_column_names(schema, &[]).and_then(|_| check_parquet_types(schema)),
@@ -73,6 +73,7 @@ impl Execution<'_> {
         };
         let query = self.bind_query(query).await?;
         let mut rows = if let Some(query_id) = query.whole_result_id {
+            self.resolver.record_private_read();
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
@@ -95,7 +96,8 @@ impl Execution<'_> {
         let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         // A link may have appeared while the query ran.
-        let url = service.locations.resolve_writable(location).await?;
+        let url = self.resolve_export(location).await?;
+        self.restrict_export(&url).await?;
         let mut upload = FileUpload::start(&service.store, &url).await?;
         let _staging_intent =
             service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;

@@ -2,6 +2,7 @@
 //!
 //! One [`Service`] is shared by all clients of a coordinator, and each client has a [`Session`].
 
+mod access;
 mod alteration;
 mod binding;
 mod command;
@@ -31,6 +32,7 @@ mod plans;
 mod query;
 mod relations;
 mod resolver;
+mod role_limits;
 mod row_changes;
 mod rows;
 mod saved_result;
@@ -161,7 +163,8 @@ impl Session {
     /// Fails if the user was dropped or has a new password.
     pub fn refresh_identity(&mut self) -> Result<&Identity> {
         self.identity = self.service.refresh_identity(&self.identity)?;
-        self.settings.current.user_priority = self.service.get_user_priority(&self.identity.user_name);
+        self.service.refresh_limits(&self.identity.user_name, &mut self.settings.current);
+        self.identity.assumed_role = self.get_settings().get_role().map(String::from);
         Ok(&self.identity)
     }
 
@@ -193,10 +196,25 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
+        let response = self.dispatch_statement(statement, parameters, interrupt).await;
+        // The statement may have changed the role, or restored earlier settings. The next one reports any failure.
+        _ = self.refresh_identity();
+        response
+    }
+
+    async fn dispatch_statement(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Parameter],
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
         (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;
+            self.catalog_transaction
+                .lock()
+                .check_rights_unchanged(self.service.store.get_cached_catalog())?;
         }
         self.refresh_identity()?;
         self.count_statement(&statement.command);
@@ -251,7 +269,7 @@ impl Session {
             _ if self.get_settings().is_read_only() => {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
-            Command::User(command) => interrupt.run(self.change_user(command)).await?,
+            Command::Role(command) => interrupt.run(self.change_roles(command)).await?,
             command => {
                 let response = self.execute_data_statement(statement, parameters, interrupt).await?;
                 self.export_count += u64::from(matches!(command, Command::CopyToFile { .. }));

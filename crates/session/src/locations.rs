@@ -11,6 +11,8 @@ use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
 use crate::ServiceConfig;
 
+const READABLE_OPTIONS: &str = "--data, --external-location and --export-location";
+
 /// All are normalized URLs.
 pub struct Locations {
     pub data: Option<String>,
@@ -54,9 +56,20 @@ impl Locations {
     }
 
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {
-        let options = "--data, --external-location and --export-location";
-        let (url, target) = self.resolve_location(location, &self.readable, options).await?;
+        let (url, target) = self.resolve_location(location, &self.readable, READABLE_OPTIONS).await?;
         check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    /// Returns the path under which the catalog has the privileges on `url`. A restored store keeps those on its exports.
+    pub async fn find_acl_path(&self, url: &str) -> Result<String> {
+        let target = self.store_boundary.canonicalize_location(url).await?;
+        let path = target.strip_prefix(&self.store_boundary.root).unwrap_or(&target);
+        Ok(path.display().to_string().trim_end_matches('/').into())
+    }
+
+    /// Like [`Self::find_acl_path`], for the location of a `GRANT`.
+    pub async fn resolve_grantable(&self, location: &str) -> Result<String> {
+        self.find_acl_path(&self.resolve_location(location, &self.readable, READABLE_OPTIONS).await?.0).await
     }
 
     pub async fn check_readable(self: Arc<Self>, url: String) -> Result<()> {

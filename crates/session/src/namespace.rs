@@ -13,6 +13,7 @@ use plimsoll_store::{
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
+use crate::access::Rights;
 use crate::iceberg_schemas::is_reserved_name;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::remove_version;
@@ -87,6 +88,8 @@ pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
+    /// Those of the session's role.
+    pub rights: Rights,
     /// The schemas of `search_path` that exist. Unless it names the temporary one, that is first.
     pub search_path: Vec<String>,
     /// Where a new relation goes by default.
@@ -178,6 +181,11 @@ impl Namespace {
         if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema()) {
             self.get_changeable_schema(schema_name)?;
         }
+        if let Some(schema_name) =
+            name.schema.as_ref().filter(|name| self.catalog.schemas.contains_key(*name))
+        {
+            self.rights.require_usage(&self.catalog, schema_name)?;
+        }
         match self.find_relation(name).await? {
             Some(key) if self.catalog.get_relation(&key).is_none() => {
                 bail!(PermissionDenied, "table \"{}\" is in --data, which is read-only", key.name)
@@ -249,6 +257,7 @@ impl Session {
             search_path.insert(0, TEMPORARY_SCHEMA.into());
         }
         Ok(Namespace {
+            rights: self.identity.get_rights(&catalog),
             search_path,
             current_schema,
             catalog,

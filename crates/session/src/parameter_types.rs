@@ -101,9 +101,13 @@ impl Session {
             return Ok(());
         }
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
-        if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
+        if let Command::Insert(insertion @ Insertion { literal_rows: Some(rows), .. }) = &statement.command {
             return rows
-                .infer_parameter_types(&resolver, &self.resolve_target(&resolver, target).await?, types)
+                .infer_parameter_types(
+                    &resolver,
+                    &self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?,
+                    types,
+                )
                 .await;
         }
         let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
@@ -112,8 +116,11 @@ impl Session {
         let planning = async {
             let mut query = query?;
             if let Command::Insert(insertion) = &statement.command {
-                query.insertion_target =
-                    Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
+                query.insertion_target = Some(
+                    self.resolve_target(&resolver, &insertion.target, insertion.get_privileges())
+                        .await?
+                        .insertion,
+                );
             }
             if let Command::ChangeRows(change) = &statement.command {
                 query.insertion_target = Some(self.resolve_change(&resolver, change).await?.insertion);

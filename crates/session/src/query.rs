@@ -259,6 +259,14 @@ impl Execution<'_> {
         if !matches!(self.session.service.cluster.get_shape().now_or_never(), Some(Ok(_))) {
             freeze_query(state, plan.clone()).await?;
         }
+        let Session { service, identity, .. } = self.session;
+        let mut permit =
+            service.role_queue.enqueue_query(&service.store.get_cached_catalog(), &identity.user_name);
+        if let Some(permit) = permit.as_mut().filter(|permit| permit.admission.is_empty()) {
+            freeze_query(state, plan.clone()).await?;
+            self.handle.begin_span(SpanKind::Queueing);
+            _ = (&mut permit.admission).await;
+        }
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
             session_id: self.session.id,

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{ChangeTarget, get_result_schema};
+use plimsoll_planner::{ActionKind, ChangeAction, ChangeTarget, get_result_schema};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::result::CHANGE_COLUMN_COUNT;
-use plimsoll_store::{Manifest, PartStream};
+use plimsoll_store::{Manifest, PartStream, Privileges};
 
 use crate::binding::BindingMode;
 use crate::command::RowChange;
+use crate::definition::get_permitted_relation;
 use crate::namespace::CATALOG_NAME;
 use crate::query::Execution;
 use crate::resolver::{Purpose, Resolver};
@@ -30,7 +31,15 @@ impl Session {
         resolver: &Resolver<'_>,
         change: &RowChange,
     ) -> Result<WriteTarget> {
-        let mut target = self.resolve_target(resolver, &change.target).await?;
+        let get_privilege = |action: &ChangeAction| match action.kind {
+            ActionKind::Insert { .. } => Privileges::INSERT,
+            ActionKind::Update(_) => Privileges::UPDATE,
+            ActionKind::Delete => Privileges::DELETE,
+            ActionKind::DoNothing => Privileges::SELECT,
+        };
+        let privileges =
+            change.clauses.actions.iter().fold(Privileges::NONE, |sum, action| sum | get_privilege(action));
+        let mut target = self.resolve_target(resolver, &change.target, privileges).await?;
         let (catalog, WriteTarget { key, relation_id, columns, .. }) =
             (&resolver.get_namespace().await?.catalog, &target);
         let files = catalog.get_files(*relation_id);
@@ -40,8 +49,9 @@ impl Session {
             Some(alias) => TableReference::bare(alias.as_str()),
             None => TableReference::full(CATALOG_NAME, schema_name, key.name.as_str()),
         };
+        let read_error = get_permitted_relation(catalog, &self.identity, key, Privileges::SELECT).err();
         target.insertion.change =
-            Some(ChangeTarget { table, name, read_error: None, clauses: change.clauses.clone() });
+            Some(ChangeTarget { table, name, read_error, clauses: change.clauses.clone() });
         Ok(target)
     }
 

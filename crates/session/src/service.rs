@@ -27,6 +27,7 @@ use crate::maintenance::WrittenActivity;
 use crate::managed_files::FileGroupCache;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
+use crate::role_limits::RoleQueue;
 use crate::{Identity, RelationInfo, wait_for_storage};
 
 /// Longer than the interval at which a coordinator claims its live queries.
@@ -112,6 +113,7 @@ pub struct Service {
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: IcebergSchemas,
     pub(crate) memory: MemoryPools,
+    pub(crate) role_queue: RoleQueue,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
     /// Has no tables. Each query adds its own to a clone.
@@ -154,6 +156,7 @@ impl Service {
             ),
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
+            role_queue: RoleQueue::default(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
             history_write_lock: Default::default(),

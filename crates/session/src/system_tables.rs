@@ -14,6 +14,8 @@ use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, Definition};
 
+use crate::access::Object;
+use crate::access::tables::{self, AclInfo};
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
 use crate::saved_result::build_memory_table;
@@ -32,7 +34,7 @@ const MAX_LOCAL_COLUMN_COUNT: usize = 50_000;
 /// The peak heap of planning, for each row of `system.columns` that is inlined.
 const PLANNING_BYTES_PER_COLUMN: usize = 2 << 10;
 
-type Columns = Vec<(&'static str, ArrayRef)>;
+pub type Columns = Vec<(&'static str, ArrayRef)>;
 
 pub async fn build_table(
     session: &Session,
@@ -42,7 +44,9 @@ pub async fn build_table(
     described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let (relations, _permit) = match (purpose, name) {
-        (Purpose::Run(_), "relations" | "comments" | "defaults") => session.describe_relations(&[]).await?,
+        (Purpose::Run(_), "relations" | "comments" | "defaults" | "grants") => {
+            session.describe_relations(&[]).await?
+        }
         (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
         _ => Default::default(),
     };
@@ -59,9 +63,13 @@ pub async fn build_table(
         "partition_cache" if purpose == Purpose::Describe => list_segment_columns(&[]),
         "partition_cache" => list_segment_columns(&session.service.cluster.list_cached_segments()),
         "users" => list_user_columns(session),
+        "roles" => tables::list_role_columns(session),
+        "memberships" => tables::list_membership_columns(session),
+        "grants" => tables::list_grant_columns(session, &relations, purpose != Purpose::Describe).await?,
+        "default_privileges" => tables::list_default_columns(session),
         "settings" => list_setting_columns(session),
-        "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),
-        "schemas" => list_schema_columns(&session.list_schemas().await?),
+        "schemas" if purpose == Purpose::Describe => list_schema_columns(session, &[]),
+        "schemas" => list_schema_columns(session, &session.list_schemas().await?),
         "relations" => list_relation_columns(&relations),
         "columns" => list_field_columns(&relations),
         "comments" => list_text_columns(&relations, "comment", |info| info.comments.clone()),
@@ -123,7 +131,7 @@ async fn list_queries(
     Ok(list_visible())
 }
 
-fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
+pub fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
     Arc::new(rows.iter().map(|row| get_value(row).into().map(escape_zero_bytes)).collect::<StringViewArray>())
 }
 
@@ -251,16 +259,26 @@ fn list_setting_columns(session: &Session) -> Columns {
     ]
 }
 
-fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
+pub fn build_booleans<T>(rows: &[T], get_value: impl Fn(&T) -> bool) -> ArrayRef {
+    Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(get_value(row)))))
+}
+
+pub fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
 }
 
-fn list_schema_columns(schemas: &[(String, String)]) -> Columns {
+fn list_schema_columns(session: &Session, schemas: &[(String, String)]) -> Columns {
+    let catalog = session.get_cached_catalog();
+    let rights = session.identity.get_rights(&catalog);
+    let objects = schemas.iter().map(|(name, _)| Object::from_schema_name(&catalog, name));
+    let acls = Vec::from_iter(objects.map(|object| AclInfo::new(&catalog, &rights, &object)));
     vec![
         ("schema_id", build_small_integers(schemas, |(name, _)| compute_schema_id(name))),
         ("name", build_text(schemas, |(name, _)| name.clone())),
         ("owner_id", build_small_integers(schemas, |(_, owner)| compute_owner_id(owner))),
         ("owner", build_text(schemas, |(_, owner)| owner.clone())),
+        ("acl", build_text(&acls, |acl| acl.text.clone())),
+        ("is_accessible", build_booleans(&acls, |acl| acl.is_accessible)),
     ]
 }
 
@@ -280,7 +298,9 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("definition", build_text(relations, |info| describe(info).2)),
         ("schema_id", build_small_integers(relations, |info| compute_schema_id(&info.schema_name))),
         ("schema_name", build_text(relations, |info| info.schema_name.clone())),
-        ("is_visible", Arc::new(BooleanArray::from_iter(relations.iter().map(|info| Some(info.is_visible))))),
+        ("is_visible", build_booleans(relations, |info| info.is_visible)),
+        ("acl", build_text(relations, |info| info.acl.text.clone())),
+        ("is_accessible", build_booleans(relations, |info| info.acl.is_accessible)),
     ]
 }
 

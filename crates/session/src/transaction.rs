@@ -307,6 +307,9 @@ impl Session {
                 Some(value) => settings.current.set_value(name, value)?,
                 None => settings.current.copy_value(name, &self.default_settings)?,
             }
+            if name.eq_ignore_ascii_case("role") {
+                self.identity.check_role_setting(&self.get_cached_catalog(), &settings.current)?;
+            }
             if !is_local && !name.to_ascii_lowercase().starts_with("transaction_") {
                 settings.committed.copy_value(name, &settings.current)?;
             }

@@ -18,6 +18,7 @@ pub use catalog::entries::{
     compute_fingerprint, have_same_rows,
 };
 pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
+pub use catalog::privileges::{AclKey, Grant, Privileges};
 pub use catalog::transaction::CatalogTransaction;
 pub use collection::activity::Activity;
 pub use collection::claims::{Claims, TableClaim};

@@ -2,7 +2,7 @@
 
 use axum::http::{HeaderMap, header};
 use plimsoll_protocol::{Result, error};
-use plimsoll_session::{Identity, Session, Settings};
+use plimsoll_session::{Identity, Session};
 use tonic::metadata::MetadataMap;
 
 use super::FlightServer;
@@ -44,12 +44,13 @@ impl FlightServer {
     /// Each request has its own session.
     pub async fn open_session(&self, headers: &MetadataMap) -> Result<RequestSession> {
         let identity = self.authenticate(headers).await?;
-        let mut settings = Settings::new(self.service.get_user_priority(&identity.user_name));
+        let mut settings = self.service.build_settings(&identity)?;
         for (name, value) in headers.as_ref() {
             if let Some(name) = name.as_str().strip_prefix(SETTING_PREFIX) {
                 settings.set_value(name, &String::from_utf8_lossy(value.as_bytes()))?;
             }
         }
+        self.service.check_role_setting(&identity, &settings)?;
         Ok(Session::new(self.service.clone(), identity, settings))
     }
 }

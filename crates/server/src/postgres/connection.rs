@@ -119,7 +119,7 @@ impl Connection {
                 request = self.reader.read_request() => request?,
             };
             // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
-            let timeout = self.session.get_settings().get_statement_timeout();
+            let timeout = self.session.refresh_statement_timeout();
             if self.phase == Phase::Idle {
                 self.interrupt = self.registration.start_request(timeout);
             } else if is_waiting {

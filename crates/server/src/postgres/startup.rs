@@ -16,7 +16,6 @@ use pgwire::messages::startup::{
     SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
-use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
@@ -101,7 +100,8 @@ impl Handshake<'_> {
         if self.server.draining.is_cancelled() {
             bail!(CannotConnectNow, "the coordinator is shutting down");
         }
-        let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
+        let settings = apply_parameters(self.server.service.build_settings(&identity)?, &startup.parameters)?;
+        self.server.service.check_role_setting(&identity, &settings)?;
         let registration = self.server.register_session(&identity)?;
         self.writer.queue_message(Authentication::Ok)?;
         let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
@@ -168,11 +168,10 @@ impl Handshake<'_> {
 }
 
 /// Applies the start-up parameters, and the `-c name=value` arguments in `options`.
-fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
-    let mut settings = Settings::new(user_priority);
+fn apply_parameters(mut settings: Settings, parameters: &BTreeMap<String, String>) -> Result<Settings> {
     for (name, value) in parameters {
         let is_off = ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str());
-        if ["role", "session_authorization"].contains(&name.as_str()) || name == "replication" && !is_off {
+        if name == "session_authorization" || name == "replication" && !is_off {
             bail!(Unsupported, "start-up parameter {name}={value} is not supported");
         }
         match settings.set_value(name, value) {

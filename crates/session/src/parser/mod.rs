@@ -1,9 +1,11 @@
 //! SQL text to [`Statement`]s. The planner parses each query, and this module what surrounds it.
 
+mod access;
 mod control;
 mod copy;
 mod definition;
 pub mod insertion;
+mod roles;
 mod row_changes;
 mod setting_calls;
 pub mod spelling;
@@ -104,6 +106,8 @@ fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
     for parse in [
         control::parse_command,
+        roles::parse_command,
+        access::parse_command,
         definition::parse_command,
         tables::parse_command,
         insertion::parse_command,

@@ -116,7 +116,7 @@ impl Session {
     ) -> Result<Option<SchemaRef>> {
         let Some(query) = &insertion.returning else { return Ok(None) };
         let resolver = Resolver::new(self, Purpose::Describe)?;
-        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let target = self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?;
         let plan = self.plan_returning(&resolver, query, parameters, &target, DataFiles::default()).await?;
         get_result_schema(&resolver.state, &plan).await.map(Some)
     }
@@ -153,7 +153,10 @@ impl Session {
 
 impl Execution<'_> {
     pub async fn insert_rows(&self, insertion: &Insertion) -> Result<Response> {
-        let target = self.session.resolve_target(&self.resolver, &insertion.target).await?;
+        let target = self
+            .session
+            .resolve_target(&self.resolver, &insertion.target, insertion.get_privileges())
+            .await?;
         self.session.describe_returning(insertion, self.parameters).await?;
         let written =
             match self.session.compute_values(&self.resolver, insertion, &target, self.parameters).await? {
