@@ -250,6 +250,15 @@ def test_a_rolling_restart_and_a_paused_worker_need_no_fill(cluster):
     check_warm_query(cluster)
 
 
+def test_workers_that_drain_together_hand_their_pieces_over(cluster):
+    check_query(cluster)
+    with ThreadPoolExecutor(3) as executor:
+        stops = [executor.submit(worker.stop) for worker in cluster.workers[:3]]
+        check_warm_query(cluster)
+    assert [stop.result() for stop in stops] == [0] * 3
+    check_warm_query(cluster)
+
+
 def test_only_the_buckets_that_have_lost_both_copies_are_filled_again(cluster):
     for _ in range(4):
         cluster.add_worker()

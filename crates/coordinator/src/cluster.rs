@@ -170,7 +170,7 @@ async fn serve_workers(cluster: Weak<Shared>, mut listener: Listener) {
     loop {
         tokio::select! {
             _ = ticks.tick() => match cluster.upgrade() {
-                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.cache.handle_tick(&state.scheduler, now); }),
+                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.handle_cache_tick(now); }),
                 None => return,
             },
             (connection, address) = listener.accept() => {

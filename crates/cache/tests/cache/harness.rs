@@ -200,7 +200,7 @@ impl TestWorker {
             CacheReport::Removed(ids) => {
                 ids.iter().for_each(|id| assert!(holdings.lock().remove(id).is_some()))
             }
-            CacheReport::Manifest(..) | CacheReport::TransfersEnded { .. } => {
+            CacheReport::Manifest(..) | CacheReport::TransfersEnded(_) => {
                 panic!("a subscriber gets only changes")
             }
         };

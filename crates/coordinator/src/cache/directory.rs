@@ -258,7 +258,7 @@ impl Directory {
                     }
                 }
             }
-            CacheReport::TransfersEnded { .. } => {}
+            CacheReport::TransfersEnded(_) => {}
             CacheReport::Manifest(segment_id, encoded) => {
                 let segment = encoded.and_then(|encoded| encoded.decode_manifest().ok()).map(Segment::new);
                 if let Some(segment) =

@@ -1,7 +1,7 @@
 //! Chooses for each bucket the usable worker that has the most of its pieces. Coverage is judged by those *best holders*, and
 //! fills go to them, so a bucket follows the map only once its new owner has copied it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
@@ -10,7 +10,16 @@ use plimsoll_protocol::control::ConnectionId;
 
 use crate::scheduler::Ownership;
 
+/// A best holder lacks pieces of a bucket that an unusable worker has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Handover {
+    pub source: ConnectionId,
+    pub receiver: ConnectionId,
+}
+
 pub struct Holders {
+    /// Those of the last choice.
+    pub handovers: BTreeSet<Handover>,
     /// By bucket, the workers that have pieces of it, and how many.
     piece_counts: Vec<Vec<(ConnectionId, i32)>>,
     /// The last argument and result of [`Self::choose_best_holders`].
@@ -20,7 +29,12 @@ pub struct Holders {
 
 impl Default for Holders {
     fn default() -> Self {
-        Self { piece_counts: vec![Vec::new(); BUCKET_COUNT], last_choice: None, has_changed: false }
+        Self {
+            handovers: BTreeSet::new(),
+            piece_counts: vec![Vec::new(); BUCKET_COUNT],
+            last_choice: None,
+            has_changed: false,
+        }
     }
 }
 
@@ -59,20 +73,31 @@ impl Holders {
         best
     }
 
-    fn compute_best_holders(&self, mapped: &Ownership) -> Ownership {
+    /// Returns the buckets of which the last choice made the worker the best holder.
+    pub fn find_chosen_buckets(&self, connection: ConnectionId) -> Option<&BucketSet> {
+        Some(&self.last_choice.as_ref()?.1.owners.get(&connection)?.buckets)
+    }
+
+    fn compute_best_holders(&mut self, mapped: &Ownership) -> Ownership {
+        self.handovers.clear();
         let owners = mapped.owners.iter().enumerate();
-        let caching = owners.clone().filter(|(_, (_, owner))| owner.has_cache);
+        let caching = owners.filter(|(_, (_, owner))| owner.has_cache);
         let indexes: HashMap<_, _> = caching.map(|(index, (connection, _))| (*connection, index)).collect();
         let mut buckets = vec![Vec::new(); mapped.owners.len()];
-        for (owner_index, (owner_connection, owner)) in owners {
+        for (owner_connection, owner) in &mapped.owners {
             for bucket in owner.buckets.iterate_buckets() {
                 let counts = &self.piece_counts[usize::from(bucket)];
                 let own_count =
                     counts.iter().find(|(other, _)| other == owner_connection).map_or(0, |entry| entry.1);
                 let better = counts.iter().filter(|(_, count)| *count > own_count);
-                let best =
-                    better.filter_map(|(connection, count)| Some((*count, *indexes.get(connection)?))).max();
-                buckets[best.map_or(owner_index, |(_, index)| index)].push(bucket);
+                let best = better
+                    .clone()
+                    .filter(|(other, _)| indexes.contains_key(other))
+                    .max_by_key(|(other, count)| (count, other));
+                let (receiver, best_count) = best.copied().unwrap_or((*owner_connection, own_count));
+                buckets[indexes[&receiver]].push(bucket);
+                let sources = better.filter(|(_, count)| *count > best_count);
+                self.handovers.extend(sources.map(|&(source, _)| Handover { source, receiver }));
             }
         }
         mapped.replace_buckets(buckets.into_iter().map(BucketSet::from_iter).collect())

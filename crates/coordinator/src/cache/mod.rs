@@ -23,7 +23,7 @@ mod scan;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,8 +32,8 @@ use fills::PendingFill;
 pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
 pub(crate) use planning::{MAX_CONSULTED_FILE_COUNT, Requester, apply_cache, apply_cached_rows};
-use plimsoll_protocol::cache::piece::{CacheReport, Layout, SegmentId};
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_DURATION};
+use plimsoll_protocol::cache::piece::{CacheCommand, CacheReport, Layout, SegmentId};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION};
 use plimsoll_protocol::execution::QueryId;
 
 use policy::Policy;
@@ -42,7 +42,7 @@ use serde::Serialize;
 
 use crate::Cluster;
 use crate::cluster::State;
-use crate::scheduler::{CacheAccess, Scheduler};
+use crate::scheduler::{CacheAccess, Effect, Scheduler};
 
 /// One segment of which some worker holds pieces.
 #[derive(Clone, Debug, Serialize)]
@@ -83,14 +83,14 @@ pub(crate) struct PartitionCache {
 
 impl PartitionCache {
     pub fn handle_report(&mut self, connection: ConnectionId, report: CacheReport, now: Duration) {
-        if let CacheReport::TransfersEnded { byte_count, has_failed } = report {
-            self.totals.copied_bytes += byte_count;
-            self.replicator.end_order(connection, byte_count, has_failed, now);
+        if let CacheReport::TransfersEnded(outcome) = report {
+            self.totals.copied_bytes += outcome.byte_count;
+            self.replicator.end_order(connection, outcome, now);
         }
         self.directory.handle_report(connection, report, now);
     }
 
-    pub fn handle_tick(&mut self, scheduler: &Scheduler, now: Duration) {
+    fn handle_tick(&mut self, scheduler: &Scheduler, now: Duration) {
         self.directory.advance_tick(&self.fills.values().map(|fill| fill.source.segment.id).collect(), now);
         self.replicator.advance_tick(
             &mut self.directory,
@@ -113,6 +113,35 @@ impl PartitionCache {
 }
 
 impl State {
+    pub fn handle_cache_tick(&mut self, now: Duration) {
+        let mut draining = self.scheduler.list_draining_workers();
+        if !draining.is_empty() {
+            let sources = self.list_awaited_sources(now);
+            draining.retain(|connection| !sources.contains(connection));
+            self.cache
+                .directory
+                .effects
+                .push(Effect::Send(draining, CoordinatorMessage::Cache(CacheCommand::AllowExit)));
+        }
+        self.cache.handle_tick(&self.scheduler, now);
+    }
+
+    /// Returns the unusable workers whose pieces no usable one has yet, but will soon.
+    fn list_awaited_sources(&mut self, now: Duration) -> BTreeSet<ConnectionId> {
+        if self.find_current_access().is_none() {
+            return BTreeSet::new();
+        }
+        self.cache.replicator.list_awaited_sources(
+            &self.cache.directory.holders.handovers,
+            &self.scheduler,
+            now,
+        )
+    }
+
+    fn find_current_access(&mut self) -> Option<CacheAccess> {
+        self.find_cache_access(None, self.scheduler.get_shape(Duration::ZERO).ok()??)
+    }
+
     /// Like [`Scheduler::find_cache_access`], with each bucket at its [best holder](holders).
     fn find_cache_access(&mut self, query_id: Option<QueryId>, shape: ClusterShape) -> Option<CacheAccess> {
         let access = self.scheduler.find_cache_access(query_id, shape)?;
@@ -126,8 +155,7 @@ impl State {
 impl Cluster {
     pub fn list_cached_segments(&self) -> Vec<SegmentInfo> {
         let mut infos: Vec<_> = self.shared.update_state(|state, _| {
-            let shape = state.scheduler.get_shape(Duration::ZERO).ok().flatten();
-            let access = shape.and_then(|shape| state.find_cache_access(None, shape));
+            let access = state.find_current_access();
             let directory = &mut state.cache.directory;
             let entries = directory.iterate_entries().filter(|(_, entry)| entry.disk_bytes > 0);
             let segments = Vec::from_iter(

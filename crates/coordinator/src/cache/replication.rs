@@ -1,8 +1,10 @@
-//! Has each worker copy the pieces that the bucket map assigns to it, as their owner or second holder, from whoever has them. A
+//! Has each worker copy the pieces that the bucket map assigns to it, as their owner or second holder, and those of which it is the
+//! [best holder](super::holders), from whoever has them. A
 //! new fill, a damaged file, and a lost, added or returning worker are all that one case. It does no I/O.
 //!
 //! All coordinators do this, with the same map. A worker skips what it has already copied for another.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,17 +12,20 @@ use std::time::Duration;
 
 use plimsoll_protocol::bucket_map::{BucketMap, NodeBuckets, NodeId};
 use plimsoll_protocol::cache::piece::{BucketSet, CacheCommand, ColumnId, SegmentId};
-use plimsoll_protocol::cache::transfer::{Transfer, TransferSource};
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, TICK_INTERVAL};
+use plimsoll_protocol::cache::transfer::{Transfer, TransferOutcome, TransferSource};
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, LEASE_DURATION, TICK_INTERVAL};
 use rand::seq::SliceRandom;
 
 use super::directory::{Directory, SegmentEntry};
-use crate::scheduler::{CachingWorker, Effect};
+use super::holders::Handover;
+use crate::scheduler::{CachingWorker, Effect, Scheduler};
 
 /// How long a node may be absent before others copy its buckets, so that a restart copies nothing.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For this long after a segment's last new holding, a worker waits until all its buckets have a source, and so gets one file.
 const SETTLING_DURATION: Duration = Duration::from_secs(5);
+/// How long queries wait for the pieces of one unusable worker, before they fill them from the files.
+const HANDOVER_TIMEOUT: Duration = LEASE_DURATION;
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// The most transfers of one command, which bounds its size.
 const MAX_ORDER_LENGTH: usize = 16;
@@ -36,6 +41,7 @@ struct Receiver {
     /// It has all that it can get of the segments that have not changed since this version of the directory.
     complete_version: u64,
     has_order: bool,
+    is_full: bool,
     /// It doubles with each consecutive order that fails.
     backoff: Duration,
     next_order_time: Duration,
@@ -48,12 +54,15 @@ pub struct Replicator {
     /// Since when the coordinator's map has had fewer nodes than `map`.
     absence_start_time: Option<Duration>,
     receivers: BTreeMap<ConnectionId, Receiver>,
+    /// By source.
+    handover_start_times: BTreeMap<ConnectionId, Duration>,
     /// The index of the worker that the next tick examines first.
     next_index: usize,
 }
 
 impl Replicator {
-    pub fn end_order(&mut self, connection: ConnectionId, byte_count: u64, has_failed: bool, now: Duration) {
+    pub fn end_order(&mut self, connection: ConnectionId, outcome: TransferOutcome, now: Duration) {
+        let TransferOutcome { byte_count, has_failed, is_full } = outcome;
         if let Some(receiver) = self.receivers.get_mut(&connection) {
             receiver.backoff = if has_failed {
                 (2 * receiver.backoff).clamp(TICK_INTERVAL, MAX_BACKOFF)
@@ -61,11 +70,29 @@ impl Replicator {
                 Duration::ZERO
             };
             receiver.next_order_time = if byte_count > 0 { now } else { now + receiver.backoff };
-            receiver.has_order = false;
+            (receiver.has_order, receiver.is_full) = (false, is_full);
         }
     }
 
-    /// `workers` has those that respond and have a cache.
+    /// Returns the sources of those `handovers` that can be expected to end soon, by a transfer or because a silent source answers.
+    pub fn list_awaited_sources(
+        &mut self,
+        handovers: &BTreeSet<Handover>,
+        scheduler: &Scheduler,
+        now: Duration,
+    ) -> BTreeSet<ConnectionId> {
+        let get_start_time = |source| (source, *self.handover_start_times.get(&source).unwrap_or(&now));
+        self.handover_start_times =
+            handovers.iter().map(|handover| get_start_time(handover.source)).collect();
+        let workers = LazyCell::new(|| scheduler.list_caching_workers());
+        let awaited = handovers.iter().filter(|Handover { source, receiver }| {
+            let is_full = self.receivers.get(receiver).is_some_and(|receiver| receiver.is_full);
+            now < self.handover_start_times[source] + HANDOVER_TIMEOUT
+                && workers.get(source).is_some_and(|source| source.is_silent || !is_full)
+        });
+        awaited.map(|handover| handover.source).collect()
+    }
+
     pub fn advance_tick(
         &mut self,
         directory: &mut Directory,
@@ -81,13 +108,13 @@ impl Replicator {
                 break;
             }
             self.next_index += 1;
-            let (receiver, Some(buckets)) =
-                (self.receivers.entry(connection).or_default(), self.node_buckets.get(&worker.node_id))
-            else {
-                continue;
-            };
-            if receiver.buckets != *buckets {
-                (receiver.buckets, receiver.complete_version) = (buckets.clone(), 0);
+            let mut buckets = self.node_buckets.get(&worker.node_id).cloned().unwrap_or_default();
+            if let Some(chosen) = directory.holders.find_chosen_buckets(connection) {
+                buckets.owned = chosen.compute_union(&buckets.owned);
+            }
+            let receiver = self.receivers.entry(connection).or_default();
+            if receiver.buckets != buckets {
+                (receiver.buckets, receiver.complete_version) = (buckets, 0);
             }
             if !worker.is_reliable
                 || receiver.has_order
@@ -180,7 +207,7 @@ impl Order<'_> {
                 entry.list_holdings(connection).iter().filter(|holding| holding.extent.columns == *columns)
             {
                 offers.push((
-                    self.workers.get(&connection),
+                    self.workers.get(&connection).filter(|worker| !worker.is_silent),
                     holding,
                     missing.compute_intersection(&holding.extent.buckets),
                 ));

@@ -29,12 +29,13 @@ pub struct NodeProcess {
     pub has_cache: bool,
 }
 
-/// A responsive worker that has a cache.
+/// A worker that has a cache.
 pub struct CachingWorker {
     pub node_id: NodeId,
     pub peer: Peer,
-    /// Whether it is neither draining nor left out for a fault.
+    /// Whether it is not silent, draining or left out for a fault.
     pub is_reliable: bool,
+    pub is_silent: bool,
 }
 
 /// The buckets of each of a set of workers. A plan that uses the partition cache keeps them from its planning to its end.
@@ -194,6 +195,12 @@ impl BucketTracker {
 }
 
 impl Scheduler {
+    pub fn list_draining_workers(&self) -> Vec<ConnectionId> {
+        let draining =
+            self.membership.iterate_members().filter(|(_, member)| member.registration.status.is_draining);
+        draining.map(|(connection, _)| connection).collect()
+    }
+
     pub fn list_caching_workers(&self) -> BTreeMap<ConnectionId, CachingWorker> {
         let processes = self.membership.list_processes(&self.membership.list_connections());
         let reliable = self.health.list_reliable(&self.membership, |_| true);
@@ -201,8 +208,8 @@ impl Scheduler {
             let (connection, member) = (process.connection, &self.membership[process.connection]);
             let (peer, is_reliable) =
                 (member.registration.peer.clone(), reliable.binary_search(&connection).is_ok());
-            (process.has_cache && !member.heartbeats.is_silent())
-                .then_some((connection, CachingWorker { node_id, peer, is_reliable }))
+            let is_silent = member.heartbeats.is_silent();
+            process.has_cache.then_some((connection, CachingWorker { node_id, peer, is_reliable, is_silent }))
         });
         workers.collect()
     }

@@ -330,7 +330,8 @@ impl Scheduler {
             }
             WorkerMessage::Status(status) => self.is_placement_stale |= member.record_status(status),
             WorkerMessage::Speeds(speeds) => {
-                if let Some(outlier) = self.health.record_speeds(member, speeds, now) {
+                let is_filling = self.workload.queries.values().any(|query| query.cache.is_fill);
+                if let Some(outlier) = self.health.record_speeds(member, speeds, is_filling, now) {
                     self.handle_outlier(connection, outlier, now);
                 }
             }

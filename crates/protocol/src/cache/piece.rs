@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use super::bucket_set::BucketSet;
-use super::transfer::Transfer;
+use super::transfer::{Transfer, TransferOutcome};
 use crate::{Result, bail};
 
 /// It bounds an encoded manifest, which takes about 20 bytes for each file.
@@ -152,10 +152,7 @@ pub enum CacheReport {
     /// Answers [`CacheCommand::SendManifest`], with `None` if the worker cannot read it any more.
     Manifest(SegmentId, Option<EncodedManifest>),
     /// Answers [`CacheCommand::RunTransfers`], after the `Added` of those that have succeeded.
-    TransfersEnded {
-        byte_count: u64,
-        has_failed: bool,
-    },
+    TransfersEnded(TransferOutcome),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +162,8 @@ pub enum CacheCommand {
     DropSegments(Vec<SegmentId>),
     /// A coordinator sends the next one only after the answer.
     RunTransfers(Vec<Transfer>),
+    /// Tells a draining worker that no other is waiting to copy its pieces.
+    AllowExit,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

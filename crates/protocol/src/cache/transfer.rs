@@ -25,3 +25,13 @@ pub struct TransferSource {
     pub holding_id: HoldingId,
     pub buckets: BucketSet,
 }
+
+/// That of all transfers of one command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferOutcome {
+    /// The size of the new holdings.
+    pub byte_count: u64,
+    pub has_failed: bool,
+    /// Whether one has failed because the cache has no room for it.
+    pub is_full: bool,
+}

@@ -21,7 +21,7 @@ use std::time::Duration;
 pub use config::WorkerConfig;
 use futures::FutureExt;
 use plimsoll_memory::{BoundedHeap, CapBudget};
-use plimsoll_protocol::control::TICK_INTERVAL;
+use plimsoll_protocol::control::{LEASE_DURATION, TICK_INTERVAL};
 use plimsoll_protocol::{Result, error};
 use speed_meter::SpeedMeter;
 use tokio::signal::unix::{SignalKind, signal};
@@ -100,8 +100,9 @@ async fn drain(worker: &Arc<Worker>) {
     worker.update_state(|state| state.set_status(status));
     // An idle worker would otherwise exit before it has sent that status, which coordinators count as a crash.
     let status_delivery = tokio::time::sleep(TICK_INTERVAL);
-    let (outcome, ()) =
-        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery);
+    let handover = tokio::time::timeout(timeout.min(LEASE_DURATION), worker.pieces_released.cancelled());
+    let (outcome, (), _) =
+        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery, handover);
     if outcome.is_err() {
         tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
     }

@@ -12,7 +12,7 @@ use plimsoll_cache::{TransferNetwork, TransferStream};
 use plimsoll_link::encode_message;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::{CacheReport, SegmentId};
-use plimsoll_protocol::cache::transfer::Transfer;
+use plimsoll_protocol::cache::transfer::{Transfer, TransferOutcome};
 use plimsoll_protocol::control::WorkerMessage;
 use plimsoll_protocol::execution::Peer;
 use plimsoll_protocol::failure::Cause;
@@ -70,24 +70,25 @@ pub async fn run_orders(worker: Arc<Worker>) {
             queue.added.notified().await;
             continue;
         };
-        let (mut byte_count, mut has_failed) = (0, false);
+        let mut outcome = TransferOutcome::default();
         for transfer in order.transfers.iter().take_while(|_| !order.frames.is_closed()) {
             let network = Network { worker: &worker, is_rate_limited: transfer.is_second_copy };
             let reception = worker.partition_cache.receive_pieces(transfer.clone(), &network, &worker.pool);
             match order.cancellation.run_until_cancelled(reception).await {
-                Some(Ok(file_bytes)) => byte_count += file_bytes,
+                Some(Ok(file_bytes)) => outcome.byte_count += file_bytes,
                 Some(Err(error)) => {
                     tracing::debug!(%error, "cannot copy cached pieces from another worker");
-                    has_failed = true;
+                    outcome.has_failed = true;
                     // The next transfers probably have the same sources, but may be smaller.
                     if !error.has_cause(Cause::Full) && !error.has_cause(Cause::QuotaExceeded) {
                         break;
                     }
+                    outcome.is_full = true;
                 }
                 None => break,
             }
         }
-        let report = CacheReport::TransfersEnded { byte_count, has_failed };
+        let report = CacheReport::TransfersEnded(outcome);
         _ = order.frames.send(encode_message(&WorkerMessage::Cache(report)));
         queue.orders.lock().pop_front();
     }

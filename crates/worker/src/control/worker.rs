@@ -65,6 +65,8 @@ pub struct Worker {
     pub draining: CancellationToken,
     /// Cancelled once a draining worker has no executions.
     pub drained: CancellationToken,
+    /// Cancelled once other workers no longer need a draining one's pieces, or no coordinator can tell.
+    pub pieces_released: CancellationToken,
     budget: CapBudget,
     node: NodeIdentity,
     spill_directory: Arc<SpillDirectory>,
@@ -105,6 +107,7 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
+            pieces_released: CancellationToken::new(),
             spill_directory,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             node,
@@ -307,6 +310,7 @@ impl Worker {
                 Effect::Cache(connection, CacheCommand::RunTransfers(transfers)) => {
                     self.transfers.add_order(transfers, connections[&connection].frames.clone())
                 }
+                Effect::Cache(_, CacheCommand::AllowExit) => self.pieces_released.cancel(),
                 Effect::Cache(_, CacheCommand::DropSegments(segment_ids)) => {
                     self.transfers.cancel_orders(&segment_ids);
                     segment_ids.into_iter().for_each(|id| self.partition_cache.drop_segment(id))
@@ -333,6 +337,11 @@ impl Worker {
         }
         if state.is_idle() && self.draining.is_cancelled() {
             self.drained.cancel();
+        }
+        if self.draining.is_cancelled()
+            && (connections.is_empty() || self.partition_cache.get_status().used_bytes == 0)
+        {
+            self.pieces_released.cancel();
         }
     }
 }
