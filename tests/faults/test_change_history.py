@@ -16,6 +16,8 @@ import psycopg
 from harness.process import wait_until
 
 ACCOUNT_COUNT = 12
+# The SQLSTATE classes of a lost connection, a conflict, and missing workers or storage.
+FAULT_CLASSES = ["08", "40", "53", "58"]
 BALANCE_CHANGES = [
     "UPDATE accounts SET balance = balance + {amount} WHERE id = {account}",
     """UPDATE accounts a SET balance = balance + v.amount FROM (VALUES ({account}, {amount})) v(id, amount)
@@ -154,7 +156,7 @@ def test_history_of_transfers_under_kills_and_pauses(start_cluster):
             assert "corrupted" not in coordinator.read_log()
     for snapshot in history.snapshots:
         history.check_snapshot(snapshot)
-    assert [error for error in history.errors if error.sqlstate not in (None, "40001")] == []
+    assert [error for error in history.errors if (error.sqlstate or "08")[:2] not in FAULT_CLASSES] == []
     print(
         Counter(transfer.state for transfer in history.transfers.values()),
         len(history.snapshots),

@@ -7,8 +7,10 @@ from decimal import Decimal
 import asyncpg
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.postgres import run_unordered
 from harness.session import raises_sqlstate
+from memory_fuzz.runner import AUDIT_ARGUMENT, find_minimum_cap_bytes
 
 SETUP_SQL = """
 CREATE TABLE t (id int NOT NULL, name varchar(5) DEFAULT 'none', price numeric(6,2), day date);
@@ -42,6 +44,7 @@ STATEMENTS = [
     "UPDATE t SET id = price, price = id WHERE price > 0 RETURNING *",
     "UPDATE t AS x SET name = DEFAULT, price = DEFAULT, day = '2026-05-05' WHERE x.id = 1",
     "UPDATE t SET price = 1.005, name = 12 RETURNING price, name",
+    "UPDATE t SET name = 'äb      ' RETURNING name || '.'",
     "UPDATE t SET (name, price) = ('z', id / 2), (day) = ROW(NULL)",
     "UPDATE t SET (name, price) = (SELECT min(label), sum(amount) FROM s WHERE s.id = t.id)",
     "UPDATE t SET (name, price) = (SELECT label, amount FROM s WHERE s.id = t.id) WHERE id <> 2",
@@ -231,3 +234,21 @@ def test_changes_of_many_rows_on_several_workers(freight_cluster, freight_refere
             totals = connection.execute(check_sql).fetchone()
             assert totals == freight_reference.execute(check_sql).fetchone() != previous_totals
             previous_totals = totals
+
+
+@pytest.mark.parametrize("arguments", [[], ["--refusal-probability=0.5"]])
+def test_changes_stay_within_their_reservations(freight, tmp_path, arguments):
+    cap_bytes, worker_arguments = find_minimum_cap_bytes(2), [AUDIT_ARGUMENT, *arguments]
+    config = ClusterConfig(data=freight, memory_cap_bytes=cap_bytes, worker_arguments=worker_arguments)
+    row_counts = {
+        "CREATE TABLE copied AS SELECT *, row_number() OVER (ORDER BY parcel_id) n FROM parcels": 900_000,
+        """UPDATE copied c SET price = p.price + 1 FROM parcels p WHERE p.tracking_number = c.tracking_number
+            RETURNING c.tracking_number""": 900_000,
+        """MERGE INTO copied c USING copied s ON s.n = 2 * c.n WHEN MATCHED THEN UPDATE SET price = s.price
+            WHEN NOT MATCHED BY SOURCE THEN DELETE RETURNING c.*""": 900_000,
+        "UPDATE copied SET tracking_number = repeat(md5(n::text), 30000) WHERE n < 9 RETURNING *": 8,
+        "DELETE FROM copied WHERE n % 2 = 0 RETURNING *": 225_000,
+    }
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        assert {sql: connection.execute(sql).rowcount for sql in row_counts} == row_counts
+        assert not any("unreserved" in worker.read_log() for worker in cluster.workers)

@@ -50,8 +50,9 @@ impl Session {
             None => TableReference::full(CATALOG_NAME, schema_name, key.name.as_str()),
         };
         let read_error = get_permitted_relation(catalog, &self.identity, key, Privileges::SELECT).err();
+        let max_lengths = target.columns.iter().map(|column| column.max_length).collect();
         target.insertion.change =
-            Some(ChangeTarget { table, name, read_error, clauses: change.clauses.clone() });
+            Some(ChangeTarget { table, name, max_lengths, read_error, clauses: change.clauses.clone() });
         Ok(target)
     }
 

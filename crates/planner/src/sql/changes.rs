@@ -35,6 +35,8 @@ pub struct ChangeTarget {
     pub table: Arc<dyn TableProvider>,
     /// The alias, or else the full name.
     pub name: TableReference,
+    /// The `n` of each column that is a `varchar(n)`.
+    pub max_lengths: Vec<Option<u32>>,
     /// The error of a statement that reads a column of `table`, if the user may not.
     pub read_error: Option<Error>,
     pub clauses: ChangeClauses,
@@ -227,8 +229,9 @@ impl<'a, 'b> ChangePlanner<'a, 'b> {
     }
 
     fn check_reads<'e>(&self, references: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        let is_target_column =
-            |reference: &Expr| self.target_scope.columns.iter().any(|column| column.value == *reference);
+        let is_target_column = |reference: &Expr| {
+            self.target_scope.columns.iter().any(|column| list_references(&column.value).contains(&reference))
+        };
         match &self.change.read_error {
             Some(error) if references.into_iter().any(is_target_column) => Err(error.clone()),
             _ => Ok(()),
@@ -474,7 +477,17 @@ impl<'a, 'b> ChangePlanner<'a, 'b> {
         self.planner.apply_targets(self.plan, targets)
     }
 
-    fn plan_returning(&mut self, action_index: &Expr, columns: Vec<NamedValue>) -> Result<Vec<NamedValue>> {
+    fn plan_returning(
+        &mut self,
+        action_index: &Expr,
+        mut columns: Vec<NamedValue>,
+    ) -> Result<Vec<NamedValue>> {
+        // The writer removes the spaces past a column's limit, and refuses anything else there.
+        for (column, max_length) in columns.iter_mut().zip(&self.change.max_lengths) {
+            if let &Some(max_length) = max_length {
+                column.value = build_logical_call("left", vec![column.value.clone(), lit(max_length as i32)]);
+            }
+        }
         let (clauses, name) = (&self.change.clauses, Some(self.change.name.clone()));
         self.target_scope = FromItem::new(LogicalPlan::default(), columns, name, None)?.scope;
         let mut items = Vec::from_iter(&mut self.items);

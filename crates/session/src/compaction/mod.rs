@@ -27,6 +27,12 @@ const PASS_INTERVAL: Duration = Duration::from_secs(5);
 const ERASURE_CHECK_COUNT: u32 = 100;
 const SOURCE_NAME: &str = "merged files";
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MergeKind {
+    Files,
+    Vectors,
+}
+
 /// Returns the tables that already have files in `catalog`, and get more files or deletions through `changes`.
 pub fn list_changed_tables(catalog: &Catalog, changes: &[Change]) -> Vec<RelationId> {
     let relation_ids = changes.iter().filter_map(|change| match *change {
@@ -51,13 +57,15 @@ pub async fn run_compactions(service: Weak<Service>) -> Option<()> {
             relation_ids.extend(due_ids);
             next_erasure_check = Instant::now() + *service.config.deleted_row_retention / ERASURE_CHECK_COUNT;
         }
-        for relation_id in relation_ids {
+        let merges =
+            relation_ids.into_iter().flat_map(|id| [(id, MergeKind::Files), (id, MergeKind::Vectors)]);
+        for (relation_id, kind) in merges {
             let (session, _) = Session::new(
                 service.clone(),
                 Identity::build_system_identity(),
                 Settings::new(UserPriority::Low),
             );
-            match session.compact_table(relation_id).await {
+            match session.compact_table(relation_id, kind).await {
                 Ok(has_merged) => service.changed_tables.lock().extend(has_merged.then_some(relation_id)),
                 // No worker was available, or another coordinator has merged some of the files.
                 Err(error)
@@ -95,23 +103,22 @@ impl Service {
 
 impl Session {
     /// Returns whether there was anything to merge.
-    async fn compact_table(&self, relation_id: RelationId) -> Result<bool> {
+    async fn compact_table(&self, relation_id: RelationId, kind: MergeKind) -> Result<bool> {
         let (service, start_time) = (&self.service, self.service.store.estimate_time().await?);
         let namespace = self.read_namespace().await?;
         let relation = namespace.catalog.list_relations().find(|(_, relation)| relation.id == relation_id);
         let all_files = namespace.catalog.get_files(relation_id);
         // The new files can be larger, and must stay within the quota.
         let byte_limit = service.config.table_quota.as_u64() / 16;
-        let mut files = choose_files(&all_files, service.compute_erasure_time().await?, byte_limit);
-        let merges_vectors = files.is_empty();
-        if merges_vectors {
-            files.extend(all_files.iter().filter(|file| has_many_vectors(file)).cloned());
-        }
+        let files = match kind {
+            MergeKind::Files => choose_files(&all_files, service.compute_erasure_time().await?, byte_limit),
+            MergeKind::Vectors => all_files.iter().filter(|file| has_many_vectors(file)).cloned().collect(),
+        };
         let Some((key, relation)) = relation.filter(|_| !files.is_empty()) else { return Ok(false) };
         namespace.record_read(&key, relation);
         namespace.release_unread_tables();
         let columns = get_writable_columns(&key.name, relation)?;
-        let subject = if merges_vectors { "the deletion vectors of " } else { "" };
+        let subject = if kind == MergeKind::Vectors { "the deletion vectors of " } else { "" };
         let description = format!("-- merge {subject}{} files of {}", files.len(), quote_name(&key.name));
         let handle =
             service.cluster.register_query(&self.identity.user_name, self.identity.created_at, &description);
@@ -119,9 +126,9 @@ impl Session {
         let resolver = Resolver::new(self, Purpose::Run(Some(handle.get_id())))?;
         let execution = Execution { session: self, handle: &handle, resolver, parameters: &[] };
         let merging = async {
-            match merges_vectors {
-                true => execution.merge_vectors(relation_id, &files).await,
-                false => {
+            match kind {
+                MergeKind::Vectors => execution.merge_vectors(relation_id, &files).await,
+                MergeKind::Files => {
                     execution.merge_files(relation_id, &key.name, columns, files.into(), start_time).await
                 }
             }

@@ -65,11 +65,6 @@ impl PendingDeletion {
         let first = self.vectors.values().next().expect("a deletion has a vector");
         let (attempt_id, deleted_at) =
             (parse_attempt_id(&first.key).expect("a query wrote it"), first.deleted_at);
-        if !committed.pending_query_ids.contains(&attempt_id.query_id.to_string()) {
-            return Err(build_conflict_error(
-                "its files were collected while the coordinator was unresponsive",
-            ));
-        }
         let (base, current) = (index_files(&self.base_files), index_files(&files));
         let (mut vectors, mut removed) = (DeletionVectors::clone(&self.vectors), PositionsByFile::new());
         for (key, vector) in self.vectors.iter() {

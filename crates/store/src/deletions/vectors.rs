@@ -14,8 +14,9 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::deletion_vector::{decode_frame, encode_frame, hash_file_path};
 use roaring::{MultiOps, RoaringBitmap, RoaringTreemap};
 
+use crate::catalog::transaction::build_conflict_error;
 use crate::deletions::records::{decode_positions, decode_records};
-use crate::results::part_file::get_attempt_prefix;
+use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
 use crate::{DataFile, DeletionVector, DeletionVectors, Manifest, PartStream, Store};
 
 /// The records that are in memory at once. More are read in several passes, each for some of the files.
@@ -135,10 +136,30 @@ impl Store {
     /// Returns the union of `vectors`.
     pub(crate) async fn read_vectors(&self, vectors: &[DeletionVector]) -> Result<RoaringBitmap> {
         let reads = vectors.iter().map(|vector| self.read_file_range(&vector.key, vector.byte_range.clone()));
+        let frames = match try_join_all(reads).await {
+            Err(_) if self.may_be_collected(vectors).await? => {
+                return Err(build_conflict_error(
+                    "files that it needs were collected while the coordinator was unresponsive",
+                ));
+            }
+            frames => frames?,
+        };
         let mut union = RoaringBitmap::new();
-        for frame in try_join_all(reads).await? {
+        for frame in frames {
             decode_frame(&frame)?.bitmaps().for_each(|(_, rows)| union |= rows);
         }
         Ok(union)
+    }
+
+    /// Returns whether one of `vectors` belongs to neither a table nor a pending query.
+    async fn may_be_collected(&self, vectors: &[DeletionVector]) -> Result<bool> {
+        let catalog = self.read_catalog().await?;
+        let is_pending = |key| {
+            parse_attempt_id(key)
+                .is_some_and(|id| catalog.pending_query_ids.contains(&id.query_id.to_string()))
+        };
+        Ok(vectors
+            .iter()
+            .any(|vector| !is_pending(&vector.key) && catalog.list_file_keys().all(|key| *key != vector.key)))
     }
 }
