@@ -10,7 +10,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text. `RETURNING` accepts set-returning functions. A two-dimensional literal for a `text[]` column gives XX000.
+- A two-dimensional literal for a `text[]` column gives XX000.
 - Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
 - Binary `regtype` parameters fail. `(-1)::oid`, a `name` of over 63 bytes and `'123'::regclass` differ from PostgreSQL's.
@@ -21,8 +21,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
-- A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
-- `INSERT ... SELECT` from `generate_series(1, 300000)` exceeds the plan's limit. `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
+- `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
