@@ -26,6 +26,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Catalog, Dependency};
 
 use crate::access::Rights;
+use crate::audit::{AUDIT_TABLE, find_time_bounds};
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
@@ -49,6 +50,8 @@ pub struct BoundQuery {
     pub whole_result_id: Option<QueryId>,
     /// The relations whose column metadata it needs.
     pub described_relations: Vec<RelationPattern>,
+    /// From [`find_time_bounds`].
+    pub audit_time_bounds: Vec<(String, bool)>,
     /// The relations that it names as values of `regclass`.
     pub required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
@@ -199,11 +202,13 @@ impl BindingContext {
         let (mut references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
         binder.id_relations.retain(|relation| !references.contains(relation));
         references.extend(binder.id_relations);
-        // A user's view can read column metadata too.
+        let mut reads_audit_log = references.iter().any(|reference| reference.table() == AUDIT_TABLE);
+        // A user's view can read column metadata and the audit log too.
         if !references.iter().all(pg_catalog::is_builtin_relation) {
-            described_relations = vec![RelationPattern::Any];
+            (described_relations, reads_audit_log) = (vec![RelationPattern::Any], false);
         }
         Ok(BoundQuery {
+            audit_time_bounds: if reads_audit_log { find_time_bounds(&statement) } else { Vec::new() },
             whole_result_id: find_whole_result(&statement, &references),
             statement,
             references,

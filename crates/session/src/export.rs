@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use plimsoll_expr::NumericExtent;
 use plimsoll_expr::SqlType;
 use plimsoll_page::Batch;
@@ -113,7 +115,9 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => write_parquet(&mut upload, rows, reservation).await,
+                None => {
+                    write_parquet(&mut upload, rows.schema.clone(), rows.into_batches(), reservation).await
+                }
             }
         };
         let row_count = writing.await?;
@@ -163,11 +167,12 @@ pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
 /// Returns the row count. `reservation` grows if the encoder needs more.
 pub async fn write_parquet(
     upload: &mut FileUpload,
-    rows: RowStream,
+    schema: SchemaRef,
+    mut batches: BoxStream<'_, Result<RecordBatch>>,
     mut reservation: FileWriterMemory,
 ) -> Result<u64> {
-    let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
-    let (mut batches, mut row_count) = (rows.into_batches(), 0);
+    let mut encoder = ParquetEncoder::new(Vec::new(), schema).map_err(build_error)?;
+    let mut row_count = 0;
     while let Some(batch) = batches.try_next().await? {
         let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
         row_count += batch.row_count as u64;

@@ -4,6 +4,7 @@
 
 mod access;
 mod alteration;
+mod audit;
 mod binding;
 mod command;
 mod comments;
@@ -63,6 +64,8 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::CatalogTransaction;
 use tokio::sync::mpsc;
 
+pub use self::audit::Client;
+use self::audit::SessionAudit;
 use self::command::TransactionCommand;
 pub use self::command::{Command, ConnectionCommand, Statement};
 pub use self::delivery::Delivery;
@@ -112,6 +115,9 @@ pub struct Session {
     /// Pays for what the client can hold indefinitely.
     pub account: Account,
     id: u64,
+    /// `None` for the coordinator's own sessions.
+    pub client: Option<Client>,
+    audit: SessionAudit,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
     /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
@@ -144,6 +150,8 @@ impl Session {
             service,
             identity,
             id: rand::random(),
+            client: None,
+            audit: SessionAudit::default(),
             backend_pid: 0,
             omits_saved_rows: false,
             default_settings: settings,
@@ -178,6 +186,16 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Option<SchemaRef>> {
+        self.audit.relation_names.lock().clear();
+        let schema = self.describe_statement(statement, parameters).await;
+        schema.inspect_err(|error| self.record_refusal(Some(&statement.sql), error))
+    }
+
+    async fn describe_statement(
+        &self,
+        statement: &Statement,
+        parameters: &[Parameter],
+    ) -> Result<Option<SchemaRef>> {
         Ok(match &statement.command {
             Command::Query(query) => Some(self.describe_query(query, parameters).await?),
             Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
@@ -196,7 +214,9 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
+        let audit = self.begin_audit(statement, interrupt).await?;
         let response = self.dispatch_statement(statement, parameters, interrupt).await;
+        self.end_audit(audit, response.as_ref().err());
         // The statement may have changed the role, or restored earlier settings. The next one reports any failure.
         _ = self.refresh_identity();
         response

@@ -89,6 +89,7 @@ impl Session {
             }
             if !matches!(statement.command, Command::WriteBufferedRows(_)) {
                 self.send_notice(Notice::QueryStarted(handle.get_id()));
+                *self.audit.query_id.lock() = Some(handle.get_id());
             }
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };

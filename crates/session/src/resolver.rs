@@ -37,6 +37,7 @@ use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::access::{FileAccess, Rights};
+use crate::audit::AUDIT_TABLE;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::equality_deletes::plan_anti_join;
 use crate::iceberg_schemas::is_reserved_name;
@@ -65,6 +66,8 @@ pub struct Resolver<'a> {
     schemas: Arc<MemoryCatalogProvider>,
     /// The relations that `system.columns` describes. The lock is held while a system table is built.
     described_relations: Mutex<Vec<RelationPattern>>,
+    /// Those of the statement's query.
+    audit_time_bounds: OnceCell<Vec<(String, bool)>>,
     /// Whether the statement names anything that not every reader may read.
     pub has_read_restricted: AtomicBool,
     /// Whether `schemas` may have relations that were opened with the rights of a view's owner.
@@ -104,6 +107,7 @@ impl<'a> Resolver<'a> {
             namespace: OnceCell::new(),
             schemas,
             described_relations,
+            audit_time_bounds: OnceCell::new(),
             has_read_restricted: false.into(),
             has_stored_view: false.into(),
             is_listing: false,
@@ -151,6 +155,7 @@ impl<'a> Resolver<'a> {
     /// A resolver plans one query, since its system tables hold only the rows that this query needs.
     pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         self.described_relations.lock().await.clone_from(&query.described_relations);
+        _ = self.audit_time_bounds.set(query.audit_time_bounds.clone());
         let plan = self.plan_at_depth(&self.state, query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
@@ -323,7 +328,7 @@ impl<'a> Resolver<'a> {
         planning.await.map(build_view_table)
     }
 
-    fn plan_at_depth<'b>(
+    pub fn plan_at_depth<'b>(
         &'b self,
         state: &'b Arc<SessionState>,
         query: BoundQuery,
@@ -462,6 +467,11 @@ impl<'a> Resolver<'a> {
                     self.session.service.open_iceberg_table(schema_name, remove_version(name), revision);
                 let key = format!("{:?}", (schema_name, name));
                 self.build_provider(self.session.pin_table(key, opening).await?).await?
+            }
+            (_, SYSTEM_SCHEMA, purpose) if name == AUDIT_TABLE => {
+                let bounds = self.audit_time_bounds.get().map_or(&[][..], Vec::as_slice);
+                let period = Box::pin(self.session.compute_audit_period(bounds)).await;
+                Box::pin(self.session.open_audit_table(purpose, period)).await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);

@@ -19,6 +19,7 @@ use plimsoll_store::{QueryRecord, RelationId, Retention, Store};
 use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 
+use crate::audit::AuditWriter;
 use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
@@ -75,6 +76,10 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     pub history_retention: humantime::Duration,
 
+    /// How long the store keeps the audit log's records
+    #[arg(long, value_name = "DURATION", default_value = "90days")]
+    pub audit_retention: humantime::Duration,
+
     /// How long files are kept once no table, result or responsive coordinator needs them
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
@@ -113,6 +118,7 @@ pub struct Service {
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: IcebergSchemas,
     pub(crate) memory: MemoryPools,
+    pub(crate) audit_writer: AuditWriter,
     pub(crate) role_queue: RoleQueue,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
@@ -156,6 +162,7 @@ impl Service {
             ),
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
+            audit_writer: AuditWriter::new(store.clone()),
             role_queue: RoleQueue::default(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),

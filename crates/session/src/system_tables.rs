@@ -151,7 +151,7 @@ fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> 
     Ok(Arc::new(builder.finish()))
 }
 
-fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
+pub fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| get_value(row) as i64)))
 }
 

@@ -248,7 +248,9 @@ impl Session {
     /// If the commit fails, the transaction is rolled back.
     async fn commit_transaction(&mut self) -> Result<()> {
         self.write_buffered_rows().await.inspect_err(|_| self.abort_transaction())?;
-        self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
+        let outcome = self.commit_changes().await;
+        self.record_commit(outcome.as_ref().err());
+        self.identity = outcome.inspect_err(|_| self.abort_transaction())?;
         self.settings.current = self.settings.committed.clone();
         self.transaction = None;
         Ok(())
@@ -413,6 +415,7 @@ impl Session {
         // Its rows are from after the last savepoint.
         self.insert_buffer = Default::default();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
+        self.record_rollback(savepoint.step_count);
         if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));
         }

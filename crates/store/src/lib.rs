@@ -2,6 +2,7 @@
 //!
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
+mod audit;
 mod bucket_map;
 mod catalog;
 mod collection;
@@ -12,6 +13,7 @@ mod migration;
 mod objects;
 mod results;
 
+pub use audit::AuditSegment;
 pub use catalog::entries::{
     Column, ColumnType, DataFile, Definition, DeletionVector, DeletionVectors, Dependency, Owner,
     PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,

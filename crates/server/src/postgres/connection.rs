@@ -12,8 +12,8 @@ use plimsoll_budget::Charge;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
-    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope, TransactionStatus,
-    run_with_observer,
+    Client, Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope,
+    TransactionStatus, run_with_observer,
 };
 use tokio::sync::mpsc;
 
@@ -73,13 +73,14 @@ pub async fn run_while_connected<T>(
 impl Connection {
     pub fn new(
         registration: Registration,
+        client: Client,
         identity: Identity,
         settings: Settings,
         reader: Reader,
         writer: Writer,
     ) -> Self {
         let (mut session, notices) = Session::new(registration.server.service.clone(), identity, settings);
-        session.backend_pid = registration.backend_pid;
+        (session.backend_pid, session.client) = (registration.backend_pid, Some(client));
         let (statements, portals, reported_settings) = Default::default();
         Self {
             registration,

@@ -17,7 +17,7 @@ use pgwire::messages::startup::{
 };
 use pgwire::tokio::server::negotiate_tls;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
+use plimsoll_session::{Client, Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -36,7 +36,7 @@ const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
 pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Option<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
-    let descriptor = socket.as_raw_fd();
+    let (descriptor, client) = (socket.as_raw_fd(), Client::new("postgresql", socket.peer_addr().ok()?));
     let certificate = server.certificates.as_ref().map(|source| source.borrow().clone());
     let acceptor = certificate.as_ref().map(|certificate| certificate.build_acceptor("postgresql"));
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, acceptor));
@@ -51,11 +51,11 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
     let (mut reader, mut writer) =
         split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
-    let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
+    let mut handshake = Handshake { server: &server, client, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(certificate.as_deref().filter(|_| is_secure))).await.ok()? {
         Ok(Some((registration, identity, settings))) => {
             reader.set_authenticated();
-            Connection::new(registration, identity, settings, reader, writer).run().await;
+            Connection::new(registration, client, identity, settings, reader, writer).run().await;
         }
         outcome => writer.close(outcome.map(drop)).await,
     }
@@ -64,6 +64,7 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
 
 struct Handshake<'a> {
     server: &'a Arc<PostgresServer>,
+    client: Client,
     reader: &'a mut Reader,
     writer: &'a mut Writer,
 }
@@ -83,10 +84,24 @@ impl Handshake<'_> {
             }
             _ => bail!(ProtocolViolation, "expected a start-up message"),
         };
+        let outcome = self.start_session(&startup, certificate).await;
+        // psql disconnects when it is asked for a password, and connects again once its user has typed one.
+        if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::ConnectionFailure) {
+            let user_name = startup.parameters.get("user").map_or("", String::as_str);
+            self.server.service.record_login(self.client, user_name, outcome.as_ref().err());
+        }
+        outcome.map(Some)
+    }
+
+    async fn start_session(
+        &mut self,
+        startup: &Startup,
+        certificate: Option<&Certificate>,
+    ) -> Result<(Registration, Identity, Settings)> {
         if self.server.is_tls_required && certificate.is_none() {
             bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
         }
-        self.negotiate_version(&startup)?;
+        self.negotiate_version(startup)?;
         let user_name =
             startup.parameters.get("user").filter(|name| (1..=MAX_USER_NAME_BYTES).contains(&name.len()));
         let user_name = user_name.ok_or_else(|| {
@@ -112,7 +127,7 @@ impl Handshake<'_> {
             registration.backend_pid,
             SecretKey::I32(registration.secret),
         ))?;
-        Ok(Some((registration, identity, settings)))
+        Ok((registration, identity, settings))
     }
 
     fn negotiate_version(&mut self, startup: &Startup) -> Result<()> {

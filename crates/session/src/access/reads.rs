@@ -8,6 +8,7 @@ use plimsoll_store::{Catalog, Owner, Privileges, Role};
 
 use super::rights::{PUBLIC, READERS, WRITERS};
 use super::{FileAccess, Object, Rights};
+use crate::audit::AUDIT_TABLE;
 use crate::namespace::{BUILTIN_SCHEMAS, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::resolver::Resolver;
 use crate::saved_result::RESULT_SCHEMA;
@@ -34,13 +35,18 @@ impl Resolver<'_> {
         let (schema_name, name) =
             (target.schema().unwrap_or(USER_SCHEMA), RelationName::from_reference(target).name);
         if BUILTIN_SCHEMAS.contains(&schema_name) || pg_catalog::find_view_sql(target).is_some() {
-            let is_private = schema_name == RESULT_SCHEMA
-                || schema_name == SYSTEM_SCHEMA && ["queries", "audit_log"].contains(&name.as_str());
-            if is_private {
+            if (schema_name, name.as_str()) == (SYSTEM_SCHEMA, AUDIT_TABLE) {
+                let own_rights = self.session.identity.get_rights(&self.session.get_cached_catalog());
+                view_owner.unwrap_or(&own_rights).require_administrator("reading the audit log")?;
+                self.has_read_restricted.store(true, Relaxed);
+            } else if schema_name == RESULT_SCHEMA
+                || (schema_name, name.as_str()) == (SYSTEM_SCHEMA, "queries")
+            {
                 self.record_private_read();
             }
             return Ok(());
         }
+        self.session.audit.relation_names.lock().insert(format!("{schema_name}.{name}"));
         let namespace = self.get_namespace().await?;
         let (catalog, mut rights) = (&*namespace.catalog, view_owner.unwrap_or(&namespace.rights).clone());
         let relation = Object::from_relation_name(catalog, schema_name, &name);

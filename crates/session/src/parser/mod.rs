@@ -33,6 +33,7 @@ impl Session {
     pub async fn parse_statements(&self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
         let (mut charge, budget) =
             (self.account.charge_bytes(sql.len())?, PlanningBudget::new(&self.service.memory.statements));
+        self.audit.relation_names.lock().clear();
         let text = Arc::<str>::from(sql);
         // The task must not free `text`, which would be subtracted from the size of the statements.
         let task_text = text.clone();
@@ -47,7 +48,9 @@ impl Session {
         let is_user_keyword = |word: &str| {
             ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
-        if error.kind == ErrorKind::Syntax && !words.any(is_user_keyword) {
+        let may_have_password = words.any(is_user_keyword);
+        self.record_refusal((!may_have_password).then_some(sql), error);
+        if error.kind == ErrorKind::Syntax && !may_have_password {
             self.record_failure(sql, error);
         }
     }

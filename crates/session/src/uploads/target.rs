@@ -69,6 +69,8 @@ impl Session {
         let namespace = resolver.get_namespace().await?;
         let key = namespace.find_changeable_relation(&name.table, true).await?;
         let key = key.ok_or_else(|| name.table.build_missing_error())?;
+        let schema_name = namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default();
+        self.audit.relation_names.lock().insert(format!("{schema_name}.{}", key.name));
         let relation = get_permitted_relation(&namespace.catalog, &self.identity, &key, privileges)?;
         let (columns, mut listed_indexes) = (get_writable_columns(&key.name, relation)?, Vec::new());
         for name in &name.column_names {

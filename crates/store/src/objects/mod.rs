@@ -306,7 +306,7 @@ impl Store {
     }
 
     /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
-    async fn check_attached(&self) -> Result<()> {
+    pub(crate) async fn check_attached(&self) -> Result<()> {
         let Some(directory) = self.directory.as_ref().filter(|_| self.is_attached.load(Relaxed)) else {
             return Ok(());
         };
