@@ -126,17 +126,18 @@ def test_timeout_of_a_group_bounds_its_members(sessions):
 
 def test_members_share_the_running_queries_of_their_group(sessions, cluster):
     def get_state(query_id):
-        return cluster.fetch_rows(
-            f"SELECT attempt_count, timeline ~ 'queueing' FROM system.queries WHERE query_id = '{query_id}'"
-        )[0]
+        sql = f"SELECT state, wait_reason FROM system.queries WHERE query_id = '{query_id}'"
+        return cluster.fetch_rows(sql)[0]
 
+    waiting = ("queued", "a role has reached its max_running_queries")
     cluster.execute("CREATE ROLE team IN ROLE pg_reader; ALTER ROLE team SET max_running_queries = 1")
     sessions.create_users(ada="IN ROLE team", ben="IN ROLE team", cat="")
     with run_in_background(sessions["ada"], ENDLESS_QUERY) as (first_id, _):
-        wait_until(lambda: get_state(first_id)[0] == 1, "the first query runs")
+        attempt_sql = f"SELECT attempt_count FROM system.queries WHERE query_id = '{first_id}'"
+        wait_until(lambda: cluster.fetch_value(attempt_sql), "the first query runs")
         with run_in_background(sessions["ben"], "TABLE offices") as (second_id, future):
-            wait_until(lambda: get_state(second_id)[1], "the second query is planned")
+            wait_until(lambda: get_state(second_id) == waiting, "the second query is planned")
             sessions["cat"].execute("TABLE offices")
-            assert get_state(second_id)[0] == 0
+            assert get_state(second_id) == waiting
             cluster.execute(f"CANCEL QUERY '{first_id}'")
             assert future.exception(60) is None

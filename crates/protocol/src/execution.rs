@@ -34,13 +34,21 @@ pub struct AttemptId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
 
-/// A hash of a user's name. A worker divides its CPU between these.
+/// A user, or a group whose members count as one. A worker divides its CPU between these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct UserId(pub u64);
+pub struct UserId {
+    name_hash: u64,
+    /// The shares of the CPU that it has beyond that of a single user.
+    pub extra_share_count: u16,
+}
 
 impl UserId {
     pub fn from_name(user_name: &str) -> Self {
-        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(user_name))
+        Self::from_group(user_name, 0)
+    }
+
+    pub fn from_group(name: &str, extra_share_count: u16) -> Self {
+        Self { name_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(name), extra_share_count }
     }
 }
 

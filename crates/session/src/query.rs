@@ -270,6 +270,7 @@ impl Execution<'_> {
         }
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
+            user_id: service.compute_user_id(&identity.user_name),
             session_id: self.session.id,
             user_priority: self.session.get_settings().get_priority(),
             result: spec,

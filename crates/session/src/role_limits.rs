@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use plimsoll_protocol::execution::UserId;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Privileges, Role, RoleId};
 use tokio::sync::oneshot;
@@ -14,11 +15,12 @@ use crate::{Identity, Service, Session, Settings};
 
 pub const CONNECTION_LIMIT: &str = "connection_limit";
 const RUNNING_LIMIT: &str = "max_running_queries";
+const CPU_SHARE: &str = "cpu_share";
 const TIMEOUT: &str = "statement_timeout";
 
 /// Only an administrator changes these.
 pub fn is_limit(name: &str) -> bool {
-    [CONNECTION_LIMIT, RUNNING_LIMIT, TIMEOUT].iter().any(|limit| limit.eq_ignore_ascii_case(name))
+    [CONNECTION_LIMIT, RUNNING_LIMIT, CPU_SHARE, TIMEOUT].iter().any(|limit| limit.eq_ignore_ascii_case(name))
 }
 
 /// Returns the canonical name and value for `ALTER ROLE ... SET`.
@@ -26,6 +28,7 @@ pub fn normalize_role_setting(name: &str, value: Option<&str>) -> Result<(String
     let range = match name {
         CONNECTION_LIMIT => 0..=i32::MAX,
         RUNNING_LIMIT => 1..=i32::MAX,
+        CPU_SHARE => 1..=1000,
         _ => {
             let mut settings = Settings::default();
             value.into_iter().try_for_each(|value| settings.set_value(name, value))?;
@@ -73,6 +76,16 @@ impl Service {
             .filter_map(|(.., text)| parse_duration(text));
         settings.set_role_timeout(timeouts.filter(|timeout| !timeout.is_zero()).min());
         settings.user_priority = catalog.users.get(user_name).map(|user| user.priority).unwrap_or_default();
+    }
+
+    /// Returns whose share of the CPU the user's queries use: that of its nearest role with a `cpu_share`, or its own.
+    pub(crate) fn compute_user_id(&self, user_name: &str) -> UserId {
+        match list_limits(&self.store.get_cached_catalog(), user_name, CPU_SHARE).first() {
+            Some((name, _, share)) => {
+                UserId::from_group(name, share.parse::<u16>().map_or(0, |share| share - 1))
+            }
+            None => UserId::from_name(user_name),
+        }
     }
 
     /// Fails if a session of `identity` would exceed a `CONNECTION LIMIT`, beside the sessions of `connected`.

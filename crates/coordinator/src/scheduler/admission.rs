@@ -1,6 +1,7 @@
 //! Gives a planned query its class, and decides when it leaves the [fair queue](super::queue) to ask for its slots.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_protocol::Result;
@@ -81,9 +82,15 @@ impl Admission {
         now: Duration,
     ) -> Option<(QueryId, Duration)> {
         let requests = LazyCell::new(|| list_requests(class, workload, now));
+        let submissions = workload.queries.values().map(|query| &query.submission);
+        let user_ids = LazyCell::new(|| {
+            BTreeMap::from_iter(
+                submissions.map(|submission| (submission.user_name.as_str(), submission.user_id)),
+            )
+        });
         let (query_id, origin) = self.queue.pop(class, now, |user_name, deadline| {
             let priority = Priority { class, deadline: clock.convert_time(deadline).as_micros() as u64 };
-            let user_id = (class == QueryClass::Short).then(|| UserId::from_name(user_name));
+            let user_id = (class == QueryClass::Short).then(|| user_ids.get(user_name).copied()).flatten();
             let earlier = requests
                 .iter()
                 .filter(|(other_id, other)| *other <= priority && user_id.is_none_or(|id| id == *other_id));
@@ -130,9 +137,8 @@ fn list_requests(class: QueryClass, workload: &Workload, now: Duration) -> Vec<(
             && !execution.requirements.may_wait_long()
             && (class != QueryClass::Short || now < execution.requested_at + TICK_INTERVAL)
     });
-    let queries = queries.filter_map(|query| {
-        query.get_priority().map(|priority| (UserId::from_name(&query.submission.user_name), priority))
-    });
+    let queries =
+        queries.filter_map(|query| query.get_priority().map(|priority| (query.submission.user_id, priority)));
     let executions = executions.map(|execution| (execution.unit.user_id, execution.unit.get_priority()));
     queries.chain(executions).filter(|(_, priority)| priority.class == class).collect()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{ClusterShape, Precedence, TICK_INTERVAL};
-use plimsoll_protocol::execution::{ExecutionId, QueryClass, QueryId, UserId};
+use plimsoll_protocol::execution::{ExecutionId, QueryClass, QueryId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::sharing::MergeOptions;
 
@@ -405,7 +405,7 @@ fn build_group(
             submission.user_priority,
         ),
         plan: Arc::new(Plan { cache, ..plan }),
-        user_id: UserId::from_name(&submission.user_name),
+        user_id: submission.user_id,
         merging: MergeState::default(),
     };
     if units.clone().all(|unit| unit.priority_state.class == QueryClass::Medium) {

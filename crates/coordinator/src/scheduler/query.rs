@@ -23,6 +23,7 @@ use super::retry::{History, Restart};
 #[derive(Clone)]
 pub struct Submission {
     pub user_name: String,
+    pub user_id: UserId,
     pub session_id: u64,
     pub user_priority: UserPriority,
     pub result: ResultSpec,
@@ -144,7 +145,7 @@ impl Query {
             members: vec![Some(query_id)],
             plan,
             priority_state,
-            user_id: UserId::from_name(&self.submission.user_name),
+            user_id: self.submission.user_id,
             merging: MergeState::default(),
         }
     }

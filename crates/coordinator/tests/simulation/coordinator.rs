@@ -9,7 +9,7 @@ use futures::future::LocalBoxFuture;
 use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId};
 use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
-use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserId, UserPriority};
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
@@ -136,6 +136,7 @@ impl Coordinator {
         let user_priority = if user_name == "high" { UserPriority::High } else { UserPriority::Normal };
         let submission = Submission {
             user_name: user_name.into(),
+            user_id: UserId::from_name(user_name),
             session_id,
             user_priority,
             result,
