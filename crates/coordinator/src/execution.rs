@@ -166,7 +166,7 @@ impl Cluster {
                 Ok(apply_cache(shared, requester, shape, plan).await)
             }
         };
-        let Completion { attempt_id, parts, plan, member_index, node_metrics } =
+        let Completion { attempt_id, parts, has_other_parts, plan, member_index, node_metrics } =
             task.unit.execute_directives(directives, replan).await?;
 
         handle.begin_span(SpanKind::Publication);
@@ -174,6 +174,12 @@ impl Cluster {
         let schema = planned.schema.clone();
         let plan_text =
             set_plan_text(shared, query_id, (planned.format_plan)(&plan, member_index, Some(&node_metrics)));
+        if has_other_parts
+            && let Err(error) =
+                shared.store.discard_other_parts(submission.result.target, attempt_id, &parts).await
+        {
+            tracing::warn!(%query_id, %error, "cannot delete the parts of an interrupted wave");
+        }
         task.discardable_target = None;
         let manifest = shared
             .store

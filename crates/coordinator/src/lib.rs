@@ -15,5 +15,6 @@ pub use essential_task::spawn_essential_task;
 pub use execution::{ExecutablePlan, MergeablePlan, MergedPlan, QueryOutcome};
 pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
 pub use scheduler::{
-    QueryStatistics, QueueLimits, SharingMode, Submission, WorkerInfo, WorkerState, limit_plan_width,
+    QueryStatistics, QueueLimits, RecoveryMode, SharingMode, Submission, WorkerInfo, WorkerState,
+    limit_plan_width,
 };

@@ -11,6 +11,7 @@ pub mod masks;
 mod partitioner;
 mod payload;
 pub mod pipeline;
+pub mod retained;
 pub mod runtime_filter;
 pub mod sort;
 pub mod spool;

@@ -27,12 +27,14 @@ use serde::{Deserialize, Serialize};
 use crate::bucket_map::{NodeClaim, NodeId};
 use crate::cache::piece::{CacheCommand, CacheReport, CacheStatus};
 use crate::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
+    AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, QueryId, StageCommand, StageEvent, UserId,
+    UserPriority,
 };
 use crate::failure::Resource;
 use crate::metrics::CpuTimes;
 use crate::partition_map::RoutingTable;
 use crate::result::ResultSpec;
+use crate::retention::{OutputId, WaveSpec};
 use crate::speed::Speeds;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -89,6 +91,7 @@ pub struct ExecutionStart {
     pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
+    pub wave: Option<WaveSpec>,
 }
 
 /// The coordinator's first message.
@@ -155,6 +158,8 @@ pub enum CoordinatorMessage {
     /// Lets other executions run beside a quarantined one.
     EndQuarantine(ExecutionId),
     Release(ExecutionId),
+    /// Names all [retained outputs](crate::retention) of a query that the worker keeps, or is about to write.
+    KeepOutputs(QueryId, Vec<OutputId>),
     Cache(CacheCommand),
 }
 

@@ -13,6 +13,7 @@ use crate::metrics::NodeProgress;
 use crate::partition_map::RoutingTable;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
+use crate::retention::WaveSpec;
 use crate::runtime_filter::{FilterId, ValueSummary};
 use crate::scan::Split;
 
@@ -93,6 +94,7 @@ pub struct ExecutionSpec {
     pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
+    pub wave: Option<WaveSpec>,
 }
 
 /// From the coordinator to a worker.
@@ -155,7 +157,7 @@ pub enum StageEvent {
     HotKeysFound { stage: StageId, hashes: Vec<u64> },
     /// Sent on a tick if the stage has advanced, and never after its `Finished`. `nodes` is ordered as there.
     Progressed { stage: StageId, nodes: Vec<NodeProgress> },
-    /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
+    /// `sent_row_counts` is by destination partition, if the stage fills an exchange. A retained output is one destination.
     Finished {
         stage: StageId,
         sent_row_counts: Vec<u64>,

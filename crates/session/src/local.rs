@@ -127,6 +127,7 @@ impl LocalExecutor {
         };
         let stage_count = plan.stages.len() as u32;
         let spec = ExecutionSpec {
+            wave: None,
             execution_id: ExecutionId(0),
             routing: Default::default(),
             plan: Arc::new(plan),

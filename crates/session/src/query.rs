@@ -275,6 +275,7 @@ impl Execution<'_> {
             user_priority: self.session.get_settings().get_priority(),
             result: spec,
             sharing: self.session.get_settings().get_sharing_mode(),
+            recovery: self.session.get_settings().get_recovery_mode(),
         };
         self.session.service.cluster.run_query(self.handle, replan, submission).await
     }

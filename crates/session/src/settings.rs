@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_coordinator::SharingMode;
+use plimsoll_coordinator::{RecoveryMode, SharingMode};
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::FieldOrder;
 use plimsoll_protocol::cache::plan::CacheMode;
@@ -79,6 +79,7 @@ const DEFINITIONS: &[Definition] = &[
     define("max_index_keys", "32", Kind::ReadOnly, false),
     define("partition_cache", "on", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
+    define("recovery", "on", Kind::Choice(&["on", "off", "force"]), false),
     define("role", "none", Kind::Text, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
@@ -198,6 +199,14 @@ impl Settings {
             _ if self.values.get("sharing").is_some_and(|value| value == "off") => SharingMode::Off,
             Some(member_count @ 1..) => SharingMode::Forced(member_count),
             _ => SharingMode::On,
+        }
+    }
+
+    pub fn get_recovery_mode(&self) -> RecoveryMode {
+        match self.get_entry("recovery") {
+            Ok((_, "off")) => RecoveryMode::Off,
+            Ok((_, "force")) => RecoveryMode::Force,
+            _ => RecoveryMode::On,
         }
     }
 

@@ -181,7 +181,6 @@ impl BucketTracker {
 
     /// `processes` is by partition. Only an execution on most of the nodes follows the map.
     pub fn build_routing_table(&self, plan: &QueryPlan, processes: &[NodeProcess]) -> RoutingTable {
-        let nodes = list_node_ids(processes).into_iter().zip(processes.iter().map(|process| process.weight));
         let has_wide_hash_exchange = plan.stages.iter().any(|stage| {
             matches!(
                 stage.output,
@@ -190,7 +189,7 @@ impl BucketTracker {
             )
         });
         let follows_map = has_wide_hash_exchange && processes.len() > (self.max_weights.len() / 2).max(1);
-        RoutingTable::new(&Vec::from_iter(nodes), follows_map.then_some(&self.map))
+        RoutingTable::new(&list_nodes(processes), follows_map.then_some(&self.map))
     }
 }
 
@@ -213,6 +212,10 @@ impl Scheduler {
         });
         workers.collect()
     }
+}
+
+pub fn list_nodes(processes: &[NodeProcess]) -> Vec<(NodeId, Weight)> {
+    list_node_ids(processes).into_iter().zip(processes.iter().map(|process| process.weight)).collect()
 }
 
 /// Of the `processes` that claim one node id, all but the first get an id of their own.

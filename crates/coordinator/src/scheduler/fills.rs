@@ -151,6 +151,9 @@ impl Scheduler {
 
     /// Plans a live query or fill again. Returns false, and does nothing, if it has run for too long to be stopped.
     pub fn replan_query(&mut self, query_id: QueryId, now: Duration) -> bool {
+        if self.workload.queries[&query_id].has_substantial_work() {
+            return false;
+        }
         if let Phase::Assigned { execution_id, .. } = self.workload.queries[&query_id].phase {
             let execution = &self.workload.executions[&execution_id];
             if execution.run.is_some() {
@@ -161,6 +164,7 @@ impl Scheduler {
             }
             self.workload.set_phase(query_id, Phase::Unplaced);
         }
+        self.workload.discard_waves(query_id);
         self.workload.get_query_mut(query_id).cache.is_plan_stale = true;
         true
     }

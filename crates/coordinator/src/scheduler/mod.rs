@@ -22,6 +22,7 @@
 //! | [`Merger`] | | Which queries run together |
 //! | [`fills`] | | When the partition cache is filled, and who waits for that |
 //! | [`retry`] | Each query's history | Whether, when and where it runs again |
+//! | [`waves`] | A long query's retained outputs | Which part of it runs next |
 //! | [`Workload`] | Queries and executions | |
 //!
 //! Only the messages of an execution that has members count, and only from the connections on which it was requested.
@@ -51,10 +52,12 @@ mod retry;
 mod roots;
 mod scan_bounds;
 mod speed;
+mod split_selection;
 mod splits;
 mod stages;
 mod straggler;
 mod timeline;
+mod waves;
 mod workload;
 
 use std::sync::Arc;
@@ -72,8 +75,11 @@ pub use merging::{GroupId, MergeChoice, MergeRequest, SharingMode};
 use placement::{Placer, Requirements};
 pub use plan::{CacheUsage, Plan, limit_plan_width};
 use plimsoll_protocol::cache::piece::SegmentId;
+use plimsoll_protocol::cache::plan::CachedInput;
 use plimsoll_protocol::clock::ClusterClock;
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, WorkerMessage};
+use plimsoll_protocol::control::{
+    ClusterShape, ConnectionId, CoordinatorMessage, TICK_INTERVAL, WorkerMessage,
+};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::failure::{Cause, Resource};
@@ -89,6 +95,7 @@ pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
 use stages::StageDriver;
 pub use timeline::TimelineEvent;
+pub use waves::RecoveryMode;
 use workload::Workload;
 
 #[derive(Debug)]
@@ -199,6 +206,11 @@ impl Scheduler {
             run.add_share(&mut statistics);
             statistics.progress = run.driver.get_progress(member_index);
         }
+        if let Some(driver) = &query.waves {
+            statistics.progress = driver.estimate_progress(self.workload.find_wave(query));
+            let is_wait_short = now < driver.statistics.last_finish_time + 2 * TICK_INTERVAL;
+            statistics.wait_reason.take_if(|_| query.is_running_waves() && is_wait_short);
+        }
         Some(statistics)
     }
 
@@ -210,8 +222,11 @@ impl Scheduler {
 
     /// Returns the started stages of a running query, with times since the start of its execution.
     pub fn list_stages(&self, query_id: QueryId) -> Option<Vec<StageSpan>> {
-        let (run, member_index) = self.workload.find_run(self.workload.queries.get(&query_id)?)?;
-        Some(run.list_stages(member_index))
+        let query = self.workload.queries.get(&query_id)?;
+        match query.waves.as_ref().zip(self.workload.find_wave(query)) {
+            Some((driver, (wave, run))) => Some(driver.list_stages(wave, run)),
+            None => self.workload.find_run(query).map(|(run, member_index)| run.list_stages(member_index)),
+        }
     }
 
     /// Returns where the last `stage` of a running query saves its parts.
@@ -249,11 +264,17 @@ impl Scheduler {
 
     /// Answers [`Directive::Plan`].
     ///
-    /// Returns false if the plan is no longer awaited. The query then keeps its previous one.
+    /// Returns false if the plan is no longer awaited, or retained outputs remain usable. The query then keeps its previous one.
     pub fn submit_plan(&mut self, query_id: QueryId, plan: Plan, now: Duration) -> bool {
         let shape = plan.shape;
         let query = self.workload.queries.get_mut(&query_id);
         let Some(query) = query.filter(|query| query.phase == Phase::Planning(shape)) else { return false };
+        if query.waves.as_mut().is_some_and(|driver| driver.adopt_ownership(&plan)) {
+            self.workload.set_phase(query_id, Phase::Unplaced);
+            return false;
+        }
+        self.workload.discard_waves(query_id);
+        let query = self.workload.get_query_mut(query_id);
         let plan = query.plan.insert(Arc::new(plan)).clone();
 
         self.merger.record_arrival();
@@ -295,19 +316,13 @@ impl Scheduler {
         splits: Result<Vec<Split>>,
         now: Duration,
     ) {
-        match splits {
-            Ok(splits) => self.drive_stages(execution_id, now, |driver| driver.add_splits(scan, splits)),
-            Err(error) => {
-                let run =
-                    self.workload.executions.get(&execution_id).and_then(|execution| execution.run.as_ref());
-                self.handle_failure(
-                    execution_id,
-                    None,
-                    run.map(|run| run.driver.get_scan_stage(scan)),
-                    error,
-                    now,
-                );
-            }
+        let mut failure = None;
+        self.drive_stages(execution_id, now, |driver| {
+            let error = splits.and_then(|splits| driver.add_splits(scan, splits)).err();
+            failure = error.map(|error| (driver.get_scan_stage(scan), error));
+        });
+        if let Some((stage, error)) = failure {
+            self.handle_failure(execution_id, None, stage, error, now);
         }
     }
 
@@ -362,6 +377,7 @@ impl Scheduler {
         self.admission.advance_tick(&self.workload);
         for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
             self.drive_stages(execution_id, now, StageDriver::handle_tick);
+            self.switch_to_waves(execution_id, now);
         }
         for execution in self.workload.executions.values_mut() {
             execution.unit.merging.expire_request(now);
@@ -406,7 +422,8 @@ impl Scheduler {
         event: StageEvent,
         now: Duration,
     ) {
-        let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        execution.wave.iter_mut().for_each(|wave| wave.record_event(partition, &event));
         if let StageEvent::Finished { stage, nodes, .. } = &event {
             self.stage_samples.record_partition((execution_id, *stage), from, nodes);
         }
@@ -433,7 +450,7 @@ impl Scheduler {
         let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
         let Some(run) = &mut execution.run else { return };
         run.record_metrics(partition, metrics, now);
-        if execution.unit.priority_state.demote_on_overrun(run.cpu_time).is_some() {
+        if execution.unit.priority_state.demote_on_overrun(run.earlier_cpu_time + run.cpu_time).is_some() {
             let update = execution.build_priority_update();
             self.workload.effects.push(update);
         }
@@ -452,31 +469,44 @@ impl Scheduler {
         let was_reading = driver.is_reading();
         update(driver);
         self.workload.has_changed |= was_reading && !driver.is_reading();
-        let completions = Vec::from_iter(std::iter::from_fn(|| {
+        let mut completions = Vec::from_iter(std::iter::from_fn(|| {
             let (member_index, parts) = driver.take_complete_member()?;
             let query_id =
                 execution.unit.members[member_index].expect("a member that has left does not complete");
             Some(Completion {
                 attempt_id: AttemptId { query_id, attempt: self.workload.queries[&query_id].start_count },
                 parts,
+                has_other_parts: false,
                 plan: execution.unit.plan.decoded.clone(),
                 member_index,
                 node_metrics: driver.list_node_metrics(),
             })
         }));
+        if let Some(completion) = completions.pop_if(|_| execution.wave.is_some()) {
+            return self.finish_wave(execution_id, completion, now);
+        }
         let Some(Completion { plan, node_metrics, .. }) = completions.first() else {
             return execution.apply_stage_actions(&mut self.workload.effects);
         };
         if let Some(input) = cache_reads::find_miscounted_input(plan, node_metrics) {
-            let segments = plan.cached_inputs[input].coverage.segments.iter();
-            self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
-            let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
-            let error = error.with_failure(Resource::Cache, Cause::Corrupted);
-            return self.handle_failure(execution_id, None, None, error, now);
+            return self.handle_miscounted_input(execution_id, &plan.cached_inputs[input], now);
         }
         for completion in completions {
             self.end_query(completion.attempt_id.query_id, Ok(completion), now);
         }
+    }
+
+    fn handle_miscounted_input(&mut self, execution_id: ExecutionId, input: &CachedInput, now: Duration) {
+        let segments = input.coverage.segments.iter();
+        self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
+        let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
+        self.handle_failure(
+            execution_id,
+            None,
+            None,
+            error.with_failure(Resource::Cache, Cause::Corrupted),
+            now,
+        );
     }
 
     /// Does nothing if the query has ended.

@@ -407,6 +407,9 @@ impl Scheduler {
         }
         let Interruption { symptom, ref error, noticed_at: now, .. } = interruption;
         for query_id in query_ids {
+            if self.interrupt_waves(query_id, &interruption) {
+                continue;
+            }
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
             query.cache.replan_count = 0;
@@ -431,6 +434,7 @@ impl Scheduler {
                 Decision::RefreshSnapshot => {
                     query.update_history(History::begin_snapshot);
                     query.plan = None;
+                    self.workload.discard_waves(query_id);
                     self.is_placement_stale |= self.health.faults.resolve_reports(query_id, false);
                     (None, false)
                 }
@@ -472,10 +476,11 @@ impl Scheduler {
                 }
                 // The last metrics before a crash may be as old as a responsive worker's can be.
                 if run.get_duration(now) > 2 * MIN_SILENCE_TIMEOUT
+                    && query.waves.as_ref().is_none_or(|driver| !driver.lacks_net_progress())
                     && query
                         .get_history()
                         .get_clearing_cpu_time()
-                        .is_some_and(|cpu_time| run.cpu_time > cpu_time)
+                        .is_some_and(|cpu_time| run.earlier_cpu_time + run.cpu_time > cpu_time)
                 {
                     self.workload
                         .get_query_mut(query_id)

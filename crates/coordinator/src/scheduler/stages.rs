@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::partition_map::Weight;
@@ -29,6 +30,7 @@ use super::affinity::SplitReassignments;
 use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
+use super::split_selection::SplitSelection;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
 
@@ -85,14 +87,21 @@ impl StageState {
     }
 }
 
+/// What the scans of a [wave](super::waves) take from earlier waves.
+#[derive(Default)]
+pub struct ScanInputs {
+    pub bounds: ScanBounds,
+    pub selection: Option<(ScanId, SplitSelection)>,
+}
+
 pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
-    bounds: ScanBounds,
+    pub bounds: ScanBounds,
     progress: ProgressEstimator,
-    /// By scan.
-    scan_stages: Vec<StageId>,
+    /// By scan. A wave reads only some scans.
+    scan_stages: Vec<Option<StageId>>,
     /// By partition.
     weights: Vec<Weight>,
     is_reading: bool,
@@ -114,15 +123,16 @@ impl StageDriver {
         caching_workers: &[WorkerId],
         reassignments: &SplitReassignments,
         recorder: StageRecorder,
+        ScanInputs { mut bounds, selection }: ScanInputs,
     ) -> Self {
         let mut stages = Vec::new();
-        let mut scan_stages = vec![StageId(0); plan.scans.len()];
+        let mut scan_stages = vec![None; plan.scans.len()];
         for ((stage_id, stage), members) in
             StageId::iterate_ids().zip(&plan.stages).zip(plan.list_stage_members())
         {
             let consumer_width = match stage.output {
                 Output::Exchange { consumer, .. } => plan.stages[consumer].width as usize,
-                Output::Spool | Output::FanOut | Output::Result | Output::Cache(_) => 0,
+                _ => 0,
             };
             let mut state = StageState {
                 members,
@@ -132,16 +142,20 @@ impl StageDriver {
                 ..StageState::default()
             };
             state.add_node(&stage.root);
-            state.scans.iter().for_each(|&scan| scan_stages[scan] = stage_id);
+            state.scans.iter().for_each(|&scan| scan_stages[scan] = Some(stage_id));
             stages.push(state);
         }
-        let scans = scan_stages
+        let mut scans: Vec<_> = scan_stages
             .iter()
-            .map(|&stage| plan.stages[stage].width as usize)
+            .map(|stage| stage.map_or(0, |stage| plan.stages[stage].width as usize))
             .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
+        if let Some((scan, selection)) = selection {
+            scans[scan].selection = Some(selection);
+        }
+        bounds.add_plan(&plan);
         let mut driver = Self {
-            bounds: ScanBounds::new(&plan),
+            bounds,
             progress: ProgressEstimator::new(&plan),
             roots: RootQueue::new(&plan),
             live_members: stages.iter().fold(0, |members, stage| members | stage.members),
@@ -183,7 +197,11 @@ impl StageDriver {
         self.is_reading
     }
 
-    pub fn get_scan_stage(&self, scan: ScanId) -> StageId {
+    pub fn get_split_selection(&self) -> Option<&SplitSelection> {
+        self.scans.iter().find_map(|queue| queue.selection.as_ref())
+    }
+
+    pub fn get_scan_stage(&self, scan: ScanId) -> Option<StageId> {
         self.scan_stages[scan]
     }
 
@@ -237,6 +255,11 @@ impl StageDriver {
         self.progress.get_fraction(member_index)
     }
 
+    /// Returns the estimate of the last tick.
+    pub fn get_remaining_cpu_time(&self, member_index: usize) -> Duration {
+        self.progress.get_remaining_cpu_time(member_index)
+    }
+
     /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
@@ -265,9 +288,8 @@ impl StageDriver {
         }
     }
 
-    pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) {
-        self.scans[scan].add_splits(splits, self.now);
-        self.assign_splits(scan);
+    pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) -> Result<()> {
+        self.scans[scan].add_splits(splits, self.now).map(|()| self.assign_splits(scan))
     }
 
     pub fn handle_split_timer(&mut self, scan: ScanId) {
@@ -276,13 +298,11 @@ impl StageDriver {
     }
 
     fn assign_splits(&mut self, scan: ScanId) {
-        if self.is_dropped(self.scan_stages[scan]) {
-            return;
-        }
+        let Some(stage) = self.scan_stages[scan].filter(|stage| !self.is_dropped(*stage)) else { return };
         let queue = &mut self.scans[scan];
         queue.answer_requests(self.now, |partition, split| {
             if split.is_some() {
-                self.recorder.record_split(self.scan_stages[scan], self.now);
+                self.recorder.record_split(stage, self.now);
             }
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
@@ -291,9 +311,12 @@ impl StageDriver {
             self.actions.push(StageAction::StartSplitTimer(scan));
         }
         if !self.bounds.is_summary_missing(scan) && queue.begin_listing() {
-            let predicates = self.bounds.take_predicates(scan);
+            let mut predicates = self.bounds.take_predicates(scan);
+            if let Some(selection) = &mut queue.selection {
+                predicates.for_listing = selection.fix_predicate(predicates.for_listing);
+            }
             if let Some(predicate) = predicates.for_workers {
-                self.send_to_stage(self.scan_stages[scan], StageCommand::RestrictScan { scan, predicate });
+                self.send_to_stage(stage, StageCommand::RestrictScan { scan, predicate });
             }
             self.actions.push(StageAction::ListSplits(scan, predicates.for_listing));
         }
@@ -301,7 +324,11 @@ impl StageDriver {
     }
 
     fn detect_end_of_reading(&mut self) {
-        let mut scans = self.scans.iter().zip(&self.scan_stages);
+        let mut scans = self
+            .scans
+            .iter()
+            .zip(&self.scan_stages)
+            .filter_map(|(queue, stage)| Some((queue, stage.as_ref()?)));
         let has_read_cache = |stage: StageId| {
             self.stages[stage].cached_scans.is_empty()
                 || self.stages[stage].unfinished_count < self.plan.stages[stage].width
@@ -423,7 +450,7 @@ impl StageDriver {
                 self.actions.push(StageAction::Send(destination..destination + 1, command));
             }
         }
-        if matches!(self.plan.stages[stage].output, Output::Result | Output::Cache(_)) {
+        if self.plan.stages[stage].output.is_final() {
             self.finished_results.push(stage);
         }
         self.roots.remove_stage(stage);

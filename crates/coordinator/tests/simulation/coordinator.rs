@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId};
-use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
-use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
+use plimsoll_coordinator::{QueryStatistics, QueueLimits, RecoveryMode, SharingMode, Submission};
+use plimsoll_protocol::control::{CoordinatorMessage, ExecutionStart, TICK_INTERVAL};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserId, UserPriority};
-use plimsoll_protocol::plan::{QueryPlan, ScanId};
+use plimsoll_protocol::plan::{Output, QueryPlan, ScanId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
@@ -18,7 +18,8 @@ use rand::Rng;
 
 use crate::environment::{Environment, Fault, Upstream};
 use crate::fills::CacheModel;
-use crate::plans::{Rows, Statement, build_plan};
+use crate::plans::{Statement, build_plan};
+use crate::rows::Rows;
 use crate::store::{Outcome, Store};
 
 /// What a client has observed of one query.
@@ -30,7 +31,8 @@ pub struct QueryRecord {
     pub starts: Vec<(Duration, Vec<usize>)>,
     /// The priority with which each execution started.
     pub priorities: Vec<Priority>,
-    pub attempt_ids: BTreeSet<AttemptId>,
+    /// The attempts and partitions that name its result parts.
+    pub part_names: BTreeSet<(AttemptId, u32)>,
     /// Whether one of its passes started without a member that it was planned for.
     pub has_incomplete_pass: bool,
     /// When the scheduler ended the query, or its coordinator crashed.
@@ -51,7 +53,7 @@ impl QueryRecord {
             submitted_at: now,
             starts: Vec::new(),
             priorities: Vec::new(),
-            attempt_ids: Default::default(),
+            part_names: Default::default(),
             has_incomplete_pass: false,
             ended_at: None,
             statistics: Default::default(),
@@ -63,6 +65,14 @@ impl QueryRecord {
 }
 
 pub type Records = BTreeMap<QueryId, QueryRecord>;
+
+/// Returns the partitions by which an execution names its result parts.
+fn list_result_partitions(start: &ExecutionStart) -> std::ops::Range<u32> {
+    let Some(wave) = &start.wave else { return 0..start.peers.len() as u32 };
+    let stage = plimsoll_link::decode_message::<QueryPlan>(&start.plan).unwrap().stages.pop().unwrap();
+    wave.first_result_partition
+        ..wave.first_result_partition + stage.width * u32::from(stage.output == Output::Result)
+}
 
 pub struct Coordinator {
     pub index: usize,
@@ -123,7 +133,13 @@ impl Coordinator {
         }
     }
 
-    pub fn submit_query(&mut self, query_id: QueryId, user_name: &str, now: Duration) {
+    pub fn submit_query(
+        &mut self,
+        query_id: QueryId,
+        user_name: &str,
+        recovery: RecoveryMode,
+        now: Duration,
+    ) {
         self.live.insert(query_id);
         let result = ResultSpec {
             target: ResultTarget::Client,
@@ -141,6 +157,7 @@ impl Coordinator {
             user_priority,
             result,
             sharing: SharingMode::On,
+            recovery,
         };
         self.scheduler.submit_query(query_id, submission, self.read_clock(now));
     }
@@ -201,10 +218,13 @@ impl Coordinator {
                     if let CoordinatorMessage::Start(start) = &message {
                         let workers =
                             Vec::from_iter(ids.iter().map(|id| environment.get_connection(*id).worker));
+                        let partitions = list_result_partitions(start);
                         for (attempt_id, _) in start.results.iter().flatten() {
                             let record = records.get_mut(&attempt_id.query_id).unwrap();
                             assert!(
-                                record.attempt_ids.insert(*attempt_id),
+                                partitions
+                                    .clone()
+                                    .all(|partition| record.part_names.insert((*attempt_id, partition))),
                                 "two executions write the same parts"
                             );
                             record.starts.push((environment.now, workers.clone()));
@@ -288,8 +308,8 @@ impl Coordinator {
                     .listings
                     .entry((execution_id, scan))
                     .or_insert_with(|| self.splits[&unit_id][scan].clone().into());
-                let batch =
-                    splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
+                let length = environment.random.random_range(1..10) + self.splits[&unit_id][scan].len() / 16;
+                let batch = splits.drain(..length.min(splits.len())).collect();
                 self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
             }
             Directive::StartSplitTimer(execution_id, scan) => {

@@ -85,6 +85,9 @@ pub enum PlantedBug {
     DeliverSplitsTwice,
     OmitReleases,
     IgnoreCreateCondition,
+    /// A worker also reads the outputs of a wave that has failed elsewhere.
+    KeepSupersededOutputs,
+    LoseRecomputedBuckets,
 }
 
 pub enum Upstream {

@@ -74,6 +74,7 @@ const STATEMENT: Statement = Statement {
     width: 4,
     table: Some(0),
     resource: None,
+    ..crate::scenarios::WIDE
 };
 
 fn start_world(limit_arguments: &[&str]) -> World {

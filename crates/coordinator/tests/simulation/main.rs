@@ -13,17 +13,20 @@ mod noise;
 mod outages;
 mod plans;
 mod recovery;
+mod rows;
 mod scenarios;
 mod scheduling;
 mod sharing;
 mod store;
 mod unequal_workers;
+mod waves;
 mod worker;
 mod world;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use plimsoll_coordinator::RecoveryMode;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -50,6 +53,8 @@ fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
         width: random.random_range(1..10),
         table: may_share.then_some(seed as u8 % 2),
         resource: None,
+        recovery: RecoveryMode::Off,
+        chain_split_count: 0,
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, QueryId};
-use plimsoll_protocol::result::ResultTarget;
+use plimsoll_protocol::result::{ResultPart, ResultTarget};
 
 use crate::Store;
 use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root, parse_attempt_id};
@@ -34,6 +34,25 @@ impl Store {
             match self.directory {
                 Some(_) => self.remove_path(&prefix, |path| fs::remove_dir_all(path)).await?,
                 None => self.delete_directory(&prefix).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes what the directory of an attempt has besides `parts`.
+    pub async fn discard_other_parts(
+        &self,
+        target: ResultTarget,
+        attempt_id: AttemptId,
+        parts: &[ResultPart],
+    ) -> Result<()> {
+        let keys: HashSet<_> = parts
+            .iter()
+            .map(|part| get_part_key(target, attempt_id, part.partition, part.sequence))
+            .collect();
+        for object in self.list_objects(&get_attempt_prefix(target, attempt_id)).await? {
+            if !keys.contains(object.location.as_ref()) {
+                self.delete_object(object.location.as_ref()).await?;
             }
         }
         Ok(())

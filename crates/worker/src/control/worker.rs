@@ -332,6 +332,9 @@ impl Worker {
                         execution.send_command(command);
                     }
                 }
+                Effect::KeepOutputs(query_id, output_ids) => {
+                    self.get_executor().retained_outputs.keep_outputs(query_id, &output_ids)
+                }
                 Effect::Drop(execution_id) => _ = executions.remove(&execution_id),
             }
         }

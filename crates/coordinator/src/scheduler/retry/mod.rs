@@ -340,6 +340,20 @@ impl History {
         })
     }
 
+    /// Forgets the faults of workers, once the query's waves have computed all that those had interrupted.
+    pub fn record_net_progress(&mut self) {
+        let offset = self.snapshot_offsets.last().copied().unwrap_or(0);
+        let is_overcome =
+            |entry: &mut Interruption| entry.symptom.causes_restart() && !entry.is_storage_error();
+        self.interruptions.extract_if(offset.., is_overcome).for_each(drop);
+    }
+
+    /// Returns the time for which each attempt had run that a worker's fault has ended.
+    pub fn iterate_lost_durations(&self) -> impl Iterator<Item = Duration> {
+        let losses = self.interruptions.iter().filter(|entry| entry.symptom.causes_restart());
+        losses.map(|entry| entry.attempt.duration.saturating_sub(entry.age))
+    }
+
     pub fn list_crashed_workers(&self) -> impl Iterator<Item = WorkerId> {
         self.interruptions.iter().filter_map(|entry| match entry.symptom {
             Symptom::Crash(worker_id) => Some(worker_id),
