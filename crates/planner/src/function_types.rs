@@ -1,73 +1,112 @@
-//! Declares aggregate and window functions to DataFusion with PostgreSQL's result types. DataFusion's own
-//! `sum` wraps around, its `avg` truncates, and its ranks are unsigned.
+//! The registry of aggregate and window functions, with PostgreSQL's result types.
 
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::{DataFusionError, Result, not_impl_err};
-use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::common::{DFSchema, DataFusionError, Result, not_impl_err};
+
 use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
+    self as logical, Accumulator, AggregateUDFImpl, ExprSchemable, PartitionEvaluator, Signature,
+    TypeSignature, Volatility, WindowFunctionDefinition, WindowUDFImpl,
 };
 use plimsoll_expr::{Binder, SqlType, get_type_name, is_exact_number, is_number};
-use plimsoll_protocol::error;
 use plimsoll_protocol::expr::{Expr, build_numeric_type};
+use plimsoll_protocol::{Error, error};
 
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES, derive_sum_type};
 use crate::logical_types::restore_result_type;
+use crate::scalar::build_logical_cast;
 
-/// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
-const AGGREGATES: &[(&str, &[usize])] = &[
-    ("any_value", &[1]),
-    ("array_agg", &[1]),
-    ("avg", &[1]),
-    ("every", &[1]),
-    ("max", &[1]),
-    ("median", &[1]),
-    ("min", &[1]),
-    ("mode", &[1]),
-    ("percentile_cont", &[2]),
-    ("percentile_disc", &[2]),
-    ("string_agg", &[2]),
-    ("sum", &[1]),
-];
-const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
-    ("dense_rank", &[0]),
-    ("first_value", &[1]),
-    ("lag", &[1, 2, 3]),
-    ("last_value", &[1]),
-    ("lead", &[1, 2, 3]),
-    ("nth_value", &[2]),
-    ("ntile", &[1]),
-    ("rank", &[0]),
-    ("row_number", &[0]),
-];
-
-pub fn declare_functions(state: &mut SessionState) -> Result<()> {
-    let pair_aggregates: Vec<_> = PAIR_AGGREGATES.iter().map(|&name| (name, &[2][..])).collect();
-    let variances: Vec<_> = VARIANCE_AGGREGATES.iter().map(|&name| (name, &[1][..])).collect();
-    for declaration in AGGREGATES.iter().chain(&pair_aggregates).chain(&variances).map(Declaration::new) {
-        state.register_udaf(Arc::new(declaration.into()))?;
-    }
-    for declaration in WINDOW_FUNCTIONS.iter().map(Declaration::new) {
-        state.register_udwf(Arc::new(declaration.into()))?;
-    }
-    Ok(())
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FunctionKind {
+    Aggregate,
+    /// An aggregate that takes WITHIN GROUP, whose sort key counts as the first argument.
+    OrderedSet,
+    Window,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Declaration {
+const BOOLEAN_AGGREGATES: &[&str] = &["bool_and", "bool_or", "every"];
+
+/// Names, with their kind and their argument counts.
+const FUNCTIONS: &[(&[&str], FunctionKind, RangeInclusive<usize>)] = &[
+    (
+        &["any_value", "array_agg", "avg", "count", "max", "median", "min", "sum"],
+        FunctionKind::Aggregate,
+        1..=1,
+    ),
+    (BOOLEAN_AGGREGATES, FunctionKind::Aggregate, 1..=1),
+    (VARIANCE_AGGREGATES, FunctionKind::Aggregate, 1..=1),
+    (PAIR_AGGREGATES, FunctionKind::Aggregate, 2..=2),
+    (&["string_agg"], FunctionKind::Aggregate, 2..=2),
+    (&["grouping"], FunctionKind::Aggregate, 1..=usize::MAX),
+    (&["mode"], FunctionKind::OrderedSet, 1..=1),
+    (&["percentile_cont", "percentile_disc"], FunctionKind::OrderedSet, 2..=2),
+    (&["cume_dist", "dense_rank", "percent_rank", "rank", "row_number"], FunctionKind::Window, 0..=0),
+    (&["first_value", "last_value", "ntile"], FunctionKind::Window, 1..=1),
+    (&["lag", "lead"], FunctionKind::Window, 1..=3),
+    (&["nth_value"], FunctionKind::Window, 2..=2),
+];
+
+/// [`find_declaration`] and [`Declaration::derive_type`] check the arguments.
+static ANY_ARGUMENTS: LazyLock<Signature> = LazyLock::new(|| {
+    Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Immutable)
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Declaration {
     name: &'static str,
-    signature: Signature,
+    pub kind: FunctionKind,
+}
+
+pub fn find_declaration(name: &str, argument_count: usize) -> Option<Declaration> {
+    let mut groups =
+        FUNCTIONS.iter().filter(|(.., argument_counts)| argument_counts.contains(&argument_count));
+    groups.find_map(|&(names, kind, _)| {
+        Some(Declaration { name: names.iter().find(|other| **other == name)?, kind })
+    })
+}
+
+/// Returns an aggregate that the planner itself calls.
+pub fn get_aggregate(name: &'static str) -> Arc<logical::AggregateUDF> {
+    Declaration { name, kind: FunctionKind::Aggregate }.build_aggregate()
+}
+
+pub fn build_missing_function_error(name: &str, arguments: &[logical::Expr]) -> Error {
+    let type_names = arguments
+        .iter()
+        .map(|argument| get_type_name(&argument.get_type(&DFSchema::empty()).unwrap_or(DataType::Null)));
+    error!(UndefinedFunction, "function {name}({}) does not exist", Vec::from_iter(type_names).join(", "))
 }
 
 impl Declaration {
-    fn new(&(name, argument_counts): &(&'static str, &[usize])) -> Self {
-        let forms = argument_counts
-            .iter()
-            .map(|&count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
-        Self { name, signature: Signature::one_of(forms.collect(), Volatility::Immutable) }
+    pub fn build_aggregate(self) -> Arc<logical::AggregateUDF> {
+        Arc::new(self.into())
+    }
+
+    pub fn build_window_function(self) -> WindowFunctionDefinition {
+        match self.kind {
+            FunctionKind::Window => WindowFunctionDefinition::WindowUDF(Arc::new(self.into())),
+            _ => WindowFunctionDefinition::AggregateUDF(self.build_aggregate()),
+        }
+    }
+
+    /// Gives the quoted literals and NULLs among `arguments` their type, if the function takes only one.
+    pub fn convert_literals(&self, arguments: &mut [logical::Expr]) {
+        let target = match self.name {
+            name if BOOLEAN_AGGREGATES.contains(&name) => DataType::Boolean,
+            name if PAIR_AGGREGATES.contains(&name) => DataType::Float64,
+            _ => return,
+        };
+        for argument in arguments {
+            if argument
+                .as_literal()
+                .is_some_and(|value| matches!(value.data_type(), DataType::Utf8 | DataType::Null))
+            {
+                *argument = build_logical_cast(std::mem::take(argument), &target);
+            }
+        }
     }
 
     fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
@@ -76,9 +115,10 @@ impl Declaration {
         let sql_type = SqlType::from_arrow(logical_type).map_err(wrap_error)?;
         let argument_type = sql_type.get_physical_type();
         let is_number = is_number(&argument_type) || argument_type.is_null();
+        let takes_boolean = BOOLEAN_AGGREGATES.contains(&self.name);
         let is_interval = matches!(argument_type, DataType::Interval(_));
         Ok(match (self.name, is_exact_number(&argument_type)) {
-            ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
+            ("count" | "row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("array_agg", _) => {
                 let array = Binder::new(std::slice::from_ref(&argument_type), "UTC")
                     .bind_call("build array", vec![Expr::Column(0)]);
@@ -86,7 +126,7 @@ impl Declaration {
                 restore_result_type("build array", std::slice::from_ref(logical_type), &[None], array_type)
                     .map_err(wrap_error)?
             }
-            ("ntile", _) => DataType::Int32,
+            ("grouping" | "ntile", _) => DataType::Int32,
             ("min" | "max", _) if matches!(sql_type, SqlType::Varchar | SqlType::Char | SqlType::Id(_)) => {
                 argument_type
             }
@@ -95,12 +135,14 @@ impl Declaration {
                 | "mode" | "percentile_disc",
                 _,
             ) => sql_type.get_logical_type(),
-            ("every", _) if argument_type == DataType::Boolean => argument_type,
+            _ if takes_boolean && matches!(argument_type, DataType::Boolean | DataType::Null) => {
+                DataType::Boolean
+            }
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
             ("sum", true) => derive_sum_type(&argument_type),
             (name, true) if name == "avg" || VARIANCE_AGGREGATES.contains(&name) => build_numeric_type(),
             ("sum" | "avg" | "median" | "percentile_cont", _) if is_interval => argument_type,
-            (name, _) if is_number && !matches!(name, "every" | "string_agg") => DataType::Float64,
+            (name, _) if is_number && !takes_boolean && name != "string_agg" => DataType::Float64,
             (name, _) => {
                 let type_name = get_type_name(&argument_type);
                 return Err(wrap_error(error!(
@@ -118,7 +160,7 @@ impl AggregateUDFImpl for Declaration {
     }
 
     fn signature(&self) -> &Signature {
-        &self.signature
+        &ANY_ARGUMENTS
     }
 
     fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
@@ -140,7 +182,7 @@ impl WindowUDFImpl for Declaration {
     }
 
     fn signature(&self) -> &Signature {
-        &self.signature
+        &ANY_ARGUMENTS
     }
 
     fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {

@@ -78,14 +78,12 @@ pub struct PlannedQuery {
     pub cacheable: Option<Arc<CacheablePlan>>,
 }
 
-/// Returns a state with PostgreSQL's dialect, functions and types. The caller adds the catalog.
-pub fn create_session_state(mut config: SessionConfig) -> SessionState {
-    // As in PostgreSQL, a subquery's ORDER BY holds until an operator reorders the rows.
-    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
-    let builder = SessionStateBuilder::new().with_config(config).with_default_features();
-    let mut state = scalar::configure(builder).build();
-    function_types::declare_functions(&mut state).expect("SessionState accepts every function");
-    state
+/// Returns a state with the table functions. The caller adds the catalog.
+pub fn create_session_state(config: SessionConfig) -> SessionState {
+    SessionStateBuilder::new()
+        .with_config(config)
+        .with_table_function_list(scalar::list_table_functions())
+        .build()
 }
 
 /// Applies the `force_distribution` setting, whose `value` is `off`, `broadcast` or `hash`.

@@ -1,5 +1,6 @@
 //! The engine's operations as DataFusion functions.
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::compute::cast;
@@ -82,12 +83,12 @@ pub(super) struct SqlFunction {
     pub date_input: Option<DateInput>,
 }
 
-pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
-    static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+pub fn find_scalar_function(name: &str) -> Option<&'static Arc<ScalarUDF>> {
+    static FUNCTIONS: LazyLock<HashMap<&str, Arc<ScalarUDF>>> = LazyLock::new(|| {
         let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied());
-        names.map(|name| SqlFunction::new(name).into()).map(Arc::new).collect()
+        names.map(|name| (name, Arc::new(SqlFunction::new(name).into()))).collect()
     });
-    FUNCTIONS.clone()
+    FUNCTIONS.get(name)
 }
 
 pub fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {

@@ -89,7 +89,7 @@ fn apply_subscripts(mut array: Expr, subscripts: Vec<Subscript>) -> Result<Expr>
     Ok(build_call(if has_slice { "slice array" } else { "subscript of" }, [array].into_iter().chain(bounds)))
 }
 
-/// DataFusion turns `(array_agg(...))[n]` into an aggregate `nth_value`, whose group can have any size.
+/// `(array_agg(...))[n]` becomes an aggregate `nth_value`, whose group can have any size.
 fn is_aggregated_element(array: &Expr, index: &Expr) -> bool {
     matches!(remove_parentheses(array), Expr::Function(function)
         if get_function_name(&function.name).is_some_and(|name| name == "array_agg")

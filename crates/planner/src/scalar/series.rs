@@ -50,6 +50,13 @@ pub fn scan_table_function(
             .simplify(simplifier.coerce(resolve_constant(state, argument.clone())?, &DFSchema::empty())?)
     };
     let values = arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
+    if values.iter().any(|value| value.as_literal().is_none()) {
+        return Err(wrap_error(error!(
+            Unsupported,
+            "the arguments of {} must be constants",
+            function.name()
+        )));
+    }
     let scan_function = |values: &[Expr]| {
         let provider = function.create_table_provider_with_args(TableFunctionArgs::new(values, state))?;
         // Equality of scans ignores their sources, so the name has the values.

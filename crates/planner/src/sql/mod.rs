@@ -3,6 +3,7 @@
 mod as_of;
 mod changes;
 mod clauses;
+mod conversion;
 mod expression;
 mod from;
 mod grouping;

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, SubqueryAlias, Union, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
-use plimsoll_expr::is_number;
+use plimsoll_expr::{get_type_name, is_number};
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
@@ -141,13 +141,18 @@ fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
     counts
 }
 
-/// Converts a `numeric` or float argument of LIMIT or OFFSET to `bigint`.
-fn round_row_count(count: Expr) -> Expr {
-    match count.get_type(&DFSchema::empty()) {
-        Ok(data_type) if is_number(&data_type) && !data_type.is_integer() => {
-            build_logical_cast(count, &DataType::Int64)
+/// Converts the argument of LIMIT or OFFSET to `bigint`.
+fn convert_row_count(count: Expr) -> Result<Expr> {
+    match count.get_type(&DFSchema::empty()).map_err(convert_error)? {
+        DataType::Int64 => Ok(count),
+        data_type if is_number(&data_type) || matches!(data_type, DataType::Utf8 | DataType::Null) => {
+            Ok(build_logical_cast(count, &DataType::Int64))
         }
-        _ => count,
+        other => bail!(
+            TypeMismatch,
+            "argument of LIMIT or OFFSET must be type bigint, not type {}",
+            get_type_name(&other)
+        ),
     }
 }
 
@@ -294,8 +299,9 @@ impl<'a> Planner<'a> {
                 }
                 Some(clause) => bail!(Syntax, "{clause} is not supported"),
             };
-            let [offset, count] = [offset, count]
-                .map(|expr| expr.map(|expr| planner.plan_clause("LIMIT", expr, &[]).map(round_row_count)));
+            let [offset, count] = [offset, count].map(|expr| {
+                expr.map(|expr| planner.plan_clause("LIMIT", expr, &[]).and_then(convert_row_count))
+            });
             result.plan = build_limit(result.plan, offset.transpose()?, count.transpose()?);
             Ok(result)
         })

@@ -14,7 +14,7 @@ use super::query::{NamedPlan, Planner, mark_repeated};
 use super::scope::{is_volatile, list_references};
 use super::syntax::take_expr;
 use crate::convert_error;
-use crate::scalar::{build_logical_call, resolve_char_operands};
+use crate::scalar::{build_logical_call, require_boolean, resolve_char_operands};
 
 /// A row-valued IN copies its operands and its subquery, so nesting it grows a plan exponentially.
 const MAX_QUERY_COUNT: usize = 10_000;
@@ -128,8 +128,8 @@ impl Planner<'_> {
     }
 
     pub fn add_filter(&mut self, input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
-        let predicate = self.attach_expr(condition, &[input.schema()])?;
-        Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter).map_err(convert_error)
+        let predicate = self.attach_expr(require_boolean(condition, "a condition")?, &[input.schema()])?;
+        Ok(LogicalPlan::Filter(Filter::new(predicate, Arc::new(input))))
     }
 
     /// Expresses `(a, b) IN (query)` with EXISTS.
