@@ -23,6 +23,7 @@ mod logical_types;
 mod merge;
 mod optimize;
 mod projection;
+mod recursion;
 mod relation;
 mod scalar;
 mod scale_separation;
@@ -50,6 +51,7 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
+pub use recursion::{Recursion, RecursionCount, has_recursion, prepare_recursions};
 pub use scalar::{ARRAY_ELEMENT, build_casting_view, check_assignment};
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,

@@ -31,6 +31,7 @@ mod parser;
 mod pg_catalog;
 mod plans;
 mod query;
+mod recursion;
 mod relations;
 mod resolver;
 mod role_limits;

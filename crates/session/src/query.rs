@@ -10,8 +10,8 @@ use futures::FutureExt;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
-    reopen_tables, run_planning_task,
+    format_plan, freeze_query, get_planning_budget, get_result_schema, has_recursion, plan_local_query,
+    plan_query, reopen_tables, run_planning_task,
 };
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -150,6 +150,9 @@ impl Session {
             Err(error) if error.kind == ErrorKind::LimitExceeded => return Ok(Route::Cluster(None)),
             plan => plan?,
         };
+        if has_recursion(&resolver.state) {
+            return Ok(Route::Cluster(None));
+        }
         let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         // Rows for which the session has no memory are computed again on the cluster, which saves them.
@@ -234,6 +237,19 @@ impl Execution<'_> {
     }
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
+        if has_recursion(&self.resolver.state) {
+            Box::pin(self.run_recursions(plan)).await?;
+        }
+        self.run_attempts(self.handle, plan, spec).await
+    }
+
+    /// Runs `plan`, whose recursive CTEs have their rows, as the query of `handle`.
+    pub async fn run_attempts(
+        &self,
+        handle: &QueryHandle,
+        plan: &Arc<LogicalPlan>,
+        spec: ResultSpec,
+    ) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
         let opened_snapshot_index = &AtomicU32::new(0);
@@ -277,10 +293,10 @@ impl Execution<'_> {
             sharing: self.session.get_settings().get_sharing_mode(),
             recovery: self.session.get_settings().get_recovery_mode(),
         };
-        self.session.service.cluster.run_query(self.handle, replan, submission).await
+        self.session.service.cluster.run_query(handle, replan, submission).await
     }
 
-    fn build_client_spec(&self) -> ResultSpec {
+    pub fn build_client_spec(&self) -> ResultSpec {
         let quota_bytes = self.session.service.config.result_quota.as_u64();
         ResultSpec {
             target: ResultTarget::Client,

@@ -88,6 +88,7 @@ impl<'a> Resolver<'a> {
         set_cache_mode(&mut state, session.get_settings().get_cache_mode());
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
+        state.config_mut().set_extension(Arc::new(plimsoll_planner::RecursionCount::default()));
         let statement_start = match purpose {
             Purpose::Describe => SystemTime::now(),
             Purpose::Run(_) => session.statement_start,

@@ -10,6 +10,7 @@ mod frame;
 mod grouping;
 mod ignore_nulls;
 mod inlining;
+mod iteration_table;
 mod join;
 mod named_subquery;
 mod ordered;
@@ -36,6 +37,7 @@ use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
+use crate::recursion::{IterationTable, find_result_table};
 use crate::relation::{
     ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
 };
@@ -145,6 +147,12 @@ impl Binder<'_> {
     fn bind_plan(&mut self, plan: &LogicalPlan) -> Result<Bound> {
         plimsoll_budget::check_budget();
         match plan {
+            LogicalPlan::RecursiveQuery(query) => {
+                self.bind_iteration_table(&*find_result_table(query)?, plan.schema())
+            }
+            LogicalPlan::TableScan(scan) if let Some(table) = IterationTable::from_scan(scan) => {
+                self.bind_iteration_table(&table, plan.schema())
+            }
             LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
             LogicalPlan::EmptyRelation(empty) => {
                 let columns = self.add_columns(&empty.schema)?;

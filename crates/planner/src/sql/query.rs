@@ -51,6 +51,8 @@ pub struct Planner<'a> {
     /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
     pub has_object_ids: bool,
     volatile_relation_count: usize,
+    /// One for each recursive term that encloses the query being planned.
+    pub working_table_names: Vec<String>,
     /// The table whose columns the next VALUES list is assigned to.
     pub values_target: Option<InsertionTarget>,
 }
@@ -59,7 +61,7 @@ pub struct Planner<'a> {
 #[derive(Default)]
 pub struct Level {
     /// A CTE of WITH RECURSIVE is visible before it has a plan.
-    ctes: Vec<(String, Option<NamedPlan>)>,
+    pub ctes: Vec<(String, Option<NamedPlan>)>,
     /// The plans of the CTEs that contain a parameter of unknown type, in the order of their definitions.
     parameterized_ctes: Vec<Arc<LogicalPlan>>,
     /// The items of FROM that are visible to the clause being planned.
@@ -130,7 +132,7 @@ pub fn mark_repeated(query: NamedPlan) -> LogicalPlan {
 }
 
 /// Returns how often each unqualified name is read as a relation in `query`.
-fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
+pub fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
     let mut counts = HashMap::new();
     _ = ast::visit_relations(query, |relation| {
         if let [ast::ObjectNamePart::Identifier(name)] = &relation.0[..] {
@@ -201,6 +203,7 @@ impl<'a> Planner<'a> {
             has_object_ids: false,
             values_target: None,
             volatile_relation_count: 0,
+            working_table_names: vec![],
         }
     }
 
@@ -313,7 +316,7 @@ impl<'a> Planner<'a> {
         query.with.take().map_or(Ok(()), |with| self.plan_ctes(with, &reference_counts)).map(|()| query)
     }
 
-    fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
+    pub fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
         let names: Vec<_> = with.cte_tables.iter().map(|cte| normalize_name(&cte.alias.name)).collect();
         if with.recursive {
             self.get_level().ctes.extend(names.iter().map(|name| (name.clone(), None)));
@@ -323,7 +326,11 @@ impl<'a> Planner<'a> {
                 bail!(DuplicateAlias, "WITH query name \"{name}\" specified more than once");
             }
             let has_parameter = contains_parameter(&cte.query);
-            let mut body = self.plan_query(*cte.query)?;
+            let mut body = if with.recursive {
+                self.plan_recursive_cte(*cte.query, &cte.alias)?
+            } else {
+                self.plan_query(*cte.query)?
+            };
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
@@ -344,7 +351,10 @@ impl<'a> Planner<'a> {
         match self.levels.iter().flat_map(|level| &level.ctes).rfind(|cte| cte.0 == name).cloned() {
             None => Ok(None),
             Some((_, None)) => {
-                bail!(Unsupported, "WITH RECURSIVE is not supported: \"{name}\" is read before it is defined")
+                bail!(
+                    Unsupported,
+                    "in WITH RECURSIVE, \"{name}\" can be read only by later queries, and after its own UNION if that has no ORDER BY or LIMIT"
+                )
             }
             Some((_, Some(cte))) => {
                 self.record_outer_references(&cte.outer_references);
@@ -353,7 +363,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
+    pub fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
         let rows = match body {
             SetExpr::Select(select) => return self.plan_select(*select, sort_keys),
             SetExpr::Query(query) => self.plan_query(*query)?,
@@ -392,7 +402,7 @@ impl<'a> Planner<'a> {
         Ok(NamedPlan::from_field_names(build_values(rows.collect::<Result<_>>()?).map_err(convert_error)?))
     }
 
-    fn plan_set_operation(
+    pub fn plan_set_operation(
         &mut self,
         mut left: NamedPlan,
         operator: SetOperator,

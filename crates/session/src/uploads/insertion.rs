@@ -100,8 +100,11 @@ impl Session {
         if !query.references.is_empty() {
             return Ok(None);
         }
-        let planned =
-            plan_local_query(&resolver.state, target.plan_rows(resolver, query).await?, &LOCAL_SHAPE).await?;
+        let plan = target.plan_rows(resolver, query).await?;
+        if plimsoll_planner::has_recursion(&resolver.state) {
+            return Ok(None);
+        }
+        let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         let check_rows = |batch: Result<RecordBatch>| {
             target.check_rows(batch?.columns().to_vec()).map_err(|(_, error)| error)

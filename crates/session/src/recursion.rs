@@ -1,0 +1,133 @@
+//! Runs the recursive CTEs of a statement before the statement itself. Each iteration is a query.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::LogicalPlan;
+use futures::TryStreamExt;
+use plimsoll_planner::{Recursion, plan_local_query, prepare_recursions};
+use plimsoll_protocol::{Result, bail};
+
+use crate::RowStream;
+use crate::export::is_parquet_type;
+use crate::local::LOCAL_SHAPE;
+use crate::query::Execution;
+use crate::saved_result::build_memory_table;
+
+const MAX_ITERATION_COUNT: usize = 10_000;
+/// A plan holds rows up to this size. More become a temporary table.
+const MAX_INLINE_BYTES: u64 = 256 << 10;
+/// What a value needs in a plan, besides the bytes of a string.
+const INLINE_VALUE_BYTES: u64 = 8;
+
+/// The rows of the iterations so far.
+#[derive(Default)]
+struct ResultParts {
+    tables: Vec<Arc<dyn TableProvider>>,
+    batches: Vec<RecordBatch>,
+    batch_bytes: u64,
+}
+
+impl ResultParts {
+    fn list_parts(&mut self) -> Result<Vec<Arc<dyn TableProvider>>> {
+        let Some(schema) = self.batches.first().map(RecordBatch::schema) else {
+            return Ok(self.tables.clone());
+        };
+        self.batches = vec![concat_batches(&schema, &self.batches)?];
+        Ok([self.tables.clone(), vec![build_memory_table(schema, self.batches.clone())?]].concat())
+    }
+}
+
+/// Returns `schema` with distinct names, and with text for the types that Parquet lacks.
+fn build_stored_schema(schema: &Schema) -> Schema {
+    Schema::new(Vec::from_iter(schema.fields().iter().enumerate().map(|(index, field)| {
+        let data_type =
+            if is_parquet_type(field.data_type()) { field.data_type() } else { &DataType::Utf8View };
+        Field::new(format!("column{index}"), data_type.clone(), true)
+    })))
+}
+
+fn estimate_inline_bytes(batch: &RecordBatch) -> u64 {
+    let strings = batch.columns().iter().filter_map(|column| plimsoll_page::Strings::try_from_array(column));
+    let string_bytes: usize =
+        strings.map(|strings| strings.iterate_lengths_in(0..batch.num_rows()).sum::<usize>()).sum();
+    (batch.num_rows() * batch.num_columns()) as u64 * INLINE_VALUE_BYTES + string_bytes as u64
+}
+
+impl Execution<'_> {
+    pub async fn run_recursions(&self, plan: &Arc<LogicalPlan>) -> Result<()> {
+        for recursion in prepare_recursions(&self.resolver.state, plan.clone()).await? {
+            self.run_recursion(&recursion).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_recursion(&self, recursion: &Recursion) -> Result<()> {
+        let write_table = |rows| self.session.write_temporary_table(rows, self.handle.get_id());
+        let (mut result, mut plan, mut total_bytes) = (ResultParts::default(), &recursion.initial_plan, 0);
+        let (quota, mut reads_files) = (self.session.service.config.result_quota, recursion.reads_files);
+        recursion.result_table.set_parts(vec![]);
+        for _ in 0..=MAX_ITERATION_COUNT {
+            let (mut rows, byte_count) = self.run_iteration(plan, reads_files).await?;
+            let value_count = rows.count_remaining_rows() * rows.schema.fields().len() as u64;
+            if rows.count_remaining_rows() == 0 {
+                recursion.result_table.set_parts(result.list_parts()?);
+                return Ok(());
+            }
+            total_bytes += byte_count;
+            if total_bytes > quota.as_u64() {
+                bail!(QuotaExceeded, "the rows of a recursive query exceed the result quota of {quota}");
+            }
+            let schema = Arc::new(build_stored_schema(&rows.schema));
+            rows.schema = schema.clone();
+            let is_stored = byte_count.max(value_count * INLINE_VALUE_BYTES) > MAX_INLINE_BYTES;
+            let part = if is_stored {
+                write_table(rows).await.inspect(|table| result.tables.push(table.clone()))?
+            } else {
+                let batches: Vec<_> = rows.into_batches().try_collect().await?;
+                result.batch_bytes += batches.iter().map(estimate_inline_bytes).sum::<u64>();
+                result.batches.extend_from_slice(&batches);
+                build_memory_table(schema.clone(), batches)?
+            };
+            if result.batch_bytes > MAX_INLINE_BYTES {
+                result.tables.push(
+                    write_table(RowStream::from_batches(schema, std::mem::take(&mut result.batches))).await?,
+                );
+                result.batch_bytes = 0;
+            }
+            recursion.working_table.set_parts(vec![part]);
+            if recursion.is_distinct {
+                recursion.result_table.set_parts(result.list_parts()?);
+            }
+            reads_files =
+                recursion.reads_files || is_stored || recursion.is_distinct && !result.tables.is_empty();
+            plan = &recursion.recursive_plan;
+        }
+        bail!(
+            LimitExceeded,
+            "a recursive query exceeds the limit of {MAX_ITERATION_COUNT} iterations; end it with a condition in its recursive term"
+        )
+    }
+
+    /// Returns the rows of `plan`, and their size in bytes.
+    async fn run_iteration(&self, plan: &Arc<LogicalPlan>, reads_files: bool) -> Result<(RowStream, u64)> {
+        let (service, identity) = (&self.session.service, &self.session.identity);
+        if !reads_files {
+            let planned = plan_local_query(&self.resolver.state, plan.clone(), &LOCAL_SHAPE).await?;
+            if let Some(rows) = service.local_executor.run_query(planned).await? {
+                let byte_count = rows.resident_bytes as u64;
+                return Ok((rows, byte_count));
+            }
+        }
+        let description = format!("-- an iteration of the recursive query {}", self.handle.get_id());
+        let handle = service.cluster.register_query(&identity.user_name, identity.created_at, &description);
+        let outcome = self.run_attempts(&handle, plan, self.build_client_spec()).await;
+        service.record_query(handle.finish(outcome.as_ref().map(drop)));
+        let manifest = outcome?.manifest;
+        let byte_count = manifest.get_byte_count();
+        Ok((RowStream::read_result(service, manifest).await?, byte_count))
+    }
+}
