@@ -20,12 +20,6 @@ def test_rare_zone_abbreviation(empty_cluster, postgres):
     assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
 
 
-@pytest.mark.xfail(raises=psycopg.errors.UndefinedTable, strict=True, reason="a known issue")
-def test_keywords_are_listed_as_for_jdbc(empty_cluster):
-    sql = "SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{a}'::text[])"
-    assert "limit" in empty_cluster.fetch_value(sql).split(",")
-
-
 @pytest.mark.xfail(raises=psycopg.errors.NumericValueOutOfRange, strict=True, reason="a known issue")
 @pytest.mark.parametrize(
     "sql",

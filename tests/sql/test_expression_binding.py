@@ -21,6 +21,7 @@ SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id) ORDER BY id
 SELECT id, divisor FROM items GROUP BY DISTINCT CUBE (id, divisor), ROLLUP (divisor) ORDER BY 1, 2
 SELECT 1e3, -1.50e-3, .5, 5., -9223372036854775808, 18446744073709551615, -1e40
 SELECT NOT 't', NOT NULL, 't' AND NULL WHERE 'yes' LIMIT '1'
+SELECT word, catcode FROM pg_catalog.pg_get_keywords() WHERE word = ANY ('{{limit,parcel}}'::text[])
 SELECT NOT 1
 SELECT true AND 1
 SELECT count(*) FILTER (WHERE 1)

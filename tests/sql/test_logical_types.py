@@ -14,12 +14,14 @@ DEFINITIONS = [
     "INSERT INTO b SELECT x, interval '1 day' FROM a",
     "CREATE TABLE c (x varchar)",
     "INSERT INTO c SELECT x FROM a",
+    "CREATE TABLE d AS SELECT x FROM a",
     "CREATE VIEW v AS SELECT x, x::text AS y FROM a",
 ]
 RELATIONS = [
     "a",
     "b",
     "c",
+    "d",
     "v",
     "(SELECT first_value(x) OVER (PARTITION BY x) AS x FROM a) q",
     "(SELECT lag(x, 1, 'a  ') OVER (ORDER BY x) AS x FROM c) q",

@@ -334,6 +334,7 @@ impl VisitorMut for Binder<'_> {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        pg_catalog::bind_keywords_call(factor);
         if let TableFactor::Table { name, .. } = factor {
             self.has_relations = true;
             self.reads_catalog |= pg_catalog::is_catalog_relation(name);

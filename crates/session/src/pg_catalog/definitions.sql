@@ -14,6 +14,15 @@ SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c'
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace,
     'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl;
 
+-- The result of pg_get_keywords(), which has only the reserved words.
+CREATE VIEW pg_catalog."$keywords" AS
+SELECT word, 'R' AS catcode, 'reserved' AS catdesc
+FROM regexp_split_to_table('all and any array as asc both case cast check collate column constraint create
+    current_catalog current_date current_role current_time current_timestamp current_user default desc distinct
+    else end except false fetch for foreign from grant group having in intersect into lateral leading limit
+    localtime localtimestamp not null offset on only or order primary references returning select session_user
+    some symmetric table then to trailing true union unique user using when where window with', '\s+') AS word;
+
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
 CREATE VIEW pg_catalog.pg_roles AS
