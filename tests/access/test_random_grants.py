@@ -77,7 +77,12 @@ def generate_statement(generator):
         "RESET ROLE": 4,
         "SELECT current_user, session_user": 0.5,
     }
-    return generator.choices(list(weights), list(weights.values()))[0]
+    sql = generator.choices(list(weights), list(weights.values()))[0]
+    if "ALL TABLES" not in sql:
+        return sql
+    # If the tables have different errors, the order of PostgreSQL's heap decides. This leaves only 42501.
+    sql = sql.replace("PUBLIC WITH GRANT OPTION", "PUBLIC")
+    return sql.removesuffix("CASCADE") + "CASCADE" if sql.startswith("REVOKE") else sql
 
 
 @pytest.fixture
