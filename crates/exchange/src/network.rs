@@ -44,6 +44,8 @@ const MAX_QUEUED_TRANSFER_COUNT: usize = 64;
 pub(crate) struct Network {
     pub(crate) endpoint: Arc<SharedEndpoint>,
     link: Link,
+    /// Its small socket buffers bound the bytes in flight, which credit does for exchanges.
+    transfer_link: Link,
     peer_timeout: Duration,
     /// See [`crate::Transport::set_min_peer_timeout`].
     pub(crate) min_peer_timeout: Mutex<Duration>,
@@ -58,6 +60,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn start_listening(config: TransportConfig) -> Result<(Arc<Self>, SocketAddr)> {
         let TransportConfig { worker_id, listen_address, link, limits, peer_timeout } = config;
+        let transfer_link = link.clone();
         let link = link.with_unsent_limit(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
         let listener = link.listen(listen_address)?;
         let address = listener.get_address();
@@ -70,6 +73,7 @@ impl Network {
             });
             let (transfer_sender, transfer_receiver) = mpsc::channel(MAX_QUEUED_TRANSFER_COUNT);
             Network {
+                transfer_link,
                 transfer_sender,
                 transfer_receiver: transfer_receiver.into(),
                 endpoint: Arc::new(SharedEndpoint::new(worker_id, limits, dial)),
@@ -165,10 +169,11 @@ impl Network {
     async fn open_connection(&self, peer: &Peer, stripe: u8) -> Result<(Connection, u8)> {
         let (address, peer_timeout) = (peer.exchange_address, self.compute_peer_timeout());
         let ids = u128::from(self.endpoint.worker_id.0) << 64 | u128::from(peer.worker_id.0);
+        let link = if stripe == TRANSFER_STRIPE { &self.transfer_link } else { &self.link };
         let build_timeout_error =
             |_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}");
         let mut stream =
-            timeout(peer_timeout, self.link.connect(address)).await.map_err(build_timeout_error)??;
+            timeout(peer_timeout, link.connect(address)).await.map_err(build_timeout_error)??;
         write_and_flush(&mut stream, &[&ids.to_be_bytes()[..], &[stripe]].concat()).await?;
         let response = timeout(peer_timeout, stream.read_u8()).await.map_err(build_timeout_error)?;
         Ok((stream, response.map_err(convert_error)?))

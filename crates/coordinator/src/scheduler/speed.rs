@@ -17,6 +17,7 @@ const OUTLIER_RATIO: f64 = 0.3;
 /// Leaving out a worker of the partition cache takes a copy of its buckets away, and replaces every waiting plan. Among hundreds
 /// of machines, noisy neighbours keep several below [`OUTLIER_RATIO`] at all times.
 const CACHING_OUTLIER_RATIO: f64 = 0.125;
+const CPU_INDEX: usize = 0;
 /// A worker is slow if most of this many last samples were. A pause affects only one.
 const SAMPLE_COUNT: usize = 5;
 /// The least median of a resource that only one of several workers has used. Beside it, a spill disk is an outlier if
@@ -37,9 +38,12 @@ pub struct Outlier {
 
 impl Outlier {
     fn justifies_leaving_cache(self, now: Duration) -> bool {
-        self.resource_index == SPILL_DISK_INDEX
-            || self.ratio < CACHING_OUTLIER_RATIO
-                && now >= self.started_at + self.compute_timeout(Duration::ZERO)
+        let is_extreme = self.ratio < CACHING_OUTLIER_RATIO;
+        match self.resource_index {
+            CPU_INDEX => is_extreme && now >= self.started_at + self.compute_timeout(Duration::ZERO),
+            SPILL_DISK_INDEX => true,
+            _ => is_extreme,
+        }
     }
 
     /// Returns how long the slowness must last before an execution gives up `work_duration` to avoid it. The milder
