@@ -1,8 +1,10 @@
 """Recurring keys are shuffled once, and the partition cache never changes an answer."""
 
+import os
 import random
 import re
 import shutil
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,8 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness.cluster import Cluster, ClusterConfig
+from harness.cluster import Cluster, ClusterConfig, build_faketime_environment
 from harness.process import wait_until
+from harness.programs import require_program
 from harness.reference import assert_same_rows, connect_duckdb
 from harness.session import fetch_with_id
 from harness.workload import QUERY_NAMES, VARIANT, draw_query
@@ -360,6 +363,22 @@ def test_the_pieces_of_a_dropped_table_are_deleted(cluster):
     cluster.execute("DROP TABLE copied")
     wait_until(lambda: not list_piece_files(cluster, 0, "copied"), "the table's pieces are deleted")
     wait_for_complete_segments(cluster, 1)
+
+
+@pytest.mark.parametrize(("day_count", "is_kept"), [(6, True), (8, False)])
+def test_pieces_in_use_and_their_copies_expire_a_week_after_their_fill(cluster, day_count, is_kept):
+    require_program("faketime")
+    check_query(cluster)
+    wait_for_second_copies(cluster)
+    for worker in cluster.workers:
+        worker.kill()
+    worker, offset_seconds = cluster.workers[0], day_count * 86_400
+    for path in list_piece_files(cluster, 0, "facts"):
+        os.utime(path, (time.time() + offset_seconds,) * 2)
+    worker.environment = {**worker.environment, **build_faketime_environment(offset_seconds)}
+    worker.start()
+    cluster.wait_for_workers([worker])
+    wait_until(lambda: bool(list_piece_files(cluster, 0, "facts")) == is_kept, "expired pieces are deleted")
 
 
 def test_the_policy_caches_only_what_recurs(freight, tmp_path):
