@@ -248,7 +248,7 @@ impl WriteBuffer {
 /// Returns aligned ranges that cover the ascending `ranges`.
 pub fn plan_requests(ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Range<u64>> {
     /// Reading this much costs less than another request.
-    const MAX_GAP_BYTES: u64 = 16 << 10;
+    const MAX_GAP_BYTES: u64 = 48 << 10;
     let alignment = ALIGNMENT as u64;
     let mut requests = Vec::<Range<u64>>::new();
     for range in ranges {
