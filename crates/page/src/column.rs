@@ -13,7 +13,7 @@ use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, Inte
 use plimsoll_protocol::expr::is_tagged_type;
 
 use crate::simd::SINGLE_BITS;
-use crate::{build_value_keys, unwrap_tagged_array, vectorize, wrap_tagged_array};
+use crate::{build_value_keys, repeat_values, unwrap_tagged_array, vectorize, wrap_tagged_array};
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
@@ -408,6 +408,14 @@ impl Strings {
     #[inline(always)]
     fn get_view_words(&self) -> &[[u32; 4]] {
         bytemuck::cast_slice(self.get_views())
+    }
+
+    /// See [`crate::repeat_values`].
+    pub(crate) fn repeat_views(&self, run_starts: &BooleanBuffer) -> Self {
+        let views =
+            Buffer::from_vec(repeat_values::<i128>(bytemuck::cast_slice(self.get_views()), run_starts));
+        // SAFETY: every view is one of a valid array with the same data buffers.
+        Self(unsafe { BinaryViewArray::new_unchecked(views.into(), self.0.data_buffers().to_vec(), None) })
     }
 
     /// Returns the data buffers, followed by that of the views.

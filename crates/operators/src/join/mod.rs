@@ -22,6 +22,7 @@ mod hot_rows;
 mod layout;
 mod lookup;
 mod matcher;
+mod ordered_index;
 mod pairs;
 mod plan;
 mod promotion;
