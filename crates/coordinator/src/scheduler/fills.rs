@@ -24,6 +24,8 @@ use super::retry::{Attempt, FAULT_TIMEOUT, Interruption};
 const MAX_ACTIVE_FILL_COUNT: usize = 3;
 /// How often the cache may cause a query to be planned again between two interruptions.
 const MAX_REPLAN_COUNT: usize = 4;
+/// A query that has waited for fills this long in all does not wait for further ones.
+const MAX_PREVIOUS_WAIT: Duration = Duration::from_secs(30);
 const WAITING_PHASE: Phase = Phase::Blocked(Obstacle::CacheFill);
 
 /// One query's dealings with the cache.
@@ -37,6 +39,8 @@ pub struct CacheState {
     awaited_fill_ids: Vec<QueryId>,
     /// The time since one of those last used a CPU.
     stall_duration: Duration,
+    /// The time of all its waits for fills.
+    wait_duration: Duration,
 }
 
 /// How a plan that is being made may use the cache.
@@ -67,6 +71,7 @@ impl Scheduler {
                 return None;
             }
             may_wait = query.cache.replan_count < MAX_REPLAN_COUNT
+                && query.cache.wait_duration < MAX_PREVIOUS_WAIT
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
         }
@@ -258,6 +263,7 @@ impl Scheduler {
             let is_computing =
                 fills.filter_map(|fill| self.workload.find_run(fill)).any(|(run, _)| run.is_computing(now));
             let waiter = self.workload.get_query_mut(waiter_id);
+            waiter.cache.wait_duration += TICK_INTERVAL;
             waiter.cache.stall_duration =
                 if is_computing { Duration::ZERO } else { waiter.cache.stall_duration + TICK_INTERVAL };
             if waiter.cache.stall_duration >= FAULT_TIMEOUT

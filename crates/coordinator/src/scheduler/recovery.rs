@@ -498,8 +498,18 @@ impl Scheduler {
     /// has already hit. So the query becomes a restart if a worker of that attempt turns out to be unusable.
     fn find_late_restart(&self, query: &Query, now: Duration) -> Option<Restart> {
         let requeue = query.get_history().find_recent_requeue(now).filter(|_| query.restart.is_none())?;
-        (!self.list_candidates(query.get_requirements()).contains_all(&requeue.connections))
-            .then(|| Restart::new(requeue.clone(), Duration::ZERO, true))
+        let candidates = self.list_candidates(query.get_requirements());
+        let is_faulty = |&connection: &ConnectionId| {
+            !candidates.contains_all(&[connection])
+                && self
+                    .health
+                    .list_reliable(&self.membership, |member| {
+                        member.meets_requirements(query.get_requirements())
+                    })
+                    .binary_search(&connection)
+                    .is_err()
+        };
+        requeue.connections.iter().any(is_faulty).then(|| Restart::new(requeue.clone(), Duration::ZERO, true))
     }
 
     /// Whether a query that has waited for `wait_duration` gives up on a worker that meets `requirements`. It waits for at least
