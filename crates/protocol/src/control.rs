@@ -98,9 +98,25 @@ pub struct ExecutionStart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub store_url: String,
+    /// The coordinator's start, in nanoseconds since the Unix epoch.
+    pub coordinator_id: u64,
 }
 
-/// The worker's first message, which answers the [`Greeting`].
+/// A coordinator's [`Greeting::coordinator_id`], and where a worker has reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorAddress {
+    pub id: u64,
+    pub address: std::net::SocketAddr,
+}
+
+/// Answers the [`Greeting`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Introduction {
+    Worker(Box<Registration>),
+    /// Another coordinator, which delegates one query.
+    Coordinator,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub peer: Peer,
@@ -138,6 +154,8 @@ pub struct WorkerStatus {
     pub outages: Vec<Resource>,
     /// Whether it has a quarantined query, or one of [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
+    /// Those that it is connected to.
+    pub coordinators: Vec<CoordinatorAddress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

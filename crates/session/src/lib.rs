@@ -10,6 +10,7 @@ mod command;
 mod comments;
 mod compaction;
 mod definition;
+mod delegation;
 mod delivery;
 mod delivery_status;
 mod equality_deletes;

@@ -124,7 +124,7 @@ impl Execution<'_> {
         }
         let description = format!("-- an iteration of the recursive query {}", self.handle.get_id());
         let handle = service.cluster.register_query(&identity.user_name, identity.created_at, &description);
-        let outcome = self.run_attempts(&handle, plan, self.build_client_spec()).await;
+        let outcome = self.run_attempts(&handle, None, plan, self.build_client_spec()).await;
         service.record_query(handle.finish(outcome.as_ref().map(drop)));
         let manifest = outcome?.manifest;
         let byte_count = manifest.get_byte_count();

@@ -184,6 +184,7 @@ impl Service {
         // It comes last, so that a start with a wrong option does not migrate the store.
         wait_for_storage(|| service.store.load_catalog(&*service)).await?;
         wait_for_storage(|| service.start_maintenance()).await?;
+        service.serve_delegations();
         Ok(service)
     }
 

@@ -164,6 +164,7 @@ fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<E
     };
     Ok(ExecutablePlan {
         plan: Arc::new((fill.planner)(spec, &shape)?),
+        tables: Vec::new(),
         schema: Arc::new(Schema::empty()),
         list_splits: Arc::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
         format_plan: |_, _, _| String::new(),

@@ -44,6 +44,14 @@ pub struct CacheablePlan {
     pub plan_fill: FillPlanner,
 }
 
+impl CacheablePlan {
+    /// Whether the cache is worth consulting.
+    pub(crate) fn saves_enough(&self, shape: ClusterShape) -> bool {
+        let saving: f64 = self.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
+        saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
+    }
+}
+
 /// What a plan is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Requester {
@@ -85,10 +93,7 @@ pub async fn apply_cache(
     shape: ClusterShape,
     mut cold_plan: ExecutablePlan,
 ) -> PlanningOutcome {
-    let cacheable = cold_plan.cacheable.take().filter(|plan| {
-        let saving: f64 = plan.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
-        plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
-    });
+    let cacheable = cold_plan.cacheable.take().filter(|plan| plan.is_forced || plan.saves_enough(shape));
     let Some(cacheable) = cacheable else { return PlanningOutcome::Plan(cold_plan) };
     let Some(access) = wait_for_access(shared, requester).await else {
         return PlanningOutcome::Plan(cold_plan);

@@ -46,6 +46,7 @@ impl Admission {
             SharingMode::Forced(_) => PriorityState::new_long(cpu_time, thread_count, user_priority),
             _ => PriorityState::new(cpu_time, thread_count, user_priority, is_interactive),
         };
+        let state = if plan.cache.ownership.is_some() { state.limit_cached_class() } else { state };
         self.queue.push(
             user_name,
             state.class,
@@ -104,8 +105,8 @@ impl Admission {
         self.queue.list_takeable(class, is_eligible)
     }
 
-    /// Admits a queued query out of turn. Returns false if its user is at the limit.
-    pub fn admit_for_merge(&mut self, query_id: QueryId, query: &Query, now: Duration) -> bool {
+    /// Admits a queued query out of turn, for a merge or a restart. Returns false if its user is at the limit.
+    pub fn admit_query(&mut self, query_id: QueryId, query: &Query, now: Duration) -> bool {
         self.queue.take_query(&query.submission.user_name, query_id, now)
     }
 

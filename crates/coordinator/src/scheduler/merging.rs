@@ -369,7 +369,7 @@ fn take_unit(
     let UnitId::Query(query_id) = unit_id else { return None };
     let query =
         workload.queries.get_mut(&query_id).filter(|query| matches!(query.phase, Phase::Queued(_)))?;
-    admission.admit_for_merge(query_id, query, now).then(|| {
+    admission.admit_query(query_id, query, now).then(|| {
         query.reset_origin(clock.convert_time(query.submitted_at));
         query.build_unit(query_id)
     })
@@ -414,6 +414,12 @@ fn build_group(
     group.priority_state.reset_origin(clock.convert_time(now));
     for unit in units {
         group.priority_state.limit_deadline(unit.get_priority().deadline);
+        // Overtaking a running shuffle would make its join spill.
+        let member_count = group.members.len() as u32;
+        let deadline = group.priority_state.compute_member_deadline(unit.priority_state.origin, member_count);
+        if let Some(deadline) = deadline.filter(|_| group.plan.cache.ownership.is_some()) {
+            group.priority_state.limit_deadline(deadline);
+        }
         let (Some(execution), merging) = (workload.find_unit(unit.id), &mut group.merging) else { continue };
         merging.lost_duration = merging.lost_duration.max(compute_lost_duration(execution, now));
         merging.examined_arrival_count =

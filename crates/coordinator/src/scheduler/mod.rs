@@ -60,6 +60,7 @@ mod timeline;
 mod waves;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,7 +79,7 @@ use plimsoll_protocol::cache::piece::SegmentId;
 use plimsoll_protocol::cache::plan::CachedInput;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, CoordinatorMessage, TICK_INTERVAL, WorkerMessage,
+    ClusterShape, ConnectionId, CoordinatorAddress, CoordinatorMessage, TICK_INTERVAL, WorkerMessage,
 };
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
@@ -89,6 +90,7 @@ use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 pub use plimsoll_store::QueryStatistics;
 use plimsoll_store::StageSpan;
+pub(crate) use priority::MEDIUM_DURATION;
 pub use query::{Completion, Submission};
 use query::{Phase, Query};
 pub use queue::QueueLimits;
@@ -139,6 +141,7 @@ pub struct Scheduler {
     workload: Workload,
     split_reassignments: affinity::SplitReassignments,
     clock: ClusterClock,
+    coordinators: Vec<CoordinatorAddress>,
     /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
     is_placement_stale: bool,
     /// An idle coordinator sends heartbeats only at every second tick.
@@ -158,9 +161,16 @@ impl Scheduler {
             workload: Workload::default(),
             split_reassignments: Default::default(),
             clock: ClusterClock::default(),
+            coordinators: Vec::new(),
             is_placement_stale: false,
             has_skipped_heartbeat: false,
         }
+    }
+
+    /// Makes its execution ids differ from those of a scheduler with another `seed` that runs the same query.
+    pub fn with_id_seed(mut self, seed: u32) -> Self {
+        self.workload.request_number = u64::from(seed) << 31;
+        self
     }
 
     pub fn take_effects(&mut self, now: Duration) -> Vec<Effect> {
@@ -246,6 +256,39 @@ impl Scheduler {
         self.workload.add_query(query_id, Query::new(submission, now));
     }
 
+    /// Continues a query that has just been submitted, but that arrived `age` ago and may have run elsewhere. Its
+    /// attempts get numbers above `start_count`.
+    pub fn resume_query(
+        &mut self,
+        query_id: QueryId,
+        age: Duration,
+        statistics: QueryStatistics,
+        start_count: u32,
+    ) {
+        let query = self.workload.get_query_mut(query_id);
+        query.submitted_at -= age;
+        (query.statistics, query.start_count) = (statistics, start_count);
+    }
+
+    /// Returns the coordinators that most workers were connected to at the last tick, oldest first.
+    pub fn get_coordinators(&self) -> &[CoordinatorAddress] {
+        &self.coordinators
+    }
+
+    fn update_coordinators(&mut self) {
+        let (members, mut counts) = (self.membership.iterate_members(), BTreeMap::new());
+        for coordinator in members.clone().flat_map(|(_, member)| &member.registration.status.coordinators) {
+            counts.entry(coordinator.id).or_insert((*coordinator, 0)).1 += 1;
+        }
+        let worker_count = members.count();
+        let connected = counts.into_values().filter(|(_, count)| count * 2 > worker_count);
+        let previous_id = self.coordinators.first().map(|leader| leader.id);
+        self.coordinators = connected.map(|(coordinator, _)| coordinator).collect();
+        if let Some(leader) = self.coordinators.first().filter(|leader| Some(leader.id) != previous_id) {
+            tracing::info!(leader = %leader.address, "the leader has changed");
+        }
+    }
+
     pub fn has_query(&self, query_id: QueryId) -> bool {
         self.workload.queries.contains_key(&query_id)
     }
@@ -283,7 +326,15 @@ impl Scheduler {
             None => self
                 .admission
                 .enqueue_query(query_id, query, &plan, shape.worker_count * shape.thread_count)
-                .map(Phase::Queued),
+                .map(|wait| {
+                    // A fault has interrupted the query's wait for fills. Its user's limit ends its deadline.
+                    if query.restart.is_some() && self.admission.admit_query(query_id, query, now) {
+                        query.reset_origin(self.clock.convert_time(query.submitted_at));
+                        return Phase::Unplaced;
+                    }
+                    query.restart = None;
+                    Phase::Queued(wait)
+                }),
         };
         match phase {
             Ok(phase) => self.workload.set_phase(query_id, phase),
@@ -365,6 +416,7 @@ impl Scheduler {
     pub fn handle_tick(&mut self, now: Duration) {
         self.is_placement_stale = true;
         self.detect_faults(now);
+        self.update_coordinators();
         self.send_heartbeats(now);
         for duplicate in
             self.buckets.advance_tick(self.membership.list_processes(&self.membership.list_connections()))

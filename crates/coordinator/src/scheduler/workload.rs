@@ -26,7 +26,8 @@ pub struct Workload {
     pub executions: BTreeMap<ExecutionId, Execution>,
     /// Ended executions, whose slots no other query may take while their former members are planned again.
     retained: Vec<Execution>,
-    request_count: u64,
+    /// Rises with each request.
+    pub request_number: u64,
     pub effects: Vec<Effect>,
     /// Whether a waiting query may have become able to move on since the last reconciliation.
     pub has_changed: bool,
@@ -226,10 +227,10 @@ impl Workload {
         is_exempt_from_quarantine: bool,
         now: Duration,
     ) {
-        self.request_count += 1;
+        self.request_number += 1;
         // Query ids are random.
         let first_id = unit.iterate_members().next().expect("a unit has a member");
-        let execution_id = ExecutionId((first_id.0 as u64).wrapping_add(self.request_count));
+        let execution_id = ExecutionId((first_id.0 as u64).wrapping_add(self.request_number));
         let (members, requirements, precedence) =
             (unit.members.clone(), self.get_requirements(&unit), self.get_precedence(&unit));
         if wave.is_none() {

@@ -13,6 +13,9 @@ use crate::Store;
 use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root, parse_attempt_id};
 
 impl Store {
+    /// A coordinator that runs a query for another numbers its attempts from above this.
+    pub const DELEGATED_ATTEMPT_OFFSET: u32 = 1 << 16;
+
     /// Deletes the parts of a query that has ended without a call of [`Self::publish`].
     pub async fn discard_query(&self, target: ResultTarget, query_id: QueryId) -> Result<()> {
         for attempt_id in self.list_attempts(target).await? {
@@ -23,13 +26,15 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes the parts of the attempts before `attempt_id`. An attempt starts only once those have failed.
+    /// Deletes the parts of the same coordinator's attempts before `attempt_id`, which have all failed. Another
+    /// coordinator's may be published.
     pub(crate) async fn discard_earlier_attempts(
         &self,
         target: ResultTarget,
         attempt_id: AttemptId,
     ) -> Result<()> {
-        for attempt in 1..attempt_id.attempt {
+        let offset = attempt_id.attempt - attempt_id.attempt % Self::DELEGATED_ATTEMPT_OFFSET;
+        for attempt in offset + 1..attempt_id.attempt {
             let prefix = get_attempt_prefix(target, AttemptId { attempt, ..attempt_id });
             match self.directory {
                 Some(_) => self.remove_path(&prefix, |path| fs::remove_dir_all(path)).await?,

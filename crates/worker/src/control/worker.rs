@@ -13,7 +13,9 @@ use plimsoll_exchange::{Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::cache::piece::{CacheCommand, SegmentId};
-use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
+use plimsoll_protocol::control::{
+    ConnectionId, CoordinatorAddress, Registration, WorkerMessage, WorkerStatus,
+};
 use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
 use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::speed::Speed;
@@ -40,6 +42,7 @@ const CACHE_INDEX_DIVISOR: usize = 16;
 
 /// Dropping it closes the connection.
 struct Connection {
+    coordinator: CoordinatorAddress,
     frames: mpsc::UnboundedSender<Bytes>,
     manifest_requests: mpsc::UnboundedSender<SegmentId>,
     _guard: DropGuard,
@@ -219,6 +222,13 @@ impl Worker {
             is_draining: self.draining.is_cancelled(),
             outages: self.list_outages(),
             is_occupied: false,
+            coordinators: self
+                .control
+                .lock()
+                .connections
+                .values()
+                .map(|connection| connection.coordinator)
+                .collect(),
         }
     }
 
@@ -270,15 +280,21 @@ impl Worker {
     }
 
     /// Starts the lease of a connection. Dropping `guard` must close it.
-    pub fn add_connection(&self, frames: mpsc::UnboundedSender<Bytes>, guard: DropGuard) -> ConnectionId {
+    pub fn add_connection(
+        &self,
+        coordinator: CoordinatorAddress,
+        frames: mpsc::UnboundedSender<Bytes>,
+        guard: DropGuard,
+    ) -> ConnectionId {
         let mut control = self.control.lock();
         control.connection_count += 1;
         let connection = ConnectionId(control.connection_count);
         let (manifest_requests, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_manifests(self.partition_cache.clone(), receiver, frames.clone()).boxed());
-        control
-            .connections
-            .insert(connection, Connection { frames: frames.clone(), manifest_requests, _guard: guard });
+        control.connections.insert(
+            connection,
+            Connection { coordinator, frames: frames.clone(), manifest_requests, _guard: guard },
+        );
         let send_report = move |report| _ = frames.send(encode_message(&WorkerMessage::Cache(report)));
         self.partition_cache.add_subscriber(connection, Box::new(send_report));
         control.state.add_connection(connection);
