@@ -1,0 +1,31 @@
+# The order and the frames of a burst on 400 machines
+
+## Problem
+
+In two warm bursts on 382 machines at e02a4eb1, a pass of four or five `route_day` started within a second and took 20 to 21 s, although it needed 400 to 620 of the burst's 3,000 CPU seconds.
+A cached `route_day` is estimated at 0.98 s, just under the limit of the medium class. Full scans thus fell into two classes, which cannot merge, and lone queries of 170 to 320 CPU seconds ran beside
+a pass that cost 100 for each member. The classes are inferred from the estimates and the timelines, which do not record them.
+
+## Decisions
+
+| Change | Reason | Not built |
+|---|---|---|
+| A cached plan is medium only under 0.33 s | Its estimate was 1.2 times its CPU time, and those of cold plans are up to 3.3 times | Merging across classes, which would put an interactive query behind every long one |
+| A cached pass is ranked by its duration for each member | That order minimizes the sum of the waits | The same for cold passes: the join that they overtake would spill |
+| Bloom filters go through relays | One took 76,000 to 160,000 frames, where a relayed exchange of that width takes about 15,000 | |
+| A stage on over half of the workers, and at least 32, runs on all | The burst had widths of 246, 276, 281, 297, 321 and 343, each with other relay groups and so other connections | Fixed groups for narrow stages |
+| After 30 s of waits for fills, a query awaits no more | Queries waited 50, 37, 32 and 6 s in turn, while noisy workers kept moving buckets | A limit of two rounds, which short rounds for new columns also use up |
+
+The last three have no measurement of their own. 400 workers on one shared machine reached a load average of 480, and that run was stopped after one burst, by which each worker had 400 connections.
+
+ORDER
+
+## A short query's CPU time on the coordinator
+
+It was 12 ms with TLS on a loaded machine, and is unchanged. The profile is flat: planning threads 26%, the manifest's file 9%, context switches 9%, threads that list and describe files 9%, and the workers' sockets 8%.
+No local change could give the required 3x. It needs a cache of parameterized plans, and a group commit of manifests.
+
+## A restart in the fair queue
+
+Seed 511 of the simulation with fills failed a query whose wait for fills a fault had interrupted. It had never been in the fair queue, so it entered it as a restart, and its deadline passed there. It now
+leaves the queue at once. Seed 652 with groups showed that a requeued query must not become a restart merely because one of its workers is occupied. Seeds 0 to 3,000 of both then passed.
