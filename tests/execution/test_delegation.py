@@ -36,6 +36,12 @@ def start_cluster(data, directory, coordinator_count=2):
         yield cluster
 
 
+def wait_for_refusals(origin, count):
+    """Wait until the origin has logged that it ran exactly `count` queries itself, each for another plan."""
+    wait_until(lambda: origin.read_log().count("another plan or other files") >= count, "refusals are logged")
+    assert origin.read_log().count("without the leader") == count
+
+
 def wait_for_attempt(coordinator, query_id, attempt_count):
     expected = ("running", attempt_count)
     wait_until(lambda: fetch_status(coordinator, query_id, "state, attempt_count") == expected, str(expected))
@@ -98,7 +104,6 @@ def test_delegated_query_keeps_its_session_and_its_errors(data, tmp_path):
         assert connection.execute(f"SELECT * FROM query_result('{query_id}')").fetchall() == rows
         with raises_sqlstate("22012"):
             connection.execute("SELECT sum(1 / value) FROM numbers")
-        assert "without the leader" not in origin.read_log()
 
         # The leader sees neither a transaction's changes nor the origin's own system tables.
         connection.execute("CREATE TABLE totals AS SELECT 1 AS amount")
@@ -107,7 +112,7 @@ def test_delegated_query_keeps_its_session_and_its_errors(data, tmp_path):
             assert connection.execute("SELECT sum(amount) FROM totals").fetchall() == [(2,)]
         sql = f"SELECT count(*) FROM totals, system.queries WHERE query_id = '{query_id}'"
         assert connection.execute(sql).fetchall() == [(1,)]
-        assert origin.read_log().count("another plan or other files") == 2
+        wait_for_refusals(origin, 2)
 
 
 def test_leader_with_other_files_does_not_run_the_query(tmp_path):
@@ -120,7 +125,7 @@ def test_leader_with_other_files_does_not_run_the_query(tmp_path):
         wait_for_leader(cluster)
         with origin.connect(options=FORCED) as connection:
             assert connection.execute("SELECT sum(value) FROM numbers").fetchall() == [(2,)]
-        assert "another plan or other files" in origin.read_log()
+        wait_for_refusals(origin, 1)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

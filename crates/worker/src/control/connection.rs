@@ -67,6 +67,9 @@ async fn serve_coordinator(
     let (sender, frames) = mpsc::unbounded_channel();
     let closed = CancellationToken::new();
     let connection = worker.add_connection(coordinator, sender, closed.clone().drop_guard());
+    // The status of the last tick could list fewer coordinators than the registration did.
+    let status = worker.measure_status();
+    worker.update_state(|state| state.set_status(status));
     let exchange = channel.run(frames, |message| {
         worker.update_state(|state| match message {
             Some(message) => state.handle_message(connection, message, worker.start_time.elapsed()),
