@@ -18,7 +18,11 @@ a pass that cost 100 for each member. The classes are inferred from the estimate
 
 The last three have no measurement of their own. 400 workers on one shared machine reached a load average of 480, and that run was stopped after one burst, by which each worker had 400 connections.
 
-ORDER
+On 8 local workers the first two were measured together, in single loaded runs, and beside other changes to the cache. The slowest `route_day` of a warm burst ended at 0.68 to 0.78 of the burst's duration
+with seed 3, from 0.95. With seed 2 it was last before and after, and with seeds 4 and 5 it ended at 0.91 to 1.0. A burst still takes 11 to 13 executions besides `depot_day`, as before.
+
+From an empty cache, through three coordinators, a burst took 56.9 CPU seconds and 24.2 s. With the cache off it took 53.3 and 21.9 s, so the empty cache still loses. On 400 machines each fill has about one split
+for each worker, and waits for the slowest. More than three fills at a time would hide that, but their rows would not fit in the pool; this was not tried.
 
 ## A short query's CPU time on the coordinator
 

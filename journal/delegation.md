@@ -20,11 +20,21 @@ The price is that a delegated query is planned twice, and loses its attempt if t
 
 ## Measurements
 
-MEASUREMENTS
+Scale 0.02 on 8 workers of one thread and 200 MB, with TLS and a warm cache. Each figure is one run at a load average of 70 to 150 on 32 cores, so only CPU times compare well. Answers were not checked.
+
+| Workers' CPU seconds | One coordinator | Three |
+|---|---|---|
+| `varied` burst, seed 3, at e02a4eb1 | 38.1 | 62.8 |
+| The same with delegation | 32.6 | 30.7 |
+| Seeds 4 and 5 | 26.8, 26.0 | 27.3, 28.4 |
+| One query of `peak`, in a closed loop for 20 s without `depot_day` | 1.09 | 1.15 |
+
+In that loop, `route_day`'s p95 was 21.3 s with one coordinator and 18.9 s with three, from 26 completions each. Appended files were not measured.
 
 ## What failed
 
 - The leader's attempts are numbered from 65,537, so that two coordinators never write the same parts. But a worker deleted the directory of every lower number, which took a burst from 34 to 288 CPU seconds. A leader
   that resumed after a pause could also have deleted the published parts that way. A worker now deletes only the same coordinator's attempts.
 - An execution's id was the query's id plus a count of requests, which two idle coordinators have in common. The retry after a paused leader then collided with the leader's execution.
+- A heartbeat carried the status of the last tick, which at start-up listed no coordinator. The leader thus vanished for a second, which a test showed only under load.
 - At first only the leader sent messages. They fit in a paused origin's socket for minutes, so the origin now acknowledges each status.
