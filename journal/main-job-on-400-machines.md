@@ -38,3 +38,8 @@ On 16 machines at scale 0.04, the slowest `route_day` took 36.1 s on an empty ca
 - I expected 16 machines to predict the warm path at 400, since each has the same data. They never had a worker that was left out.
 - The hold was to take 15 minutes, and took 34. The reference answers waited for the slowest machine, and those of two further seeds were never finished.
   Its pieces should be reassigned, as a scan's splits are.
+
+## Second copies on 64 machines
+
+**Question.** With second copies, does the cache stay complete while real machines are noisy, paused, destroyed or on a slow link, and does balancing by speed remove the idle time?
+Processes on one machine have equal speeds and no links. 64 is the fewest at which a worker shares buckets with only a small part of its peers.
