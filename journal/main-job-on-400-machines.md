@@ -43,3 +43,17 @@ On 16 machines at scale 0.04, the slowest `route_day` took 36.1 s on an empty ca
 
 **Question.** With second copies, does the cache stay complete while real machines are noisy, paused, destroyed or on a slow link, and does balancing by speed remove the idle time?
 Processes on one machine have equal speeds and no links. 64 is the fewest at which a worker shares buckets with only a small part of its peers.
+
+Commit 6e6d027 at scale 0.16, in an incremental build whose coordinator had little optimization. The reference answers of seeds 2 and 3 were not finished in time, so **those are unchecked**. All others were exact.
+
+| Seconds | Slowest `route_day` | Last query | Slowest `depot_day` |
+|---|---|---|---|
+| A burst on an empty cache, seed 1 | **over 80** | over 80 | 1.5 |
+| `route_day` alone, warm | 2.8, 3.1, 2.6 | | |
+| Warm bursts, seeds 1, 2 and 3 | 17.6, 14.7, 18.0 | 17.6, 14.8, 18.0 | 1.6, 1.1, 0.8 |
+| Seed 1 twice, after one worker was killed, one paused and one limited to 30 Mbit/s | 34.0, 30.9 | 34.1, 38.6 | 1.4, 1.6 |
+
+- No worker was left out for noise, and no query was retried.
+- During the fills, three machines were saturated and the mean was 52% to 75% idle. The slowest later measured 0.31 of the median speed, but a fill gives every worker an equal share.
+- The group of the `route_day` queries started first and ended last. It needed 1.6 CPU seconds of each worker, and ran for 12 to 16 s, since every later query outranked it.
+- A warm burst saturated the machines for about 7 s. They were then 37% to 75% idle, while queries waited for the slowest.
