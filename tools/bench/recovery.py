@@ -106,6 +106,8 @@ def run_trial(
         [cluster.add_worker() for _ in range(arguments.workers - len(trial.list_workers()))]
     )
     sql, is_warm = STATEMENTS[arguments.statement], arguments.statement == "warm"
+    if count := arguments.digests:
+        sql = sql.replace("count(*)", f"max({'md5(' * count}dwell_seconds::text{')' * count}), count(*)", 1)
     with cluster.connect("trial") as connection, ThreadPoolExecutor(1) as executor:
         connection.execute(
             f"SET partition_cache = {'force' if is_warm else 'off'}; SET statement_timeout = 0"
@@ -140,6 +142,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=["kill", "pause"])
     parser.add_argument("--workers", type=int, default=8, help="each has one thread")
     parser.add_argument("--cores", type=int, help="pins all processes to this many cores")
+    parser.add_argument("--digests", type=int, default=0, help="lengthens it by this many MD5 sums an event")
     parser.add_argument("--interval", type=float, default=30, help="the seconds between repeated kills")
     parser.add_argument("--recovery", default="on", help="the setting of all trials but the first")
     parser.add_argument("--work-dir", type=Path, default=Path("/var/tmp"), help="holds the spill files")

@@ -32,6 +32,8 @@ const WRITER_BYTES: u64 = 64 << 10;
 const SENDER_BYTES: u64 = 48 << 10;
 /// A wave lasts this many times as long as the broadcasts and the listing that it repeats.
 const SETUP_FACTOR: u32 = 16;
+/// It also lasts this fraction of all earlier waves, since each leaves an open file on every worker.
+const WORK_DIVISOR: u32 = 128;
 /// The waves of each step under [`super::RecoveryMode::Force`].
 const FORCED_WAVE_COUNT: usize = 3;
 
@@ -136,7 +138,8 @@ impl WaveDriver {
     }
 
     fn get_target_duration(&self, step: StepId) -> Duration {
-        WAVE_DURATION.max(self.states[step].setup_duration * SETUP_FACTOR)
+        let setup_duration = self.states[step].setup_duration;
+        WAVE_DURATION.max(setup_duration * SETUP_FACTOR).max(self.statistics.work_duration / WORK_DIVISOR)
     }
 
     /// Until a wave of the step has finished, the step is assumed to be all of the query.
