@@ -435,7 +435,7 @@ impl Strings {
 
     /// # Safety
     /// Every string must be valid UTF-8.
-    pub(crate) unsafe fn into_text_unchecked(self, nulls: Option<NullBuffer>) -> ArrayRef {
+    pub unsafe fn into_text_unchecked(self, nulls: Option<NullBuffer>) -> ArrayRef {
         // SAFETY: the caller guarantees it.
         Arc::new(unsafe { self.attach_nulls(nulls).to_string_view_unchecked() })
     }

@@ -292,8 +292,9 @@ impl StateLayout {
     }
 
     fn interleave_operands<const WORD_COUNT: usize>(&self, input: &DirectInput) -> Vec<u64> {
+        // Without a cache line of padding, all words of a row would fall in one set of the first-level cache.
         let (mut operands, mut columns) =
-            (Vec::with_capacity(input.row_count), [[0; BLOCK_ROWS]; WORD_COUNT]);
+            (Vec::with_capacity(input.row_count), [[0; BLOCK_ROWS + 8]; WORD_COUNT]);
         for start in (0..input.row_count).step_by(BLOCK_ROWS) {
             let row_count = BLOCK_ROWS.min(input.row_count - start);
             for (word, column) in columns.iter_mut().enumerate() {
