@@ -96,6 +96,8 @@ impl PartitionCache {
             &mut self.directory,
             &scheduler.buckets.map,
             &scheduler.list_caching_workers(),
+            // Copies would take links and disks from the fills that queries wait for.
+            self.fills.values().any(|fill| !fill.requester_ids.is_empty()),
             now,
         );
         self.layout_locks.retain(|_, lock| Arc::strong_count(lock) > 1);

@@ -93,11 +93,13 @@ impl Replicator {
         awaited.map(|handover| handover.source).collect()
     }
 
+    /// While it `defers_second_copies`, workers get only the pieces that queries need.
     pub fn advance_tick(
         &mut self,
         directory: &mut Directory,
         map: &Arc<BucketMap>,
         workers: &Workers,
+        defers_second_copies: bool,
         now: Duration,
     ) {
         self.follow_map(map, now);
@@ -123,8 +125,15 @@ impl Replicator {
             {
                 continue;
             }
-            let mut order =
-                Order { directory, workers, connection, now, transfers: Vec::new(), is_waiting: false };
+            let mut order = Order {
+                directory,
+                workers,
+                connection,
+                defers_second_copies,
+                now,
+                transfers: Vec::new(),
+                is_waiting: false,
+            };
             examined_count += order.examine_segments(receiver);
             if !order.transfers.is_empty() {
                 let command = CacheCommand::RunTransfers(order.transfers);
@@ -154,6 +163,7 @@ struct Order<'a> {
     directory: &'a Directory,
     workers: &'a Workers,
     connection: ConnectionId,
+    defers_second_copies: bool,
     now: Duration,
     transfers: Vec<Transfer>,
     /// Whether a later order may have further transfers, although the directory does not change.
@@ -177,7 +187,9 @@ impl Order<'_> {
                 for (buckets, is_second_copy) in
                     [(&receiver.buckets.owned, false), (&receiver.buckets.second, true)]
                 {
-                    if !held.contains_set(buckets) {
+                    if is_second_copy && self.defers_second_copies {
+                        self.is_waiting = true;
+                    } else if !held.contains_set(buckets) {
                         self.add_transfer(
                             **segment_id,
                             entry,
