@@ -24,7 +24,7 @@ with seed 3, from 0.95. With seed 2 it was last before and after, and with seeds
 From an empty cache, through three coordinators, a burst took 56.9 CPU seconds and 24.2 s. With the cache off it took 53.3 and 21.9 s, so the empty cache still loses. On 400 machines each fill has about one split
 for each worker, and waits for the slowest. More than three fills at a time would hide that, but their rows would not fit in the pool; this was not tried.
 
-On 64 machines that burst had not ended at 80 s, against 34 to 39 s with the cache off. Three machines at 0.3 of the speed got a full share of each fill, and second copies besides. Those copies now wait until no query awaits a fill,
+On 64 machines that burst had not ended at 80 s. Three machines at 0.3 of the speed got a full share of each fill, and second copies besides. Those copies now wait until no query awaits a fill,
 which was not measured. The full share remains: speeds are learned only from warm queries, and the bucket map follows a weight only after five minutes.
 
 ## A short query's CPU time on the coordinator

@@ -23,16 +23,16 @@ def fetch_status(coordinator, query_id, columns):
     return row
 
 
-def wait_for_leader(cluster):
-    """Wait until the later coordinators have learnt of the first from the workers' heartbeats."""
-    message = f"the leader has changed leader=127.0.0.1:{cluster.coordinators[0].control_port}"
-    wait_until(lambda: all(message in other.read_log() for other in cluster.coordinators[1:]), message)
-
-
 @contextmanager
-def start_cluster(data, directory, coordinator_count=2):
-    with Cluster(ClusterConfig(data, thread_count=1), directory, coordinator_count) as cluster:
-        wait_for_leader(cluster)
+def start_cluster(data, directory, /, origin_count=1, **origin_overrides):
+    """Yield a cluster whose later coordinators have learnt that the first is the leader."""
+    with Cluster(ClusterConfig(data, worker_count=0, thread_count=1), directory) as cluster:
+        # A coordinator opens its port before it takes its start time.
+        cluster.execute("SELECT 1")
+        origins = [cluster.add_coordinator(**origin_overrides) for _ in range(origin_count)]
+        cluster.wait_for_workers([cluster.add_worker() for _ in range(2)])
+        message = f"the leader has changed leader=127.0.0.1:{cluster.coordinators[0].control_port}"
+        wait_until(lambda: all(message in origin.read_log() for origin in origins), message)
         yield cluster
 
 
@@ -50,9 +50,11 @@ def wait_for_attempt(coordinator, query_id, attempt_count):
 def test_queries_of_three_coordinators_share_one_pass(freight, freight_reference, tmp_path):
     rng = random.Random(5)
     statements = [draw_variant(rng).format_sql() for _ in range(3)]
-    with start_cluster(freight, tmp_path, 3) as cluster, ExitStack() as stack:
+    with start_cluster(freight, tmp_path, 2) as cluster, ExitStack() as stack:
         connections = [
-            stack.enter_context(coordinator.connect(f"user{index}", options=FORCED))
+            stack.enter_context(
+                coordinator.connect(f"user{index}", options=f"{FORCED} -cpartition_cache=off")
+            )
             for index, coordinator in enumerate(cluster.coordinators)
         ]
         # A forced group is long. While this one reads its input, later ones on the same table wait.
@@ -67,7 +69,7 @@ def test_queries_of_three_coordinators_share_one_pass(freight, freight_reference
                 for pair in zip(connections, statements, strict=True)
             ]
             runs = list(zip(cluster.coordinators, runs, statements, strict=True))
-            condition = "state = 'queued' AND wait_reason NOT SIMILAR TO 'planning|%filled'"
+            condition = "state = 'queued' AND wait_reason <> 'planning'"
             wait_until(
                 lambda: all(
                     fetch_status(origin, query_id, condition)[0] for origin, (query_id, _), _ in runs
@@ -119,10 +121,8 @@ def test_leader_with_other_files_does_not_run_the_query(tmp_path):
     for value in (1, 2):
         (tmp_path / str(value)).mkdir()
         pq.write_table(pa.table({"value": [value]}), tmp_path / f"{value}/numbers.parquet")
-    with Cluster(ClusterConfig(tmp_path / "1", worker_count=0), tmp_path / "state") as cluster:
-        origin = cluster.add_coordinator(data=tmp_path / "2")
-        cluster.wait_for_workers([cluster.add_worker()])
-        wait_for_leader(cluster)
+    with start_cluster(tmp_path / "1", tmp_path / "state", data=tmp_path / "2") as cluster:
+        origin = cluster.coordinators[1]
         with origin.connect(options=FORCED) as connection:
             assert connection.execute("SELECT sum(value) FROM numbers").fetchall() == [(2,)]
         wait_for_refusals(origin, 1)
@@ -148,7 +148,7 @@ def test_leader_ends_a_query_that_is_cancelled_or_whose_origin_fails(data, tmp_p
         leader, origin = cluster.coordinators
         with (
             origin.connect(options=FORCED) as connection,
-            run_in_background(connection, ENDLESS_SQL) as (query_id, _),
+            run_in_background(connection, ENDLESS_SQL) as (query_id, future),
         ):
             wait_for_attempt(origin, query_id, 1)
             wait_until(
@@ -160,4 +160,5 @@ def test_leader_ends_a_query_that_is_cancelled_or_whose_origin_fails(data, tmp_p
                     leader.wait_until_released()
                 finally:
                     origin.kill()
+                assert future.exception(60)
         leader.wait_until_released()
