@@ -222,14 +222,14 @@ def test_restarts_and_other_coordinators_need_no_fill(cluster):
 
 
 def test_lost_and_added_workers_need_no_fill_even_of_a_segment_that_has_lost_a_file(cluster, tables):
-    check_query(cluster)
+    full_bytes = check_query(cluster).shuffled_bytes
     (tables / "facts/day=7/71.parquet").unlink()
     for worker in cluster.workers[:4]:
         wait_for_second_copies(cluster)
         kill_worker(cluster, worker)
-        check_warm_query(cluster)
+        assert check_warm_query(cluster).shuffled_bytes < 0.05 * full_bytes
         cluster.wait_for_workers([cluster.add_worker()])
-        check_warm_query(cluster)
+        assert check_warm_query(cluster).shuffled_bytes < 0.05 * full_bytes
 
 
 def test_a_shrinking_cluster_restores_its_second_copies(cluster):
@@ -268,6 +268,8 @@ def test_only_the_buckets_that_have_lost_both_copies_are_filled_again(cluster):
     wait_for_buckets(cluster, 8)
     full_bytes = check_query(cluster).shuffled_bytes
     wait_for_second_copies(cluster)
+    # Otherwise the second worker could restore the copies of the first before it is killed.
+    cluster.workers[1].pause()
     for worker in cluster.workers[:2]:
         kill_worker(cluster, worker)
     assert check_query(cluster).shuffled_bytes < 0.35 * full_bytes

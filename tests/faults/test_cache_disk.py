@@ -94,6 +94,27 @@ def test_a_read_only_cache_disk_turns_the_cache_off(cluster):
     wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) == 0, "the cache is off")
 
 
+def test_a_full_cache_disk_beside_another_cache_fails_no_query(cluster):
+    worker, directory = cluster.workers[0], cluster.state_directory / "cache/worker-0"
+    restart_on_small_disk(cluster, directory)
+    cluster.wait_for_workers([cluster.add_worker()])
+    fill_disk(worker, directory, free_kb=64)
+    run_grouping(cluster, "small", "state")
+    capacity_sql = f"{CAPACITY_SQL} AND pid = {worker.pid}"
+    wait_until(lambda: cluster.fetch_value(capacity_sql) < 100_000, "the capacity has shrunk")
+    run_in_namespace(worker, "rm", directory / "filler")
+    wait_until(lambda: cluster.fetch_value(capacity_sql) > 10_000_000, "the capacity has grown")
+    wait_until(lambda: reads_cache(cluster, "small"), "a query reads the cache")
+
+
+def test_another_cache_replaces_a_read_only_cache_disk(cluster):
+    worker, directory = cluster.workers[0], cluster.state_directory / "cache/worker-0"
+    restart_on_small_disk(cluster, directory)
+    cluster.wait_for_workers([cluster.add_worker()])
+    run_in_namespace(worker, "mount", "-o", "bind,ro", directory, directory)
+    wait_until(lambda: reads_cache(cluster, "small"), "a query reads the cache", 120)
+
+
 def test_a_hung_cache_disk_is_unused_until_it_answers(cluster):
     worker = cluster.workers[0]
     restart_in_namespace(cluster, worker)

@@ -16,8 +16,8 @@ import psycopg
 from harness.process import wait_until
 
 ACCOUNT_COUNT = 12
-# The SQLSTATE classes of a lost connection, a conflict, and missing workers or storage.
-FAULT_CLASSES = ["08", "40", "53", "58"]
+# A lost connection to a coordinator or a worker, a conflict, an unknown commit, no worker, a collected file.
+FAULT_SQLSTATES = [None, "08006", "40001", "40003", "53000", "58030"]
 BALANCE_CHANGES = [
     "UPDATE accounts SET balance = balance + {amount} WHERE id = {account}",
     """UPDATE accounts a SET balance = balance + v.amount FROM (VALUES ({account}, {amount})) v(id, amount)
@@ -156,9 +156,11 @@ def test_history_of_transfers_under_kills_and_pauses(start_cluster):
             assert "corrupted" not in coordinator.read_log()
     for snapshot in history.snapshots:
         history.check_snapshot(snapshot)
-    assert [error for error in history.errors if (error.sqlstate or "08")[:2] not in FAULT_CLASSES] == []
+    for error in history.errors:
+        assert isinstance(error, psycopg.OperationalError) and error.sqlstate in FAULT_SQLSTATES, error
     print(
         Counter(transfer.state for transfer in history.transfers.values()),
         len(history.snapshots),
         "snapshots",
+        Counter(error.sqlstate for error in history.errors),
     )

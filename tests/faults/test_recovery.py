@@ -1,9 +1,11 @@
 """Queries that run in waves give exact answers, and keep their finished work through faults."""
 
+import glob
 import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import psycopg
@@ -150,7 +152,9 @@ def test_written_table_has_each_row_once_and_no_other_file(cluster, reference):
             for _ in iterate_killed_runs(cluster, connection, f"{statement} {rows}"):
                 assert_same_rows(cluster.fetch_rows(f"{summary} t"), expected_rows)
                 [query_id] = fetch_last_record(cluster, "query_id")
-                paths = [path for path in cluster.state_directory.rglob("*.parquet") if query_id in str(path)]
+                # Unlike `Path.rglob`, this tolerates directories that are collected meanwhile.
+                names = glob.glob(f"{cluster.state_directory}/**/*.parquet", recursive=True)
+                paths = [Path(name) for name in names if query_id in name]
                 paths = [path for path in paths if path.parent == max(paths).parent]
                 assert sum(pq.read_metadata(path).num_rows for path in paths) == expected_rows[0][0]
                 connection.execute(cleanup)

@@ -120,8 +120,11 @@ def test_short_query_runs_beside_a_quarantined_one_on_the_only_worker(data, tmp_
             worker.kill()
             worker.start()
             wait_for_status(f"attempt_count = {attempt_count}")
-        with cluster.connect("bob", options="-cstatement_timeout=5s") as other:
+        cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
+        with cluster.connect("bob", options="-cstatement_timeout=120s") as other:
+            previous_cpu_ms = cluster.fetch_value(cpu_sql)
             assert other.execute("SELECT max(value % 7) FROM numbers").fetchall() == [(6,)]
+        assert cluster.fetch_value(cpu_sql) - previous_cpu_ms < 5000
 
 
 def test_query_survives_a_long_outage_of_the_only_worker(data, tmp_path):

@@ -71,7 +71,7 @@ def test_concurrent_rows_cannot_evade_a_constraint_or_a_default(cluster, change)
 
 
 def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
-    with start_cluster("--result-retention=3s", worker_count=1) as cluster:
+    with start_cluster(worker_count=1) as cluster:
         first, second = cluster.connect(), cluster.connect()
         first.execute("CREATE TEMP TABLE mine AS SELECT 1 AS id")
         first_directories = store.list_table_directories()
@@ -82,6 +82,8 @@ def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
         second.close()
         store.wait_for_table_directories(first_directories)
         cluster.coordinators[0].kill()
+        # Only the tables of a lost coordinator may stay for this time.
+        cluster.coordinators[0].command.append("--result-retention=3s")
         cluster.coordinators[0].start()
         store.wait_for_table_directories(set())
         first.close()
