@@ -40,6 +40,15 @@ impl Session {
             editor.apply_command(&owned_command).map(|()| editor.draft.changes)
         };
         self.identity = self.change_catalog(plan_changes).await?;
+        let changed_user = match command {
+            RoleCommand::Create { name, .. } => name.clone(),
+            RoleCommand::Alter { name, .. } => {
+                self.identity.resolve_role_name(&self.get_cached_catalog(), name).into()
+            }
+            RoleCommand::Drop { names, .. }
+            | RoleCommand::ChangeMembership(Membership { group_names: names, .. }) => names.join(", "),
+        };
+        tracing::info!(user_name = ?self.identity.user_name, ?changed_user, "ran {tag}");
         if matches!(command, RoleCommand::Create { is_user: true, options, .. } if is_reader_by_default(options))
             && self.get_settings().are_notices_enabled()
         {
