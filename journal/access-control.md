@@ -28,6 +28,20 @@ All were found by reading the code, and have tests in `tests/access/test_restric
 - A `REPEATABLE READ` snapshot keeps a dropped table, whose list is gone, so it had the defaults.
 - A transaction that altered its own user hid a later revocation behind its uncommitted entry.
 
+## Routes that an independent test found
+
+About 120 statements through PostgreSQL's protocol and Flight SQL found one route, and reading the code found the others.
+
+| Route | Fix | Rejected |
+|---|---|---|
+| A writer exports a Delta log into another role's external table, or under `--data` | Such a log may name only unrestricted files | Refusing exports named like a log, which needs a list for each format |
+| An export of restricted rows becomes a table of `--data` | It is refused | Restricting that table, which would lock out the readers of an existing one |
+| A link below a table | It is checked for each statement | A check inside the listing, which statements of different roles share |
+| A cast below a view's join quotes an excluded row | The message is replaced | A barrier in the optimizer is the real fix, and is not built: success or failure still tells one bit |
+
+Of 45 spellings of a password, 7 reached the audit log, such as `ALTER USER ... SET PASSWORD =`. In 336 requests to a store of edab888, one right differed
+after the upgrade: a writer who was made a reader can drop what it owns, as in PostgreSQL. This was left.
+
 ## Differences that the random comparison found
 
 - PostgreSQL refuses a `REVOKE` by a role that has only `DELETE`, `TRUNCATE` or `TRIGGER`, because it also revokes on columns.

@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
+from harness.logs import find_log_lines
 from harness.process import wait_until
 from harness.roles import PASSWORD
 from harness.session import fetch_with_id, raises_sqlstate
@@ -93,6 +94,11 @@ def test_no_record_has_a_password(cluster, tmp_path):
     for literal in ["E'secret-two'", "$tag$secret-three$tag$", "/* new */ 'secret-''four'"]:
         cluster.execute(f"ALTER ROLE ada WITH ENCRYPTED PASSWORD {literal}")
     for sql in [
+        "ALTER USER ada SET PASSWORD = 'secret-six'",
+        'ALTER USER ada SET "passwd" TO secret',
+        "SET PASSWORD = 'secret-seven'",
+        "GRANT ALL ON offices TO ada IDENTIFIED BY 'secret-eight'",
+        "CREATE INDEX ON offices (office_id) CREATE USER bob PASSWORD 'secret-nine'",
         "ALTER USER ada PASSWORD 'secret'",
         "ALTER USER ada PASWORD 'secret-five'",
         "CREATE USR a PASSWORD secret",
@@ -100,12 +106,33 @@ def test_no_record_has_a_password(cluster, tmp_path):
         with pytest.raises(psycopg.Error):
             cluster.execute(sql)
     changes = fetch_records(cluster, "sql", "event = 'rights change'")
-    assert (len(changes), changes[-1]) == (5, ("ALTER USER ada PASSWORD '********'",))
+    assert (len(changes), changes[-1]) == (7, ("ALTER USER ada PASSWORD '********'",))
     lines = duckdb.execute(
         "FROM read_ndjson_objects(?)", [list(map(str, list_segments(tmp_path)))]
     ).fetchall()
     assert "ROLE writer" in str(lines)
     assert "secret" not in str(lines)
+    log = cluster.coordinators[0].read_log()
+    assert "secret" not in log
+
+
+def test_coordinator_logs_the_name_of_a_new_role(cluster):
+    cluster.execute("CREATE ROLE auditors")
+    wait_until(lambda: find_log_lines(cluster, "ran CREATE ROLE"), "the statement is logged")
+    assert "auditors" in find_log_lines(cluster, "ran CREATE ROLE")[0]
+
+
+def test_records_survive_an_outage_of_the_store(sessions, cluster, tmp_path):
+    connection, marker_path = sessions["admin"], tmp_path / "store/format"
+    moved_path = marker_path.rename(tmp_path / "format")
+    connection.execute("SET jit = off")
+    with raises_sqlstate("58030"):
+        connection.execute("CREATE ROLE auditors")
+    moved_path.rename(marker_path)
+    assert fetch_records(cluster, "sql, outcome", "sql ~ '^(SET|CREATE)'") == [
+        ("SET jit = off", "succeeded"),
+        ("CREATE ROLE auditors", "failed"),
+    ]
 
 
 def test_change_of_rights_has_the_outcome_of_its_transaction_and_survives_a_kill(config, tmp_path):

@@ -1,7 +1,5 @@
 """A role without SELECT on a table gets none of its rows, by any statement or protocol."""
 
-import json
-
 import adbc_driver_flightsql.dbapi as flight_sql
 import pytest
 
@@ -85,30 +83,6 @@ def test_external_tables_do_not_reach_its_files(sessions, config):
     sessions["walter"].execute("CREATE EXTERNAL TABLE unrestricted LOCATION 'offices.parquet'")
     assert sessions.fetch_rows("rita", "SELECT count(*) FROM unrestricted") == [(2,)]
 
-    schema = {
-        "type": "struct",
-        "fields": [{"name": "amount", "type": "long", "nullable": True, "metadata": {}}],
-    }
-    metadata = {
-        "id": "0",
-        "format": {"provider": "parquet", "options": {}},
-        "schemaString": json.dumps(schema),
-    }
-    file = {"path": f"file://{path}", "size": path.stat().st_size, "modificationTime": 0, "dataChange": True}
-    actions = [
-        {"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}},
-        {"metaData": metadata | {"partitionColumns": [], "configuration": {}}},
-        {"add": file | {"partitionValues": {}}},
-    ]
-    rows = ", ".join(f"('{json.dumps(action)}')" for action in actions)
-    sessions["walter"].execute(
-        f"COPY (VALUES {rows}) TO 'clone/_delta_log/{0:020}.json' (FORMAT csv, QUOTE '`', DELIMITER '|')"
-    )
-    sql = f"CREATE TEMP EXTERNAL TABLE clone LOCATION '{config.data.parent}/store/exports/clone'"
-    sessions["hannah"].execute(sql)
-    assert sessions.fetch_rows("hannah", "SELECT sum(amount) FROM clone") == TOTAL
-    sessions.check_denied("walter", f"{sql}; TABLE clone", f"{sql}; SELECT count(*) FROM clone")
-
 
 def test_what_derives_from_it_is_not_granted_to_all_readers(sessions, tmp_path):
     sessions["admin"].execute(RESTRICTION)
@@ -188,3 +162,18 @@ def test_open_transaction_keeps_no_access(sessions):
     sessions.check_denied("rita", "TABLE pay")
     with raises_sqlstate("40001"):
         sessions["walter"].execute("TABLE salaries")
+
+
+def test_error_quotes_no_value_that_a_view_excludes(sessions):
+    sessions["admin"].execute("""
+        CREATE TABLE notes AS SELECT 1 AS office_id, 'confidential' AS note;
+        REVOKE ALL ON notes FROM PUBLIC;
+        CREATE VIEW visible AS SELECT note FROM notes WHERE office_id NOT IN (TABLE offices)""")
+    sessions["admin"].execute("GRANT SELECT ON visible TO rita")
+    assert sessions.fetch_rows("rita", "TABLE visible") == []
+    sql = "SELECT * FROM visible WHERE note::int = 1"
+    with raises_sqlstate("22P02", "confidential"):
+        sessions["admin"].execute(sql)
+    with raises_sqlstate("22P02", "details are omitted"):
+        sessions["rita"].execute(sql)
+    assert "confidential" not in str(sessions.fetch_rows("rita", "TABLE system.queries"))

@@ -62,9 +62,16 @@ impl Locations {
 
     /// Returns the path under which the catalog has the privileges on `url`. A restored store keeps those on its exports.
     pub async fn find_acl_path(&self, url: &str) -> Result<String> {
-        let target = self.store_boundary.canonicalize_location(url).await?;
-        let path = target.strip_prefix(&self.store_boundary.root).unwrap_or(&target);
-        Ok(path.display().to_string().trim_end_matches('/').into())
+        Ok(self.format_acl_path(&self.store_boundary.canonicalize_location(url).await?))
+    }
+
+    fn format_acl_path(&self, target: &Path) -> String {
+        let path = target.strip_prefix(&self.store_boundary.root).unwrap_or(target);
+        path.display().to_string().trim_end_matches('/').into()
+    }
+
+    pub async fn is_under_export_location(&self, url: &str) -> Result<bool> {
+        self.is_under_any_root(&self.store_boundary.canonicalize_location(url).await?, &self.writable).await
     }
 
     /// Like [`Self::find_acl_path`], for the location of a `GRANT`.
@@ -99,12 +106,19 @@ impl Locations {
         check_overlap(url, self.store_boundary.find_overlap(&target))
     }
 
-    /// So may an entry below a table's directory. A cycle of links fails only the queries that select it.
+    /// So may an entry below a table's directory.
     pub async fn check_link(self: Arc<Self>, url: String) -> Result<()> {
-        match self.check_data_table(&url).await {
-            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
-            outcome => outcome,
-        }
+        self.resolve_link(&url).await.map(drop)
+    }
+
+    /// Returns the ACL path of the link's target. It is `None` for a cycle, which fails only the queries that select it.
+    pub async fn resolve_link(&self, url: &str) -> Result<Option<String>> {
+        let target = match self.store_boundary.canonicalize_location(url).await {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => return Ok(None),
+            target => target?,
+        };
+        check_overlap(url, self.store_boundary.find_overlap(&target))?;
+        Ok(Some(self.format_acl_path(&target)))
     }
 
     pub async fn resolve_writable(&self, location: &str) -> Result<String> {

@@ -326,7 +326,8 @@ impl Execution<'_> {
         }
         let encode_statement = query.map(|query| || session.encode_statement(&query.sql, self.parameters));
         let (replan, submission) = (session.build_planner(state, plan), session.build_submission(spec));
-        session.service.cluster.run_query(handle, replan, submission, encode_statement).await
+        let outcome = service.cluster.run_query(handle, replan, submission, encode_statement).await;
+        outcome.map_err(|error| self.resolver.redact_error(error))
     }
 
     pub fn build_client_spec(&self) -> ResultSpec {

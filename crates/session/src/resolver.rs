@@ -36,7 +36,7 @@ use plimsoll_store::{Definition, Dependency, Relation, RelationKey, SchemaId, Sp
 use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
-use crate::access::{FileAccess, Rights};
+use crate::access::{Rights, TableOrigin};
 use crate::audit::AUDIT_TABLE;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::equality_deletes::plan_anti_join;
@@ -70,6 +70,8 @@ pub struct Resolver<'a> {
     audit_time_bounds: OnceCell<Vec<(String, bool)>>,
     /// Whether the statement names anything that not every reader may read.
     pub has_read_restricted: AtomicBool,
+    /// Whether a view reads a relation that the session's role may not read.
+    pub reads_with_owner_rights: AtomicBool,
     /// Whether `schemas` may have relations that were opened with the rights of a view's owner.
     has_stored_view: AtomicBool,
     /// Whether it lists columns for the catalog, which shows them to everyone.
@@ -110,6 +112,7 @@ impl<'a> Resolver<'a> {
             described_relations,
             audit_time_bounds: OnceCell::new(),
             has_read_restricted: false.into(),
+            reads_with_owner_rights: false.into(),
             has_stored_view: false.into(),
             is_listing: false,
         })
@@ -259,7 +262,7 @@ impl<'a> Resolver<'a> {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
         };
         self.session.service.locations.check_data_table(url).await?;
-        self.open_table(None, url, Vec::new(), None, revision).await
+        self.open_table(TableOrigin::Data(name), url, Vec::new(), None, revision).await
     }
 
     async fn open_definition(
@@ -307,9 +310,8 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let fields =
             try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type))).await?;
-        let access = self.build_file_access(rights).await?;
-        let url = access.resolve_readable(location).await?;
-        self.open_table(Some(access), &url, fields, has_column_list, revision).await
+        let url = self.build_file_access(rights.clone()).await?.resolve_readable(location).await?;
+        self.open_table(TableOrigin::External(&rights), &url, fields, has_column_list, revision).await
     }
 
     async fn open_view(
@@ -509,7 +511,7 @@ impl<'a> Resolver<'a> {
 
     async fn open_table(
         &self,
-        access: Option<FileAccess>,
+        origin: TableOrigin<'_>,
         url: &str,
         columns: Vec<Field>,
         has_column_list: Option<bool>,
@@ -517,8 +519,8 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
         let declaration = Declaration { columns, has_column_list, time_zone };
-        let owner = access.as_ref().map(|access| access.rights.get_role().clone());
-        let storage = access.map_or_else(|| self.session.service.storage.clone(), FileAccess::build_storage);
+        let owner = if let TableOrigin::External(rights) = origin { Some(rights.get_role()) } else { None };
+        let storage = self.build_table_storage(origin, url).await?;
         let opening = Table::open_revision(&storage, url, &declaration, revision);
         let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision, owner));
         self.build_provider(self.session.pin_table(key, opening).await?).await

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::{AclKey, Catalog, FileUpload, Grant, Privileges};
-use plimsoll_table::{DataDirectory, MetadataStorage};
+use plimsoll_table::DataDirectory;
+use tokio::sync::OnceCell;
 
 use super::acl::add_grant;
 use super::rights::{READERS, WRITERS};
@@ -17,43 +18,78 @@ use crate::query::Execution;
 
 /// The files that one role may read, for one statement.
 pub struct FileAccess {
-    pub service: Arc<Service>,
-    pub catalog: Arc<Catalog>,
-    pub rights: Rights,
+    pub(super) service: Arc<Service>,
+    catalog: Arc<Catalog>,
+    pub(super) rights: Rights,
+    /// The name and the ACL path of each source table that the role may not read.
+    denied_tables: OnceCell<Vec<(String, String)>>,
 }
 
 impl FileAccess {
-    /// Returns a storage that also checks the files which a table's log names outside its directory.
-    pub fn build_storage(self) -> MetadataStorage {
-        let access = Arc::new(self);
-        access.service.storage.clone().with_location_check(move |url| {
-            let access = access.clone();
-            Box::pin(async move { access.resolve_readable(&url).await.map(drop) })
-        })
+    pub(super) fn new(service: &Arc<Service>, catalog: &Arc<Catalog>, rights: Rights) -> Self {
+        Self { service: service.clone(), catalog: catalog.clone(), rights, denied_tables: OnceCell::new() }
     }
 
     /// Returns the URL of `location`, if the role may read all files at and below it.
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {
         let locations = &self.service.locations;
         let url = locations.resolve_readable(location).await?;
-        if self.rights.is_administrator {
-            return Ok(url);
+        if !self.rights.is_administrator {
+            self.check_path(&locations.find_acl_path(&url).await?).await?;
         }
-        let path = locations.find_acl_path(&url).await?;
-        self.rights.require_privileges(&self.catalog, &Object::from_location(&path), Privileges::READ)?;
-        self.check_nested_locations(&path)?;
-        for (name, table_url) in
-            [self.list_denied_data_tables().await?, self.list_denied_iceberg_tables().await?].concat()
-        {
-            let table_path = locations.find_acl_path(&table_url).await?;
-            if Path::new(&path).starts_with(&table_path) || Path::new(&table_path).starts_with(&path) {
+        Ok(url)
+    }
+
+    /// Fails unless the role may read all files at and below the ACL path `path`.
+    pub(super) async fn check_path(&self, path: &str) -> Result<()> {
+        self.rights.require_privileges(&self.catalog, &Object::from_location(path), Privileges::READ)?;
+        self.check_nested_locations(path)?;
+        self.check_overlapping_tables(path).await
+    }
+
+    /// Fails if the ACL path `path` overlaps a source table that the role may not read.
+    pub(super) async fn check_overlapping_tables(&self, path: &str) -> Result<()> {
+        let list_tables = async || {
+            let mut tables =
+                [self.list_denied_data_tables().await?, self.list_denied_iceberg_tables().await?].concat();
+            for (_, url) in &mut tables {
+                *url = self.service.locations.find_acl_path(url).await?;
+            }
+            Result::<_>::Ok(tables)
+        };
+        for (name, table_path) in self.denied_tables.get_or_try_init(list_tables).await? {
+            if Path::new(path).starts_with(table_path) || Path::new(table_path).starts_with(path) {
                 bail!(
                     PermissionDenied,
-                    "permission denied for location {location}: it has files of table {name}"
+                    "permission denied for location {path}: it has files of table {name}"
                 );
             }
         }
-        Ok(url)
+        Ok(())
+    }
+
+    /// Fails if a new file at the ACL path `path` would belong to a table of `--data` that the role may read.
+    async fn check_outside_readable_tables(&self, path: &str) -> Result<()> {
+        let Service { locations, storage, .. } = &*self.service;
+        let Some(data_url) = &locations.data else { return Ok(()) };
+        let mut tables = DataDirectory::read(storage, data_url).await?.list_tables(storage, None).await?;
+        // The file may start a new table.
+        if let Ok(relative_path) = Path::new(path).strip_prefix(locations.find_acl_path(data_url).await?)
+            && let Some(name) = relative_path.iter().next().and_then(|name| name.to_str())
+        {
+            tables.push((name.into(), format!("{data_url}/{name}")));
+        }
+        for (name, url) in &tables {
+            if self.may_read_table(USER_SCHEMA, name)
+                && Path::new(path).starts_with(locations.find_acl_path(url).await?)
+            {
+                bail!(
+                    PermissionDenied,
+                    "cannot export restricted rows to {path}: pg_reader could read them through \"{name}\" in --data"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a location below `path` has privileges of its own, under which the role may not read it.
@@ -66,7 +102,7 @@ impl FileAccess {
         })
     }
 
-    fn may_read_table(&self, schema_name: &str, name: &str) -> bool {
+    pub(super) fn may_read_table(&self, schema_name: &str, name: &str) -> bool {
         let Self { catalog, rights, .. } = self;
         rights.has_privileges(catalog, &Object::from_schema_name(catalog, schema_name), Privileges::USAGE)
             && rights.has_privileges(
@@ -147,7 +183,10 @@ impl Execution<'_> {
         }
         let (service, rights) = (&self.session.service, &self.resolver.get_namespace().await?.rights);
         FileUpload::check_absent(&service.storage, url).await?;
-        let object = Object::from_location(&service.locations.find_acl_path(url).await?);
+        let path = service.locations.find_acl_path(url).await?;
+        let readers = self.resolver.build_file_access(Rights::build_for_readers()).await?;
+        readers.check_outside_readable_tables(&path).await?;
+        let object = Object::from_location(&path);
         let plan_changes = |catalog: &Catalog| {
             let mut grants = object.get_grants(catalog);
             let removed =

@@ -6,6 +6,7 @@
 mod acl;
 mod command;
 mod files;
+mod foreign_files;
 mod grants;
 mod object;
 mod ownership;
@@ -17,6 +18,6 @@ pub mod tables;
 pub use self::command::{
     AccessCommand, GrantAction, GrantTarget, Membership, OwnedTarget, RoleCommand, RoleName, RoleOptions,
 };
-pub use self::files::FileAccess;
+pub use self::foreign_files::TableOrigin;
 pub use self::object::{Object, ObjectKind, PRIVILEGE_NAMES, plan_acl_removals};
 pub use self::rights::{Rights, list_groups};

@@ -3,16 +3,19 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::TableReference;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Error, Result};
 use plimsoll_store::{Catalog, Owner, Privileges, Role};
 
+use super::files::FileAccess;
 use super::rights::{PUBLIC, READERS, WRITERS};
-use super::{FileAccess, Object, Rights};
+use super::{Object, Rights};
 use crate::audit::AUDIT_TABLE;
 use crate::namespace::{BUILTIN_SCHEMAS, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::resolver::Resolver;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{Service, pg_catalog};
+
+const DATA_EXCEPTION_CLASS: &str = "22";
 
 impl Service {
     /// Returns the rights with which a view or an external table of `owner` reads.
@@ -39,6 +42,7 @@ impl Resolver<'_> {
                 let own_rights = self.session.identity.get_rights(&self.session.get_cached_catalog());
                 view_owner.unwrap_or(&own_rights).require_administrator("reading the audit log")?;
                 self.has_read_restricted.store(true, Relaxed);
+                self.reads_with_owner_rights.fetch_or(!own_rights.is_administrator, Relaxed);
             } else if schema_name == RESULT_SCHEMA
                 || (schema_name, name.as_str()) == (SYSTEM_SCHEMA, "queries")
             {
@@ -53,6 +57,10 @@ impl Resolver<'_> {
         let check_usage = |rights: &Rights| rights.require_usage(catalog, schema_name);
         let check_selection =
             |rights: &Rights| rights.require_privileges(catalog, &relation, Privileges::SELECT);
+        self.reads_with_owner_rights.fetch_or(
+            check_usage(&namespace.rights).and(check_selection(&namespace.rights)).is_err(),
+            Relaxed,
+        );
         let mut usage = check_usage(&rights);
         if view_owner.is_none() {
             let readers = Rights::build_for_readers();
@@ -74,6 +82,18 @@ impl Resolver<'_> {
         Err(RelationName::from_reference(target).build_missing_error())
     }
 
+    /// The optimizer may evaluate a query's expressions on rows that a view excludes, and a data exception can quote
+    /// their values. So its message is replaced if the role may not read those rows itself.
+    pub fn redact_error(&self, mut error: Error) -> Error {
+        let sqlstate = error.kind.get_sqlstate();
+        if sqlstate.starts_with(DATA_EXCEPTION_CLASS) && self.reads_with_owner_rights.load(Relaxed) {
+            error.message = format!(
+                "data exception {sqlstate}: the details are omitted, because the role lacks SELECT on a relation that a view reads"
+            );
+        }
+        error
+    }
+
     /// Returns the rights with which a new external table over `location` is first opened.
     pub async fn authorize_external_table(&self, location: &str) -> Result<Rights> {
         let readers = self.build_file_access(Rights::build_for_readers()).await?;
@@ -82,8 +102,7 @@ impl Resolver<'_> {
     }
 
     pub async fn build_file_access(&self, rights: Rights) -> Result<FileAccess> {
-        let catalog = self.get_namespace().await?.catalog.clone();
-        Ok(FileAccess { service: self.session.service.clone(), catalog, rights })
+        Ok(FileAccess::new(&self.session.service, &self.get_namespace().await?.catalog, rights))
     }
 
     /// Notes that the statement reads rows of unknown origin that only its user can see, such as a saved result.

@@ -88,21 +88,32 @@ pub fn truncate_text(text: &str, max_bytes: usize) -> String {
     text[..text.floor_char_boundary(max_bytes)].into()
 }
 
-/// Returns a valid statement on roles without its password and its comments.
+/// Also matches misspellings, which `SET` accepts as the name of a setting until it runs.
+pub fn is_password_keyword(word: &str) -> bool {
+    let word = word.to_ascii_lowercase();
+    ["pass", "pasw", "pwd"].iter().any(|part| word.contains(part))
+}
+
+/// Returns a `SET` or a statement on roles, which has no syntax error, without its password and its comments.
 pub fn mask_password(sql: &str) -> Option<String> {
-    let (mut masked, mut follows_keyword) = (String::new(), false);
+    let (mut masked, mut earlier_texts) = (String::new(), Vec::<String>::new());
     for (token, bytes) in tokenize(sql).ok()? {
-        let text = match token {
-            Token::Whitespace(_) => {
+        let is_password = match (&earlier_texts[..], token) {
+            (_, Token::Whitespace(_)) => {
                 masked.push(' ');
                 continue;
             }
-            Token::Word(_) | Token::Comma => &sql[bytes],
-            _ if follows_keyword => "'********'",
-            _ => &sql[bytes],
+            ([verb, .., name, operator], _)
+                if verb != "grant" && ["=", "to"].contains(&operator.as_str()) =>
+            {
+                is_password_keyword(name)
+            }
+            (_, Token::Word(_) | Token::Comma | Token::Eq) => false,
+            (texts, _) => texts.last().is_some_and(|keyword| keyword == "password"),
         };
-        follows_keyword = text.eq_ignore_ascii_case("password");
-        masked.push_str(text);
+        let text = &sql[bytes];
+        masked.push_str(if is_password { "'********'" } else { text });
+        earlier_texts.push(text.to_ascii_lowercase());
     }
     Some(masked)
 }

@@ -7,7 +7,7 @@ use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result};
 
 use super::Client;
-use super::record::{AuditRecord, RIGHTS_CHANGE, mask_password, truncate_text};
+use super::record::{AuditRecord, RIGHTS_CHANGE, is_password_keyword, mask_password, truncate_text};
 use crate::command::{Command, Statement};
 use crate::{Interrupt, Service, Session};
 
@@ -54,13 +54,23 @@ impl Session {
     ) -> Result<(usize, AuditRecord)> {
         self.audit.relation_names.lock().clear();
         self.audit.query_id.lock().take();
-        let record = match statement.command {
+        let record = match &statement.command {
             Command::Role(_) => self.build_record(RIGHTS_CHANGE, mask_password(&statement.sql).as_deref()),
+            // This fails, but it is how other systems change a password.
+            Command::Set { assignments, .. }
+                if assignments.iter().any(|(name, _)| is_password_keyword(name)) =>
+            {
+                self.build_record("statement", mask_password(&statement.sql).as_deref())
+            }
             Command::Access(_) => self.build_record(RIGHTS_CHANGE, Some(&statement.sql)),
             _ => self.build_record("statement", Some(&statement.sql)),
         };
         if record.event == RIGHTS_CHANGE {
-            interrupt.run(Box::pin(self.service.audit_writer.save_record(record.clone()))).await?;
+            let writer = &self.service.audit_writer;
+            let outcome = interrupt.run(Box::pin(writer.save_record(record.clone()))).await;
+            outcome.inspect_err(|error| {
+                writer.queue_record(self.complete_record(record.clone(), Some(error)))
+            })?;
         }
         Ok((self.catalog_transaction.lock().get_step_count(), record))
     }

@@ -46,7 +46,9 @@ impl Session {
     fn record_syntax_error(&self, sql: &str, error: &Error) {
         let mut words = sql.split(|character: char| !character.is_alphanumeric() && character != '_');
         let is_user_keyword = |word: &str| {
-            ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+            ["user", "role", "password", "identified"]
+                .iter()
+                .any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
         let may_have_password = words.any(is_user_keyword);
         self.record_refusal((!may_have_password).then_some(sql), error);

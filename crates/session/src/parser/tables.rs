@@ -69,7 +69,9 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
             tokens.expect_words("(")?;
             let column_names = tokens.parse_separated(",", parse_index_key)?.into_iter().flatten().collect();
             tokens.expect_words(")")?;
-            tokens.take_rest();
+            if tokens.take_any(&["include", "nulls", "with (", "tablespace", "where"]).is_some() {
+                tokens.take_rest();
+            }
             let tables = vec![TargetName { table, column_names }];
             Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables }
         }
