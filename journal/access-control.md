@@ -30,12 +30,13 @@ All were found by reading the code, and have tests in `tests/access/test_restric
 
 ## Routes that an independent test found
 
-About 120 statements through PostgreSQL's protocol and Flight SQL found one route, and reading the code found the others.
+About 160 statements found two routes, and reading the code found the others.
 
 | Route | Fix | Rejected |
 |---|---|---|
 | A writer exports a Delta log into another role's external table, or under `--data` | Such a log may name only unrestricted files | Refusing exports named like a log, which needs a list for each format |
 | An export of restricted rows becomes a table of `--data` | It is refused | Restricting that table, which would lock out the readers of an existing one |
+| Rows inserted into a temporary table are copied or exported for all readers | It counts like a saved result | Tracking the origin of each insert |
 | A link below a table | It is checked for each statement | A check inside the listing, which statements of different roles share |
 | A cast below a view's join quotes an excluded row | The message is replaced | A barrier in the optimizer is the real fix, and is not built: success or failure still tells one bit |
 

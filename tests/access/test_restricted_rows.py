@@ -90,7 +90,8 @@ def test_what_derives_from_it_is_not_granted_to_all_readers(sessions, tmp_path):
     exports = tmp_path / "store/exports"
     sessions["hannah"].execute(f"""
         CREATE TABLE copied AS TABLE salaries;
-        CREATE TEMP TABLE scratch AS TABLE salaries;
+        CREATE TEMP TABLE scratch (office_id int, amount int);
+        INSERT INTO scratch TABLE salaries;
         CREATE TABLE saved AS SELECT * FROM query_result('{query_id}');
         CREATE TABLE replaced AS TABLE offices;
         CREATE OR REPLACE TABLE replaced AS TABLE salaries;

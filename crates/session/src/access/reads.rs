@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::TableReference;
 use plimsoll_protocol::{Error, Result};
-use plimsoll_store::{Catalog, Owner, Privileges, Role};
+use plimsoll_store::{Catalog, Owner, Privileges, Role, TEMPORARY_SCHEMA};
 
 use super::files::FileAccess;
 use super::rights::{PUBLIC, READERS, WRITERS};
@@ -49,6 +49,9 @@ impl Resolver<'_> {
                 self.record_private_read();
             }
             return Ok(());
+        }
+        if schema_name == TEMPORARY_SCHEMA {
+            self.record_private_read();
         }
         self.session.audit.relation_names.lock().insert(format!("{schema_name}.{name}"));
         let namespace = self.get_namespace().await?;
