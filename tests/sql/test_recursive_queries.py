@@ -40,6 +40,32 @@ QUERIES = {
     "view_and_table": "r AS (SELECT * FROM reachable UNION ALL TABLE copied) SELECT * FROM r ORDER BY 1",
     "catalog": """r AS (SELECT oid, typelem FROM pg_type WHERE oid = 1007 UNION ALL
         SELECT t.oid, t.typelem FROM pg_type AS t, r WHERE t.oid = r.typelem) SELECT oid FROM r ORDER BY 1""",
+    "volatile_input": """q AS (SELECT random() AS x),
+        r (n, x) AS (SELECT 1, x FROM q UNION ALL SELECT n + 1, q.x FROM r, q WHERE n < 5)
+        SELECT count(DISTINCT x) FROM r""",
+    "indirect_volatile_input": """q AS (SELECT id FROM tree ORDER BY random() LIMIT 30000), p AS (TABLE q),
+        r (id) AS (TABLE p UNION SELECT -id FROM r) SELECT count(*) FROM r JOIN q USING (id)""",
+    "volatile_input_of_subquery": """q AS (SELECT random() AS x) SELECT count(*) FROM q WHERE x IN
+        (WITH RECURSIVE r AS (TABLE q UNION TABLE r) TABLE r)""",
+    "window_input": """q AS (SELECT target, row_number() OVER (ORDER BY source) AS n FROM edges),
+        r (n, total) AS (SELECT 0::bigint, 0 UNION ALL SELECT q.n, total / 2 + target FROM r JOIN q ON q.n = r.n + 1)
+        SELECT * FROM r ORDER BY n""",
+    "aggregate_order": """r AS (SELECT * FROM tree WHERE id = 54321 UNION ALL
+        SELECT t.* FROM tree AS t, r WHERE t.id = r.parent)
+        SELECT string_agg(id::text, '/'), ARRAY(SELECT id FROM r) FROM r""",
+    "limit_order": """r (n) AS (SELECT 2 UNION ALL SELECT 1 FROM r, tree WHERE n = 2)
+        SELECT n, row_number() OVER () FROM r LIMIT 3""",
+    "empty_initial_term": """r (n) AS (SELECT 1 WHERE false UNION
+        (SELECT n + 1 FROM r WHERE n < 5 UNION ALL SELECT 3)) TABLE r""",
+    "ordered_input": """q AS (SELECT id FROM tree ORDER BY -id LIMIT 3), r AS (TABLE q UNION TABLE r)
+        SELECT array_agg(id), (SELECT count(*) FROM r) FROM q""",
+    "outer_limit": "r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT -n FROM r LIMIT 5 OFFSET 26",
+    "two_limits": """r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r)
+        SELECT ARRAY(SELECT n FROM r LIMIT 2), ARRAY(SELECT n FROM r FETCH FIRST 4 ROWS ONLY)""",
+    "unlimited_reference": """r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 9)
+        SELECT n, (SELECT max(n) FROM r) FROM r LIMIT 2""",
+    "limit_of_set_function": """r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 9)
+        SELECT generate_series(8, n) FROM r LIMIT 2""",
     "unread": "r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT 1",
     "wider_type": "r (n) AS (SELECT 1 UNION ALL SELECT n + 0.5 FROM r WHERE n < 3) SELECT * FROM r",
     "column_count": "r (n) AS (SELECT 1 UNION ALL SELECT n, n FROM r) SELECT * FROM r",

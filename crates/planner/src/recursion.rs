@@ -1,5 +1,6 @@
 //! The tables through which the iterations of a recursive CTE pass their rows. The session runs the iterations.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -7,7 +8,9 @@ use arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, RecursiveQuery, TableScan, TableSource, lit};
+use datafusion::logical_expr::{
+    FetchType, LogicalPlan, RecursiveQuery, SkipType, TableScan, TableSource, lit,
+};
 use plimsoll_protocol::{Result, error};
 
 use crate::projection::build_projection;
@@ -23,6 +26,7 @@ pub fn has_recursion(state: &SessionState) -> bool {
 }
 
 /// The concatenation of some tables, which change between iterations. Their columns are cast to the types of `schema`.
+/// Each has one more column, which numbers the rows of all iterations.
 pub struct IterationTable {
     schema: SchemaRef,
     /// `None` until the recursion starts.
@@ -62,6 +66,8 @@ pub struct Recursion {
     pub result_table: Arc<IterationTable>,
     pub is_distinct: bool,
     pub reads_files: bool,
+    /// Set if the statement reads only that many first rows.
+    pub row_limit: Option<u64>,
 }
 
 /// Returns the table of each scan in `plan` of the iteration table `name`.
@@ -90,7 +96,30 @@ fn find_iteration_table(plan: &LogicalPlan, name: &str) -> Result<Arc<IterationT
 }
 
 pub(crate) fn find_result_table(query: &RecursiveQuery) -> Result<Arc<IterationTable>> {
-    find_iteration_table(&query.static_term, &format_result_name(&query.name))
+    find_iteration_table(&query.recursive_term, &format_result_name(&query.name))
+}
+
+/// If `plan` is a constant LIMIT of all rows of a recursive CTE, returns the CTE's name and the number of rows read.
+fn find_row_limit(plan: &LogicalPlan) -> Option<(&str, u64)> {
+    let LogicalPlan::Limit(limit) = plan else { return None };
+    let (Ok(SkipType::Literal(offset)), Ok(FetchType::Literal(Some(count)))) =
+        (limit.get_skip_type(), limit.get_fetch_type())
+    else {
+        return None;
+    };
+    let mut input = &limit.input;
+    loop {
+        input = match &**input {
+            LogicalPlan::RecursiveQuery(query) => {
+                return Some((&query.name, offset.saturating_add(count) as u64));
+            }
+            LogicalPlan::SubqueryAlias(alias) => &alias.input,
+            LogicalPlan::Projection(projection) if bind::list_expanded_arrays(projection).is_empty() => {
+                &projection.input
+            }
+            _ => return None,
+        };
+    }
 }
 
 /// Lists the recursive CTEs of `plan`, each after those that it reads. Takes a complete snapshot of their tables, so
@@ -98,8 +127,14 @@ pub(crate) fn find_result_table(query: &RecursiveQuery) -> Result<Arc<IterationT
 pub async fn prepare_recursions(state: &Arc<SessionState>, plan: Arc<LogicalPlan>) -> Result<Vec<Recursion>> {
     run_planning_task(state, move |state, runtime| {
         let mut queries = Vec::new();
+        let (mut reference_counts, mut row_limits) =
+            (HashMap::<_, usize>::new(), HashMap::<_, Vec<_>>::new());
         _ = crate::analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?.apply_with_subqueries(|node| {
+            if let Some((name, row_limit)) = find_row_limit(node) {
+                row_limits.entry(name.to_owned()).or_default().push(row_limit);
+            }
             if let LogicalPlan::RecursiveQuery(query) = node {
+                *reference_counts.entry(query.name.clone()).or_default() += 1;
                 queries.retain(|known: &RecursiveQuery| known.name != query.name);
                 queries.push(query.clone());
             }
@@ -112,7 +147,10 @@ pub async fn prepare_recursions(state: &Arc<SessionState>, plan: Arc<LogicalPlan
                     build_projection(vec![lit(1_i64)], scan.clone().into()).map_err(convert_error)?;
                 optimize::prepare_scans(state, &mut bind::bind_query(state, runtime, &all_rows)?, runtime)?;
             }
+            let limits =
+                row_limits.get(&query.name).filter(|limits| limits.len() == reference_counts[&query.name]);
             Ok(Recursion {
+                row_limit: limits.and_then(|limits| limits.iter().copied().max()),
                 working_table: find_iteration_table(&query.recursive_term, &query.name)?,
                 result_table: find_result_table(&query)?,
                 initial_plan: query.static_term,

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::LogicalPlan;
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use plimsoll_planner::{Recursion, plan_local_query, prepare_recursions};
 use plimsoll_protocol::{Result, bail};
 
 use crate::RowStream;
-use crate::export::is_parquet_type;
+use crate::export::{estimate_footer_bytes, is_parquet_type};
 use crate::local::LOCAL_SHAPE;
 use crate::query::Execution;
 use crate::saved_result::build_memory_table;
@@ -29,6 +30,7 @@ struct ResultParts {
     tables: Vec<Arc<dyn TableProvider>>,
     batches: Vec<RecordBatch>,
     batch_bytes: u64,
+    row_count: u64,
 }
 
 impl ResultParts {
@@ -50,6 +52,23 @@ fn build_stored_schema(schema: &Schema) -> Schema {
     })))
 }
 
+/// Appends a column that numbers `rows`, starting with `next_index`.
+fn append_row_indexes(
+    rows: RowStream,
+    mut next_index: i64,
+) -> (SchemaRef, BoxStream<'static, Result<RecordBatch>>) {
+    let index_field = Arc::new(Field::new("iteration", DataType::Int64, false));
+    let schema = Arc::new(Schema::new([&rows.schema.fields()[..], &[index_field]].concat()));
+    let batch_schema = schema.clone();
+    let append_column = move |batch: Result<RecordBatch>| {
+        let (_, mut columns, row_count) = batch?.into_parts();
+        columns.push(Arc::new(Int64Array::from_iter_values((next_index..).take(row_count))));
+        next_index += row_count as i64;
+        Ok(RecordBatch::try_new(batch_schema.clone(), columns)?)
+    };
+    (schema, rows.into_batches().map(append_column).boxed())
+}
+
 fn estimate_inline_bytes(batch: &RecordBatch) -> u64 {
     let strings = batch.columns().iter().filter_map(|column| plimsoll_page::Strings::try_from_array(column));
     let string_bytes: usize =
@@ -66,14 +85,15 @@ impl Execution<'_> {
     }
 
     async fn run_recursion(&self, recursion: &Recursion) -> Result<()> {
-        let write_table = |rows| self.session.write_temporary_table(rows, self.handle.get_id());
+        let query_id = self.handle.get_id();
         let (mut result, mut plan, mut total_bytes) = (ResultParts::default(), &recursion.initial_plan, 0);
         let (quota, mut reads_files) = (self.session.service.config.result_quota, recursion.reads_files);
         recursion.result_table.set_parts(vec![]);
-        for _ in 0..=MAX_ITERATION_COUNT {
+        for iteration_index in 0..=MAX_ITERATION_COUNT {
             let (mut rows, byte_count) = self.run_iteration(plan, reads_files).await?;
-            let value_count = rows.count_remaining_rows() * rows.schema.fields().len() as u64;
-            if rows.count_remaining_rows() == 0 {
+            let value_count = rows.count_remaining_rows() * (rows.schema.fields().len() as u64 + 1);
+            // A recursive term with a UNION of its own can return rows for an empty working table.
+            if rows.count_remaining_rows() == 0 && iteration_index > 0 {
                 recursion.result_table.set_parts(result.list_parts()?);
                 return Ok(());
             }
@@ -81,26 +101,35 @@ impl Execution<'_> {
             if total_bytes > quota.as_u64() {
                 bail!(QuotaExceeded, "the rows of a recursive query exceed the result quota of {quota}");
             }
-            let schema = Arc::new(build_stored_schema(&rows.schema));
-            rows.schema = schema.clone();
+            rows.schema = Arc::new(build_stored_schema(&rows.schema));
+            let footer_bytes = estimate_footer_bytes(&rows);
+            let first_index = result.row_count as i64;
+            result.row_count += rows.count_remaining_rows();
+            let (schema, batches) = append_row_indexes(rows, first_index);
             let is_stored = byte_count.max(value_count * INLINE_VALUE_BYTES) > MAX_INLINE_BYTES;
             let part = if is_stored {
-                write_table(rows).await.inspect(|table| result.tables.push(table.clone()))?
+                self.session
+                    .write_temporary_batches(schema.clone(), batches, footer_bytes, query_id)
+                    .await
+                    .inspect(|table| result.tables.push(table.clone()))?
             } else {
-                let batches: Vec<_> = rows.into_batches().try_collect().await?;
+                let batches: Vec<_> = batches.try_collect().await?;
                 result.batch_bytes += batches.iter().map(estimate_inline_bytes).sum::<u64>();
                 result.batches.extend_from_slice(&batches);
                 build_memory_table(schema.clone(), batches)?
             };
             if result.batch_bytes > MAX_INLINE_BYTES {
-                result.tables.push(
-                    write_table(RowStream::from_batches(schema, std::mem::take(&mut result.batches))).await?,
-                );
+                let rows = RowStream::from_batches(schema, std::mem::take(&mut result.batches));
+                result.tables.push(self.session.write_temporary_table(rows, query_id).await?);
                 result.batch_bytes = 0;
             }
             recursion.working_table.set_parts(vec![part]);
-            if recursion.is_distinct {
+            let is_complete = recursion.row_limit.is_some_and(|row_limit| result.row_count >= row_limit);
+            if recursion.is_distinct || is_complete {
                 recursion.result_table.set_parts(result.list_parts()?);
+            }
+            if is_complete {
+                return Ok(());
             }
             reads_files =
                 recursion.reads_files || is_stored || recursion.is_distinct && !result.tables.is_empty();

@@ -35,6 +35,7 @@ pub use self::exact_aggregate::derive_sum_type;
 use self::inlining::InlinedColumn;
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
+pub use self::unnest::list_expanded_arrays;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
 use crate::recursion::{IterationTable, find_result_table};
@@ -151,7 +152,7 @@ impl Binder<'_> {
                 self.bind_iteration_table(&*find_result_table(query)?, plan.schema())
             }
             LogicalPlan::TableScan(scan) if let Some(table) = IterationTable::from_scan(scan) => {
-                self.bind_iteration_table(&table, plan.schema())
+                Ok(Bound { order: vec![], ..self.bind_iteration_table(&table, plan.schema())? })
             }
             LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
             LogicalPlan::EmptyRelation(empty) => {
@@ -160,7 +161,7 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
-            LogicalPlan::Projection(projection) if !unnest::list_expanded_arrays(projection).is_empty() => {
+            LogicalPlan::Projection(projection) if !list_expanded_arrays(projection).is_empty() => {
                 self.bind_unnest(projection)
             }
             LogicalPlan::Projection(projection) => {

@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 use super::insertion::InsertionTarget;
 use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
+use super::recursive_cte::RecursionInputs;
 use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
@@ -53,6 +54,7 @@ pub struct Planner<'a> {
     volatile_relation_count: usize,
     /// One for each recursive term that encloses the query being planned.
     pub working_table_names: Vec<String>,
+    pub recursion_inputs: RecursionInputs,
     /// The table whose columns the next VALUES list is assigned to.
     pub values_target: Option<InsertionTarget>,
 }
@@ -158,7 +160,7 @@ fn convert_row_count(count: Expr) -> Result<Expr> {
     }
 }
 
-fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
+pub fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
     LogicalPlan::Limit(Limit {
         skip: offset.map(Box::new),
         fetch: count.map(Box::new),
@@ -204,6 +206,7 @@ impl<'a> Planner<'a> {
             values_target: None,
             volatile_relation_count: 0,
             working_table_names: vec![],
+            recursion_inputs: RecursionInputs::default(),
         }
     }
 
@@ -312,7 +315,11 @@ impl<'a> Planner<'a> {
 
     /// Returns the rest of `query`.
     pub fn plan_with_clause(&mut self, mut query: ast::Query) -> Result<ast::Query> {
-        let reference_counts = query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+        if query.with.is_none() {
+            return Ok(query);
+        }
+        self.recursion_inputs.add_query(&query);
+        let reference_counts = count_relation_names(&query);
         query.with.take().map_or(Ok(()), |with| self.plan_ctes(with, &reference_counts)).map(|()| query)
     }
 
@@ -332,6 +339,7 @@ impl<'a> Planner<'a> {
                 self.plan_query(*cte.query)?
             };
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
+            body = self.store_recursion_input(name, body)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
             }

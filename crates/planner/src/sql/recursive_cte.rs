@@ -1,20 +1,24 @@
 //! Plans a CTE that reads itself.
 
+use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::TableReference;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
-use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, lit};
+use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, Visit, Visitor};
 use plimsoll_expr::{SqlType, get_type_name};
 use plimsoll_protocol::{Result, bail};
 
-use super::query::{NamedPlan, Planner, apply_column_aliases, count_relation_names};
+use super::query::{NamedPlan, Planner, apply_column_aliases, build_limit, count_relation_names};
+use super::scope::is_volatile_plan;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::recursion::{IterationTable, RecursionCount, format_result_name, list_iteration_scans};
-use crate::scalar::{convert_columns, unify_plans};
+use crate::scalar::{AS_OF_MARK, convert_columns, unify_plans};
 
 /// Returns the type of a column whose first rows have `data_type`. Later rows can have another scale.
 fn widen_column_type(data_type: &DataType) -> Result<DataType> {
@@ -23,6 +27,10 @@ fn widen_column_type(data_type: &DataType) -> Result<DataType> {
         other => remove_scales(&other),
     };
     Ok(sql_type.get_logical_type())
+}
+
+fn list_widened_types(plan: &LogicalPlan) -> Result<Vec<DataType>> {
+    plan.schema().fields().iter().map(|field| widen_column_type(field.data_type())).collect()
 }
 
 fn remove_scales(sql_type: &SqlType) -> SqlType {
@@ -65,7 +73,85 @@ fn check_term_types(name: &str, initial: &LogicalPlan, recursive: &LogicalPlan) 
     Ok(())
 }
 
+/// The names of the relations that a recursive CTE reads, directly or through other CTEs.
+#[derive(Default)]
+pub struct RecursionInputs(HashSet<String>);
+
+impl RecursionInputs {
+    pub fn add_query(&mut self, query: &ast::Query) {
+        _ = query.visit(self);
+    }
+}
+
+impl Visitor for RecursionInputs {
+    type Break = ();
+
+    /// Visits each CTE after all that can read it.
+    fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        if let Some(with) = &query.with {
+            for cte in with.cte_tables.iter().rev() {
+                plimsoll_budget::check_budget();
+                let name = normalize_name(&cte.alias.name);
+                if self.0.contains(&name)
+                    || with.recursive && count_relation_names(&cte.query).contains_key(&name)
+                {
+                    self.0.extend(count_relation_names(&cte.query).into_keys());
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Whether each evaluation of `plan` on one snapshot returns the same rows.
+fn is_repeatable(plan: &LogicalPlan) -> bool {
+    let is_as_of_mark =
+        |expr: &Expr| Ok(matches!(expr, Expr::ScalarFunction(call) if call.name() == AS_OF_MARK));
+    let stop_at_choice = |node: &LogicalPlan| {
+        plimsoll_budget::check_budget();
+        let has_choice = match node {
+            LogicalPlan::RecursiveQuery(_) => return Ok(TreeNodeRecursion::Jump),
+            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
+            LogicalPlan::Join(join) if let Some(condition) = &join.filter => {
+                condition.exists(is_as_of_mark)?
+            }
+            _ => false,
+        };
+        Ok(if has_choice { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    !is_volatile_plan(plan)
+        && !matches!(plan.apply_with_subqueries(stop_at_choice), Ok(TreeNodeRecursion::Stop))
+}
+
 impl Planner<'_> {
+    /// Each iteration is a query of its own, but all must see the same rows of the CTE `name`. Unless its `body` is
+    /// repeatable, it becomes a recursion that ends after its first rows, which are then stored.
+    pub fn store_recursion_input(&mut self, name: &str, mut body: NamedPlan) -> Result<NamedPlan> {
+        if !self.recursion_inputs.0.contains(name)
+            || matches!(body.plan, LogicalPlan::RecursiveQuery(_))
+            || is_repeatable(&body.plan)
+            || self.reads_enclosing_query(&body)
+        {
+            return Ok(body);
+        }
+        let (working_name, types) = (self.create_working_name(name), list_widened_types(&body.plan)?);
+        let mut recursive = build_iteration_scan(&working_name, &types, &body.names)?;
+        recursive.plan = build_limit(recursive.plan, None, Some(lit(0_i64)));
+        convert_term(&mut body, &types)?;
+        self.build_recursion(working_name, &types, body, SetQuantifier::All, recursive)
+    }
+
+    fn create_working_name(&self, name: &str) -> String {
+        let count: Arc<RecursionCount> =
+            self.state.config().get_extension().expect("the state of a statement has a RecursionCount");
+        format!("{name} {}", count.0.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn reads_enclosing_query(&self, query: &NamedPlan) -> bool {
+        !query.outer_references.is_empty()
+            || self.working_table_names.iter().any(|name| !list_iteration_scans(&query.plan, name).is_empty())
+    }
+
     /// Plans the `query` of a CTE of WITH RECURSIVE, which need not read itself.
     pub fn plan_recursive_cte(&mut self, query: ast::Query, alias: &ast::TableAlias) -> Result<NamedPlan> {
         let reference_counts = count_relation_names(&query);
@@ -95,13 +181,10 @@ impl Planner<'_> {
         recursive: SetExpr,
     ) -> Result<NamedPlan> {
         let name = normalize_name(&alias.name);
-        let count: Arc<RecursionCount> =
-            self.state.config().get_extension().expect("the state of a statement has a RecursionCount");
-        let working_name = format!("{name} {}", count.0.fetch_add(1, Ordering::Relaxed));
+        let working_name = self.create_working_name(&name);
         let mut initial = self.plan_nested(|planner| planner.plan_body(initial, vec![]))?;
         apply_column_aliases(initial.names.iter_mut(), alias)?;
-        let types = initial.plan.schema().fields().iter().map(|field| widen_column_type(field.data_type()));
-        let (types, names) = (types.collect::<Result<Vec<_>>>()?, initial.names.clone());
+        let (types, names) = (list_widened_types(&initial.plan)?, initial.names.clone());
 
         let working_table = build_iteration_scan(&working_name, &types, &names)?;
         self.get_level().ctes.push((name.clone(), Some(working_table)));
@@ -113,36 +196,34 @@ impl Planner<'_> {
             0 | 1 => return self.plan_set_operation(initial, SetOperator::Union, quantifier, recursive),
             _ => bail!(Unsupported, "recursive query \"{name}\" must not read itself more than once"),
         }
-        for term in [&initial, &recursive] {
-            let reads_outer_iteration = self
-                .working_table_names
-                .iter()
-                .any(|outer_name| !list_iteration_scans(&term.plan, outer_name).is_empty());
-            if reads_outer_iteration || !term.outer_references.is_empty() {
-                bail!(
-                    Unsupported,
-                    "recursive query \"{name}\" is not supported if it reads an enclosing query"
-                );
-            }
+        if self.reads_enclosing_query(&initial) || self.reads_enclosing_query(&recursive) {
+            bail!(Unsupported, "recursive query \"{name}\" is not supported if it reads an enclosing query");
         }
         convert_term(&mut initial, &types)?;
         check_term_types(&name, &initial.plan, &recursive.plan)?;
         convert_term(&mut recursive, &types)?;
+        self.build_recursion(working_name, &types, initial, quantifier, recursive)
+    }
 
+    /// The columns of both terms have `types`.
+    fn build_recursion(
+        &mut self,
+        working_name: String,
+        types: &[DataType],
+        mut initial: NamedPlan,
+        quantifier: SetQuantifier,
+        recursive: NamedPlan,
+    ) -> Result<NamedPlan> {
+        let names = initial.names.clone();
         let (result, is_distinct) = (
-            build_iteration_scan(&format_result_name(&working_name), &types, &names)?,
+            build_iteration_scan(&format_result_name(&working_name), types, &names)?,
             quantifier != SetQuantifier::All,
         );
         if is_distinct {
-            recursive =
-                self.plan_set_operation(recursive, SetOperator::Except, quantifier, result.clone())?;
+            initial = self.plan_set_operation(initial, SetOperator::Except, quantifier, result.clone())?;
         }
-        let initial = self.plan_set_operation(
-            initial,
-            if is_distinct { SetOperator::Except } else { SetOperator::Union },
-            quantifier,
-            result,
-        )?;
+        let operator = if is_distinct { SetOperator::Except } else { SetOperator::Union };
+        let recursive = self.plan_set_operation(recursive, operator, quantifier, result)?;
         let query =
             RecursiveQuery::try_new(working_name, initial.plan.into(), recursive.plan.into(), is_distinct);
         Ok(NamedPlan::new(LogicalPlan::RecursiveQuery(query.map_err(convert_error)?), names))
