@@ -10,10 +10,9 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- A two-dimensional literal for a `text[]` column gives XX000.
 - Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
-- Binary `regtype` parameters fail. `(-1)::oid`, a `name` of over 63 bytes and `'123'::regclass` differ from PostgreSQL's.
+- Binary `regtype` parameters fail. `(-1)::oid` and a `name` of over 63 bytes differ from PostgreSQL's.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures

@@ -22,6 +22,8 @@ SELECT id, divisor FROM items GROUP BY DISTINCT CUBE (id, divisor), ROLLUP (divi
 SELECT 1e3, -1.50e-3, .5, 5., -9223372036854775808, 18446744073709551615, -1e40
 SELECT NOT 't', NOT NULL, 't' AND NULL WHERE 'yes' LIMIT '1'
 SELECT word, catcode FROM pg_catalog.pg_get_keywords() WHERE word = ANY ('{{limit,parcel}}'::text[])
+SELECT count(*) OVER (ORDER BY 1 RANGE 1 PRECEDING) FROM items
+SELECT (ARRAY[1])[1:1][nullif(id, 1)] FROM items ORDER BY id
 SELECT NOT 1
 SELECT true AND 1
 SELECT count(*) FILTER (WHERE 1)

@@ -49,7 +49,9 @@ pub use lower::{convert_argument, lower_expr};
 pub use nested_syntax::convert_nested_syntax;
 pub use operators::{build_cast as build_logical_cast, require_boolean};
 pub use padding::{has_char_type, is_char_cast, resolve_char_operands};
-pub use parameters::{contains_parameter, get_placeholder, infer_parameter_types, prepend_ctes};
+pub use parameters::{
+    contains_parameter, defer_choice_type, get_placeholder, infer_parameter_types, prepend_ctes,
+};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use row_comparison::{bind_shared_operands, share_volatile_operand};

@@ -19,9 +19,9 @@ use super::windows::convert_frame;
 use crate::convert_error;
 use crate::function_types::{FunctionKind, build_missing_function_error, find_declaration, get_aggregate};
 use crate::scalar::{
-    ARRAY_ELEMENT, build_logical_call, convert_nested_syntax, convert_number, find_scalar_function,
-    get_function_name, has_char_type, is_char_cast, require_boolean, resolve_char_operands,
-    type_array_elements, type_in_list,
+    ARRAY_ELEMENT, build_logical_call, convert_nested_syntax, convert_number, defer_choice_type,
+    find_scalar_function, get_function_name, has_char_type, is_char_cast, require_boolean,
+    resolve_char_operands, type_array_elements, type_in_list,
 };
 
 pub struct ExprConverter<'a, 'b> {
@@ -140,7 +140,7 @@ impl<'a, 'b> ExprConverter<'a, 'b> {
         if self.has_char_operands {
             expr = resolve_char_operands(expr).map_err(convert_error)?;
         }
-        let state = planner.state;
+        let (expr, state) = (defer_choice_type(expr), planner.state);
         match &mut planner.get_level().key_forms {
             Some(forms) => forms.normalize_node(state, expr).map_err(convert_error),
             None => Ok(expr),

@@ -105,6 +105,8 @@ fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
     };
     let offsets: Vec<_> = offsets.map(take_offset).collect();
     if !offsets.is_empty() {
+        // RANGE offsets need their sort key, even a constant one.
+        spec.order_by.iter_mut().filter(|_| is_range).for_each(|key| preserve_constant(&mut key.expr));
         spec.order_by.push(ast::OrderByExpr {
             expr: build_call(if is_range { RANGE_OFFSETS } else { COUNT_OFFSETS }, offsets),
             options: Default::default(),
