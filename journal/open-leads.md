@@ -46,6 +46,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
+- `sql_fuzz.scopes` reports 8 of the 12,000 seeds from 7100000 as different. Seven, such as 7100910, run where PostgreSQL raises 42703, probably all because an output can read an earlier one's name. Seed 7110607 fails a cast inside `LATERAL`.
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.

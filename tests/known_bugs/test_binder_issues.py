@@ -56,3 +56,18 @@ def test_internal_char_casts_to_its_character_code(compare_results):
 
 def test_using_accepts_alias(compare_results):
     compare_results("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j ORDER BY 1")
+
+
+def test_varchar_compares_with_char_and_text_at_once(compare_results):
+    compare_results("SELECT code BETWEEN 'a'::char(2) AND 'b'::text FROM items ORDER BY id")
+
+
+def test_case_protects_recursive_query(compare_results):
+    compare_results(
+        """SELECT CASE WHEN false THEN
+            (WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT 1 / n FROM r) SELECT max(n) FROM r) END"""
+    )
+
+
+def test_quoted_literal_is_a_join_condition(compare_results):
+    compare_results("SELECT count(*) FROM items AS l JOIN items AS r ON 't'")
