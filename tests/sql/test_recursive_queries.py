@@ -48,7 +48,8 @@ QUERIES = {
     "volatile_input_of_subquery": """q AS (SELECT random() AS x) SELECT count(*) FROM q WHERE x IN
         (WITH RECURSIVE r AS (TABLE q UNION TABLE r) TABLE r)""",
     "window_input": """q AS (SELECT target, row_number() OVER (ORDER BY source) AS n FROM edges),
-        r (n, total) AS (SELECT 0::bigint, 0 UNION ALL SELECT q.n, total / 2 + target FROM r JOIN q ON q.n = r.n + 1)
+        r (n, total) AS (SELECT 0::bigint, 0 UNION ALL
+        SELECT q.n, total / 2 + target FROM r JOIN q ON q.n = r.n + 1)
         SELECT * FROM r ORDER BY n""",
     "aggregate_order": """r AS (SELECT * FROM tree WHERE id = 54321 UNION ALL
         SELECT t.* FROM tree AS t, r WHERE t.id = r.parent)
