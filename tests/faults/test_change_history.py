@@ -13,21 +13,11 @@ from dataclasses import dataclass
 
 import psycopg
 
+from faults.transfers import ACCOUNT_COUNT, BALANCE_CHANGES, CREATION_SQL, READ_SQL, are_balances_consistent
 from harness.process import wait_until
 
-ACCOUNT_COUNT = 12
 # A lost connection to a coordinator or a worker, a conflict, an unknown commit, no worker, a collected file.
 FAULT_SQLSTATES = [None, "08006", "40001", "40003", "53000", "58030"]
-BALANCE_CHANGES = [
-    "UPDATE accounts SET balance = balance + {amount} WHERE id = {account}",
-    """UPDATE accounts a SET balance = balance + v.amount FROM (VALUES ({account}, {amount})) v(id, amount)
-        WHERE v.id = a.id""",
-    """MERGE INTO accounts a USING (VALUES ({account})) v(id) ON v.id = a.id
-        WHEN MATCHED THEN UPDATE SET balance = balance + {amount}
-        WHEN NOT MATCHED THEN INSERT VALUES (id, 0)""",
-    "DELETE FROM accounts WHERE id = {account} RETURNING balance + {amount}",
-]
-READ_SQL = "SELECT NULL, id, NULL, balance FROM accounts", "SELECT id, payer, payee, amount FROM ledger"
 
 
 @dataclass
@@ -96,13 +86,8 @@ class History:
         self.snapshots.append(Snapshot(start_time, rows, time.monotonic()))
 
     def check_snapshot(self, snapshot):
-        ledger = [row for row in snapshot.rows if row[0] is not None]
-        expected_balances = dict.fromkeys(range(ACCOUNT_COUNT), 0)
-        for _, payer, payee, amount in ledger:
-            expected_balances[payer] -= amount
-            expected_balances[payee] += amount
-        assert sorted(row[1::2] for row in snapshot.rows if row[0] is None) == list(expected_balances.items())
-        counts = Counter(row[0] for row in ledger)
+        assert are_balances_consistent(snapshot.rows)
+        counts = Counter(row[0] for row in snapshot.rows)
         for transfer_id, transfer in self.transfers.items():
             is_possible = transfer.state != "failed" and transfer.start_time <= snapshot.end_time
             assert (transfer.end_time <= snapshot.start_time) <= counts[transfer_id] <= is_possible, transfer
@@ -114,9 +99,7 @@ def test_history_of_transfers_under_kills_and_pauses(start_cluster):
         start_cluster("--merged-file-retention=0s", coordinator_count=3) as cluster,
         ThreadPoolExecutor(6) as executor,
     ):
-        cluster.execute(f"""CREATE TABLE ledger (id int, payer int, payee int, amount bigint);
-            CREATE TABLE accounts AS
-            SELECT id, 0::bigint AS balance FROM generate_series(0, {ACCOUNT_COUNT - 1}) id""")
+        cluster.execute(CREATION_SQL)
         clients = [
             executor.submit(history.run_client, coordinator, seed)
             for seed, coordinator in enumerate(cluster.coordinators * 2)
