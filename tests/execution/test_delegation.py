@@ -162,3 +162,27 @@ def test_leader_ends_a_query_that_is_cancelled_or_whose_origin_fails(data, tmp_p
                     origin.kill()
                 assert future.exception(60)
         leader.wait_until_released()
+
+
+def test_resumed_leader_does_not_release_the_retained_outputs_of_the_origin(data, tmp_path):
+    # The costly expression is in the step that reads the retained partial groups.
+    sql = """SELECT count(*), max(regexp_count(repeat('a', 130 + row_count::int), 'a|a.*b'))
+        FROM (SELECT count(*) AS row_count FROM numbers GROUP BY value) t"""
+    options = f"{FORCED} -crecovery=force -cforce_distribution=hash -cpartition_cache=off"
+    with start_cluster(data, tmp_path) as cluster:
+        leader, origin = cluster.coordinators
+        with (
+            origin.connect(options=options) as connection,
+            run_in_background(connection, sql) as (query_id, future),
+        ):
+
+            def wait_for_status(condition):
+                wait_until(lambda: future.done() or fetch_status(origin, query_id, condition)[0], condition)
+
+            wait_for_status("cpu_ms > 500")
+            leader.pause()
+            wait_for_status("attempt_count > 1")
+            [cpu_ms] = fetch_status(origin, query_id, "cpu_ms")
+            wait_for_status(f"cpu_ms > {cpu_ms + 500}")
+            leader.resume()
+            assert future.result(120).fetchall() == [(300_000, 131)]

@@ -142,6 +142,8 @@ pub struct Scheduler {
     split_reassignments: affinity::SplitReassignments,
     clock: ClusterClock,
     coordinators: Vec<CoordinatorAddress>,
+    /// See [`Self::with_id_seed`].
+    id_seed: u32,
     /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
     is_placement_stale: bool,
     /// An idle coordinator sends heartbeats only at every second tick.
@@ -162,13 +164,15 @@ impl Scheduler {
             split_reassignments: Default::default(),
             clock: ClusterClock::default(),
             coordinators: Vec::new(),
+            id_seed: 0,
             is_placement_stale: false,
             has_skipped_heartbeat: false,
         }
     }
 
-    /// Makes its execution ids differ from those of a scheduler with another `seed` that runs the same query.
+    /// Makes its ids of executions and retained outputs differ from those of a scheduler with another `seed` that runs the same query.
     pub fn with_id_seed(mut self, seed: u32) -> Self {
+        self.id_seed = seed;
         self.workload.request_number = u64::from(seed) << 31;
         self
     }
@@ -543,8 +547,24 @@ impl Scheduler {
         if let Some(input) = cache_reads::find_miscounted_input(plan, node_metrics) {
             return self.handle_miscounted_input(execution_id, &plan.cached_inputs[input], now);
         }
+        // A pass may store the same rows in more bytes, so a member must run alone before its publication refuses them.
+        let oversized = Vec::from_iter(completions.extract_if(.., |completion| {
+            let result = &self.workload.queries[&completion.attempt_id.query_id].submission.result;
+            execution.unit.is_shared()
+                && completion.parts.iter().map(|part| part.byte_count).sum::<u64>() > result.quota_bytes
+        }));
         for completion in completions {
             self.end_query(completion.attempt_id.query_id, Ok(completion), now);
+        }
+        for Completion { plan, member_index, .. } in oversized {
+            let error = error!(QuotaExceeded, "the result exceeds the quota in a shared pass");
+            self.handle_failure(
+                execution_id,
+                None,
+                Some(plan.list_result_stages()[member_index]),
+                error,
+                now,
+            );
         }
     }
 

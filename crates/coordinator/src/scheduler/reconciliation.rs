@@ -221,7 +221,8 @@ impl Scheduler {
             };
         let (mut scan_inputs, mut earlier_work) = (ScanInputs::default(), Default::default());
         if let Some(wave) = wave {
-            let query = self.workload.queries.get_mut(&wave.spec.query_id);
+            let query_id = execution.unit.iterate_members().next().expect("a wave has one member");
+            let query = self.workload.queries.get_mut(&query_id);
             let driver = query.and_then(|query| query.waves.as_mut()).expect("a wave's query has a driver");
             scan_inputs = driver.start_wave(wave, &mut self.workload.effects);
             earlier_work =

@@ -101,7 +101,8 @@ impl StepState {
 
 /// The steps of one query's plan, and who holds their outputs. It does no I/O.
 pub struct WaveDriver {
-    query_id: QueryId,
+    /// The id under which workers keep the outputs. Another scheduler that runs the same query uses another one.
+    retention_id: QueryId,
     plan: Arc<Plan>,
     is_forced: bool,
     steps: Vec<Step>,
@@ -125,10 +126,10 @@ pub struct WaveDriver {
 
 impl WaveDriver {
     /// Returns `None` if the plan would be a single wave.
-    fn new(query_id: QueryId, plan: Arc<Plan>, is_forced: bool) -> Option<Self> {
+    fn new(retention_id: QueryId, plan: Arc<Plan>, is_forced: bool) -> Option<Self> {
         let steps = steps::cut_plan(&plan.decoded);
         (steps.len() > 1 || steps[0].division != Division::Whole).then(|| Self {
-            query_id,
+            retention_id,
             is_forced,
             states: steps.iter().map(|_| StepState::default()).collect(),
             steps,
@@ -214,14 +215,18 @@ impl WaveDriver {
             writers.iter().for_each(|writer| kept.entry(*writer).or_default().push(wave.spec.output_id));
         }
         self.holders = kept.iter().filter(|(_, ids)| !ids.is_empty()).map(|(holder, _)| *holder).collect();
-        let build_effect =
-            |(holder, ids)| Effect::Send(vec![holder], CoordinatorMessage::KeepOutputs(self.query_id, ids));
+        let build_effect = |(holder, ids)| {
+            Effect::Send(vec![holder], CoordinatorMessage::KeepOutputs(self.retention_id, ids))
+        };
         kept.into_iter().map(build_effect).collect()
     }
 
     /// Returns the effect that deletes all outputs.
     pub fn release_outputs(self) -> Effect {
-        Effect::Send(Vec::from_iter(self.holders), CoordinatorMessage::KeepOutputs(self.query_id, Vec::new()))
+        Effect::Send(
+            Vec::from_iter(self.holders),
+            CoordinatorMessage::KeepOutputs(self.retention_id, Vec::new()),
+        )
     }
 
     /// Returns a cached input of which the steps together have read another number of rows than its segments have.

@@ -34,11 +34,12 @@ impl Scheduler {
         workers: &[ConnectionId],
     ) -> Option<WaveDriver> {
         let query = &self.workload.queries[&query_id];
+        let retention_id = QueryId(query_id.0 ^ u128::from(self.id_seed));
         match query.submission.recovery {
             _ if query.cache.is_fill || query.submission.result.target == ResultTarget::Memory => {
                 return None;
             }
-            RecoveryMode::Force => return WaveDriver::new(query_id, plan.clone(), true),
+            RecoveryMode::Force => return WaveDriver::new(retention_id, plan.clone(), true),
             RecoveryMode::On if plan.width > 1 => {}
             RecoveryMode::On | RecoveryMode::Off => return None,
         }
@@ -54,7 +55,7 @@ impl Scheduler {
             quota_bytes: quota_bytes as f64 * plan.width as f64,
         };
         let driver =
-            exposure.justifies_retaining(0.0).then(|| WaveDriver::new(query_id, plan.clone(), false))?;
+            exposure.justifies_retaining(0.0).then(|| WaveDriver::new(retention_id, plan.clone(), false))?;
         driver.filter(|driver| exposure.justifies_retaining(estimate_retained_bytes(&driver.steps)))
     }
 

@@ -189,7 +189,7 @@ impl WaveDriver {
             });
         let begins_result = step == self.get_last_step() && self.states[step].outputs.is_empty();
         let spec = WaveSpec {
-            query_id: self.query_id,
+            query_id: self.retention_id,
             output_id: OutputId { step, wave_index: self.started_wave_count },
             buckets: owned_buckets.as_ref().map_or_else(BucketSet::create_full, |shares| {
                 BucketSet::from_runs(shares.iter().flat_map(BucketSet::get_runs).cloned())
