@@ -79,7 +79,9 @@ const DEFINITIONS: &[Definition] = &[
     define("max_index_keys", "32", Kind::ReadOnly, false),
     define("partition_cache", "on", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
-    define("recovery", "on", Kind::Choice(&["on", "off", "force"]), false),
+    // With "on", a fault costs a long query only the lost worker's share, so turn it on for statements of minutes. It is off
+    // because waves can prolong a quarantine, and so fail a query for another's crashes: see journal/recovery.md.
+    define("recovery", "off", Kind::Choice(&["on", "off", "force"]), false),
     define("role", "none", Kind::Text, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
