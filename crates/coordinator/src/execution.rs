@@ -90,6 +90,10 @@ pub struct QueryOutcome {
     pub plan_text: Arc<str>,
 }
 
+/// A query may have waited for most of an outage before its publication starts, and must still end within a minute.
+const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(50);
+const MIN_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// The unpublished result of a query.
 pub(crate) struct QueryOutput {
     pub attempt_id: AttemptId,
@@ -159,16 +163,15 @@ impl Cluster {
         handle.begin_span(SpanKind::Publication);
         let schema = task.unit.planned.as_ref().expect("a completed query has a plan").schema.clone();
         task.discardable_target = None;
-        let manifest = shared
-            .store
-            .publish(
-                attempt_id,
-                (&submission.user_name, handle.user_created_at),
-                &submission.result,
-                schema,
-                parts,
-            )
-            .await?;
+        let user = (&*submission.user_name, handle.user_created_at);
+        let manifest = tokio::select! {
+            manifest = shared.store.publish(attempt_id, user, &submission.result, schema, parts) => manifest?,
+            () = shared.store.wait_for_outage(MIN_PUBLICATION_TIMEOUT, STORE_OUTAGE_TIMEOUT) => bail!(
+                CommitOutcomeUnknown,
+                "the outcome of saving the result is unknown: store {} has not answered for {STORE_OUTAGE_TIMEOUT:?}",
+                shared.store.get_url()
+            ),
+        };
         task.is_published = true;
         Ok(QueryOutcome { manifest, plan_text })
     }
