@@ -54,3 +54,10 @@ fault showed. The query then waited like any queued one.
 | **It becomes one if a worker of its attempt is unusable within 40 s** | All four seeds pass. Its next attempt is on usable workers, so each fault causes one round |
 
 The rule also covers the other interruptions that only requeue a query, such as a missing cache piece.
+
+## A publication late in an outage
+
+Four of six runs of the fault check on S3 had queries that neither ended nor were retried for 61 to 72 s. Those that were examined were members of forced groups with one attempt, which spent about 40 s of a store's outage
+before their publication and then its full 30 s. One of them had been queued for 39 s. Why it waited again after it had started is not established; a restart to join a group or a fill counts no attempt.
+I first blamed waves, but one of two runs without them failed too. A publication now gives up once the store has been silent for 50 s, after at least 8 s of its own.
+One of those runs, at a load average over 100, also had queries that stalled after a third attempt. This change may not cover them.

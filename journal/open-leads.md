@@ -51,7 +51,12 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
   [not supported](../docs/sql.md#not-supported).
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
+- `test_throttled_worker_gets_a_lower_weight` timed out once at a load average over 100. `test_slow_links[incoming]` failed once, when an exchange failed before the exclusion.
+  `test_query_that_crashes_workers_fails_none_of_two_long_neighbours` failed once under load without waves; perhaps its query was not computing at one of the crashes.
+
 ## Not reproduced
 
+- `test_files_under_a_bare_mount_point_permit_no_export_or_query[restarted]` failed once under load: the coordinator listed the files under the bare mount point, and only
+  the worker's mount prevented their rows from being returned. **That could be a wrong answer.** The cause is unknown.
 - `test_queued_query_outlasts_a_pause_of_its_coordinator[CREATE TABLE...]` timed out once at "the report is withdrawn", and no log remains. It did not recur in 430 further runs of its
   scenario: 355 with 12 at a time on two cores, and 75 with pauses of 11 to 36 s. The cause is unknown.

@@ -66,3 +66,16 @@ about 0.05 s a worker for its partial groups.
 - Waves do not overlap, so each ends with its slowest worker.
 - Senders decode retained pages and encode them again. Slices that each belong to one receiver could be sent as they are.
 - A `UNION ALL` of scans could be one step for each scan.
+
+## Why it is off by default
+
+Waves were on by default for an hour. Under load, four existing tests then failed in some runs, since their endless queries now ran in waves.
+
+| Test | Cause |
+|---|---|
+| A crashing query fails neither of two neighbours | A quarantined query gives up its turn after each wave. Also, a quarantine cannot end before the interrupted units are finished, so a long wave holds it for 40 s, until the others are overdue |
+| The history has waits and retries | It takes the last started stage for the plan's last. Five of eight runs failed |
+| A query returns to a larger worker; a task is retried early | The expected retry did not happen. Waves are the likely cause, but that is not confirmed |
+
+Two changes were tried together: the next wave of a quarantined query asks first, and one wave's own CPU time can end a quarantine. The simulation's bucket that crashes its worker then
+failed its test, so both were dropped. The default waits for a fix that passes both.
