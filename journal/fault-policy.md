@@ -60,4 +60,6 @@ The rule also covers the other interruptions that only requeue a query, such as 
 Four of six runs of the fault check on S3 had queries that neither ended nor were retried for 61 to 72 s. Those that were examined were members of forced groups with one attempt, which spent about 40 s of a store's outage
 before their publication and then its full 30 s. One of them had been queued for 39 s. Why it waited again after it had started is not established; a restart to join a group or a fill counts no attempt.
 I first blamed waves, but one of two runs without them failed too. A publication now gives up once the store has been silent for 50 s, after at least 8 s of its own.
-One of those runs, at a load average over 100, also had queries that stalled after a third attempt. This change may not cover them.
+
+One of three further runs still had stalls of 61 to 62 s. An upload that timed out behind another counted the outage from its own start, so the retry's deadline was at least 10 s late. It now counts from the earlier one.
+Neither change has a deterministic test.

@@ -6,7 +6,7 @@ Testers are models that wrote none of what they tested.
 ## Next
 
 1. **A possible wrong answer:** a bare mount point was listed once ([leads](open-leads.md#not-reproduced)). Then the other flaky tests there, and views that do not hide rows.
-2. Make waves respect quarantines, and [turn them on](recovery.md#why-it-is-off-by-default).
+2. The stalls of [the extended fault check](extended-fault-check.md), and its two errors of its own. Make waves respect quarantines, and [turn them on](recovery.md#why-it-is-off-by-default).
 3. **The empty cache.** Slow machines get a full share of each fill, so the others idle ([64 machines](main-job-on-400-machines.md)). The fill also costs 2.3 cold queries.
 4. **Fewer passes.** A warm burst makes a dozen, and its profile is flat ([roofline](warm-burst.md)). Then the tail, in which queries wait for the slowest machines.
 5. Measure [the new order](burst-order.md) and [delegation](delegation.md) on real machines; neither has been. Then the final hold of 400, and the final checks.
@@ -56,7 +56,7 @@ Single expressions, from one run each on a loaded machine ([numeric](numeric.md)
 |---|---|
 | `Query` and `Execution`, `Failure`, health by resource, one retry policy, node ids, `BucketMap` | Built |
 | Hung mounts and stores, the only worker's outage, start-up, tmpfs, fair shares, S3's throttling, replaced files, the shared hot key | Fixed, with tests. The fix for starvation in the spill index has none |
-| The seven ratios of time with a fault | **Missed by default.** With [waves](recovery.md), the simulation gives 1.16 for one kill, 1.07 for a pause, 1.77 for a kill every 30 s, 1.11 for four drains and 0.63 for doubling. A plain shuffling join and a shared pass still restart. The burst with kills was not run |
+| The seven ratios of time with a fault | **Missed by default.** With [waves](recovery.md), the simulation gives 1.16 for one kill, 1.07 for a pause, 1.77 for a kill every 30 s, 1.11 for four drains and 0.63 for doubling. A plain shuffling join and a shared pass still restart. The burst with kills was not run. **Real runs do not confirm this**: on an idle machine one cold kill took 1.86, four drains 0.96, and three joins with a kill every 7.5 s had not ended at 3.1. Without a fault, waves took 0.65 to 1.51. The other runs met their timeouts |
 | A crashing query fails after four crashes, and its neighbours do not | Met, but a fourth unrelated crash during a quarantine can fail a query |
 | The simulation catches a planted double count and lost bucket | Met |
 | Fewer than 84 constants | 83 before waves, second copies and delegation, whose constants are not counted; from 110. The last seven were merged values and not deleted rules, and three new ones in `protocol` are not counted |
@@ -146,7 +146,7 @@ Timeouts ended the checks of the first run and of all bursts, so **their answers
 
 | Item | Result |
 |---|---|
-| 1. One fault check | Merged, and extended to the partition cache and uploads. It is without CPU starvation and the bounds on detection times. It finds edab888's late snapshot. [Independent runs](fault-check.md): 158 faults, 18,112 answers, no wrong answer or loss. CI allows a cancellation 30 s, not 2 |
+| 1. One fault check | Merged, and extended to the partition cache and uploads. It is without CPU starvation and the bounds on detection times. It finds edab888's late snapshot. [Independent runs](fault-check.md): 158 faults, 18,112 answers, no wrong answer or loss. CI allows a cancellation 30 s, not 2. [With waves, transfers and leaders](extended-fault-check.md): 84 faults, 12,405 answers, none wrong or lost, but **69 stalls of over 60 s** |
 | 2. Tests | Grouped by subject. The only fast tier is the in-process SQL test. Not run on 2 cores |
 | 3. Deployment | Image, chart, alerts, the worker's health port, and findings 3, 4, 8, 9, 10 and 12, and the S3 half of 6. 7, 11 and 13 are only documented. A metric to scale on. Open: the rest of 6, and an independent tester. The script of finding 3 passes only with a `plimsoll init` added |
 | 4. The web page | Done: the partition cache, delivery, order, search, pages, short ids, stable rows, long user names. Marks for retries and sharing have no test. Open: a member's plan, attempt counts, a paused worker, TLS and several coordinators |
