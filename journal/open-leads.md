@@ -51,6 +51,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
   [not supported](../docs/sql.md#not-supported).
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
+- `test_promises_hold_with_an_s3_store` failed in one of its last five runs. A query got 58030 when the coordinator's PUT of `_rows.parquet.crc`, for a temporary copy, failed after 0.2 s with `error sending request`. It is not diagnosed.
 - `test_throttled_worker_gets_a_lower_weight` timed out once at a load average over 100. `test_slow_links[incoming]` failed once, when an exchange failed before the exclusion.
   `test_query_that_crashes_workers_fails_none_of_two_long_neighbours` failed once under load without waves; perhaps its query was not computing at one of the crashes.
 
