@@ -60,6 +60,10 @@ A new file's fill took 3 to 8 ms of CPU time, and queued for at most 26 ms. Five
 
 ## Open
 
-- Coordinators did not share passes or pending fills, which is the 15% above: see [delegation](delegation.md).
+- Coordinators do not see each other's pending fills. Three that share a burst on an empty cache ran 11 fills for 5 segments.
+- Coordinators do not share passes, which is the 15% above.
 - A segment with a removed file cannot be completed, since its row counts include that file. Moved buckets and new columns then cost a whole new segment.
 - The planner priced the events' fill at 9.8 CPU seconds and a warm query's saving at about 8. On one machine they were 15 and 1 to 2, so the policy fills too early there.
+- Seeds 383, 1046 and 1488 of `promises_hold_with_fills_under_random_faults` fail, among about 820 extra seeds. Each is the open case of
+  [fault-policy.md](fault-policy.md): a query that a fault has hit is preempted, and then waits without a deadline. That had 1 seed in 2,700. A guess is that
+  restarts which wait for fills become overdue, and so preempt, more often.

@@ -1,44 +1,153 @@
-# Review of the tests that changed after e02a4eb1
+# Changed tests
 
-A fault test may be replaced only by one as strict, and someone who did not write the change must check that. This review, by a model that wrote none of
-the changes, covers `git diff e02a4eb1 ce47c08d --diff-filter=MD -- tests 'crates/*/tests/*' tools/faults`. Files that only gained cases are omitted.
+An independent review (by a model that wrote none of them) of each assertion, limit, workload and seed that the commits from 73f8706 to cee5c46 changed in an
+existing test. It includes tests that one of those commits added and a later one changed. Changes that only follow a new signature or field are left out.
 
-## Weaker than before, and restored
+## Weaker, and restored
 
-| Test | What was lost | Now |
+| Test | Change | Now |
 |---|---|---|
-| `test_temporary_table_lasts_as_long_as_its_session` | With `--result-retention=3s` throughout, it passed even if a closed session's files stayed for that retention | The session closes under the default hour. Only the coordinator that restarts after the kill has 3 s, since a lost coordinator's tables are documented to stay that long |
-| `test_cache_disk.py` | Only one worker has a cache, so nothing put a full or read-only cache disk beside a working one. Halving `large` is neutral: that worker still holds 80 MB | One test for each. See the open finding below |
-| `test_a_lost_or_added_worker_moves_only_its_share`, and its known bug with a removed file | The replacement forbids any fill, which is stricter, but had no bound on shuffled bytes | Below 5% of a cold run's after each loss and addition; it was 35% |
-| `test_only_the_buckets_that_have_lost_both_copies_are_filled_again`, another replacement of it | It waited between the two kills, so by timing the copies could be restored and no bucket lost | The second worker is paused first. There is still no lower bound, because two workers need not have a bucket in common |
-| `test_history_of_transfers_under_kills_and_pauses` (new) | It first allowed only lost connections and 40001, and then all of the classes 08, 40, 53 and 58. Those include a protocol violation, out of memory, a full disk and an exceeded quota | Only 08006, 40001, 40003, 53000 and 58030, which a kill or a pause can cause. Ten runs showed only lost connections and 40001. An error without a SQLSTATE must be an `OperationalError`. The check of the history never changed |
+| `test_catalog.py`, `test_copy_is_atomic_and_never_overwrites` | It waited up to 60 s for the listing of `exports/`. Only a staging file is deleted in the background (H12), but the wait also excused a failed export that appeared briefly | Visible names are asserted at once. Only `.plimsoll-*` files may go later |
+| `test_postgres_messages.py`, `test_described_columns_cannot_change_silently` | Nine cases for one, but each executes once before the change, and only the last message tags are compared | The old case is back beside them, with its exact tags |
+| `test_value_boundaries.py`, `test_time_at_the_limit_of_its_width_does_not_wrap` | Deleted in 1bafae2 without a reason. Its values had come to mean `-infinity` | Back, with the next values |
+| `differences/semantics.slt` | Two refusals of `lag` were removed, since both calls now run | Both are compared with PostgreSQL in `test_query_semantics.py` |
 
-## As strict as before
+## Weaker, and not restored
 
-| Test | Change | Why |
+| Test | Change | Verdict |
 |---|---|---|
-| `test_mounts.py` | Kills the coordinator before it removes the mount point | The assertions concern the restarted coordinator, and are unchanged |
-| `test_coordinator_memory.py`, `test_planning_limits.py` | A `numeric` series, because an integer one no longer takes planning memory | Measured with 1, 2, 3, 4 and 6 series in one statement: 53200 came at 6 of the former on the former binaries, and comes at 4 of the new one of 600,000 values |
-| `test_a_damaged_piece_is_filled_again` | Two tests, with and without a second copy | The attempt and fill counts remain exact, and all of the worker's pieces of the table are damaged |
-| The rest of `test_partition_cache.py` | Pieces are found by table name; both byte sums are read in one query | The same conditions, which second copies would otherwise make depend on timing |
-| `the_map_stays_small_while_nodes_are_replaced` | 32 bytes for each bucket instead of 16 | The map has two placements, so the bound for each is the same on average. One could grow into the other's slack, but unbounded growth fails as before |
-| The simulation | Rows have buckets and are routed; parts are named by attempt and partition; batches of splits grow by a sixteenth of the scan | No seed, limit or fault was changed. Two executions of one attempt without waves still collide on partition 0. The former scans have under 12 splits, so their batches are the same. The new invariant on retained outputs is additional |
-| `test_failed_delivery_of_returned_rows_inserts_nothing` | The zero byte comes from Parquet | `COPY` now refuses it, which has its own test |
-| `test_choice_among_equal_values_ignores_row_order_and_plan` | A cross join makes the unordered input | `UNION ALL` now keeps its operands' order |
-| `test_user_turns.py`, `test_compaction.py`, `test_random_writes.py`, the store's and the cache's Rust tests | More cases, moved helpers and new arguments | No assertion or limit changed. The random statements have the same count, so the former kinds are a smaller share |
-| `test_errors.py`, `test_relational_sql.py`, `test_scopes_and_guards.py`, `test_schemas_and_writes.py`, `test_nested_values.py`, `test_authentication.py` | `DELETE`, recursion and `AUTHORIZATION` are no longer refused; one subscript of a matrix is NULL; one message differs | Each expects an exact outcome. `bit_xor`, which PostgreSQL has, now fails with 42883 instead of 0A000 |
-| `test_delegation.py` | The leader starts before the origins; the shared pass runs with `partition_cache = off`; a killed origin's client must get an error | The assertions are the same or more. A delegated shared pass after a fill is no longer covered there |
-| Those removed from `known_bugs/` | They are ordinary tests of their subjects | The one on grouping keys has literal rows, since PostgreSQL 15 omits a sort key there |
+| `test_numeric.py`, 66c3d27 | Text became values, powers are cast to `float8`, and 300 random expressions went from exact text to 11 digits. Nine queries were dropped | It follows the undoing of [V21's first attempt](bugs/V21-numeric-intermediates.md), and no test of 73f8706 was loosened. Each kind of difference has a strict expected failure. The nine queries equal PostgreSQL's by value, so dropping them was needless. e0d2bb1 put them back, and requires 14 digits |
+| `test_numeric.py`, e0d2bb1 | `sum(fee / 30) FILTER (...) / 8` became a strict expected failure | It passed in cee5c46 by a guess from the type. The journal shows two sums with equal values and different scales, so no rule can match both. Seven other expected failures now pass |
+| `scripts/check-worker` | The limit rose from 35,000,000 to 36,000,000 bytes, for 35,004,195 | The changelog gives the growth of 0.3 MB, but not a further 1 MB. The old limit needs less code |
 
-## New tests that depended on timing
+## Justified by a documented change
 
-- `test_short_query_runs_beside_a_quarantined_one_on_the_only_worker` gave the short query 5 s of wall time. It now bounds the CPU time that the quarantined query gets
-  meanwhile, at 5 s. On the binaries without the fix that was 12.6 s, and the test failed.
-- `test_written_table_has_each_row_once_and_no_other_file` walked the state directory with `Path.rglob`, which in Python 3.11 raises an error if a directory is collected
-  during the walk. This was found by reading, not by a failure.
+| Test | Change | Reason |
+|---|---|---|
+| `test_sharing.py`, the division test; `sharing_fuzz` | A failing member has two attempts, not one, and its SQLSTATE counts after the second | P3. The counts are still exact, and the other member still has one attempt. The fuzzer now also checks the error of the pass |
+| `limits.rs`, the reserve | 12 tasks, not 4 | H4: four, and one for each 8 MiB of the pool. The list is still exact |
+| `blocking.rs` | A hung path keeps two threads, not one | [A detached mount](bugs/detached-mount-stays-blocked.md). Still none of 1,000 further accesses starts |
+| `results.rs`, a table with any memory | It skips the checksum files, and gives the reader the schema | V2 and H2 changed the files. Every id and label is still compared |
+| `semantics.slt`, `test_error_messages.py`, `test_query_semantics.py` | `exp` for `sqrt`; `ROWS -1` for `ROWS 1.5`; 42601 for 0A000 | The old statements now behave as in PostgreSQL |
+| `test_costly_queries.py`, `test_partial_functions.py` | Another costly power; each cast to `numeric` in a comparison and as text | 66c3d27 made `power` a float again, and a bare cast a column with one scale |
+| `test_full_store.py` | It empties MinIO's trash itself | MinIO takes five minutes, as docs/store.md says. Only what the engine deleted is there |
+| `pyproject.toml` | Two style rules are off for `tests/known_bugs/` | Those scripts are kept as their finders wrote them |
+| `test_restarts.py`, for the script of H5 | Single queries on full workers, in place of a shared pass | The script passed without checking if no pass had formed. `queued_queries_do_not_take_the_slots_of_an_interrupted_group` has that case in the simulation |
+| `test_restarts.py`, for the script of H20 | A crash as soon as an attempt starts, and a wait for the neighbours' state, in place of 0.3 s and 2 s | No durations on a loaded machine. `simulation/crashes.rs` has the 0.3 s |
+| `test_costly_queries.py`, for the script of H4 | 40 queries for 30, and 30 s for 10 s | Each of the 40 must also get a CPU. Before the fix, the 21st got none in 60 s |
 
-## An open finding
+## As strict or stricter
 
-The restored test of a full cache disk first required more than the former one: that queries read the other worker's cache while the disk is still full. With 64 KB
-free and a table of 1 MB, no query did so within 120 s, in 4 of 5 runs. All answers were right. The cause was not diagnosed. The guess is that a small capacity other than 0 keeps
-the worker's buckets. Since one run passed, it cannot be a strict expected failure. The test now requires right answers, and a cached read once the disk has space.
+| Test | Change |
+|---|---|
+| `edge_values.rs` | The old assertion remains. An error must also be an overflow or be declared |
+| `test_store_age.py`, `test_store_upgrade.py` | A helper moved. A second release's store is checked too |
+| `test_faults.py`, `faults/checker.py` | Each fault permits only its own SQLSTATEs |
+| `test_control.py` | A query that cannot end, assertions that it still runs, and a wait for the reservation before the pause |
+| `test_sharing.py`, seeds and runaways | Seeds 25 to 69 and the cost of 20,000 are back. There are up to 8 runaways |
+| `test_sharing.py`, the interrupted pass | A join in place of a scan, held by a competing query until the kill. The counts are the same |
+| `collector.rs` | The later attempt is written first, because its writer would now delete the earlier one before the collector could. Live queries count as started, as all did before H22 |
+| `checkpoint.rs` | The filler versions name no parent. The assertions are the same |
+| `test_store_recovery.py` | The cut response is provoked by a statement, not by a background request. The backup test has one more case |
+| `test_parameter_types.py`, `test_created_tables.py`, `test_scratch_retry.py` | One exception fewer, and more cases |
+| The simulation | More faults, and the checks of the 60 s, of each error and of each member's release. Speeds are in bytes per second, and an execution that starts suspended does not compute |
+
+## Reviewed by the testers of later fixes
+
+Each tester (a model) read the tests that its group of fixes changed. These were less strict than what they replaced.
+
+| Test | Change | Now |
+|---|---|---|
+| The fault check's monitors | An exception ended a monitor without failing the run | It fails the run |
+| The fault check's release | A frozen directory store suspends the clock on all workers | [An open bug](bugs/frozen-store-keeps-reservation.md), with an expected failure |
+| The fault check's failures | A store outage excuses three failed attempts, and more than four are accepted for storage errors too | Unchanged |
+| `a_cancelled_member_releases_its_stages_while_its_group_runs` | It cancelled one member instead of three, and lost the group's size | Both cases, with the size |
+| `test_rare_forms.py` | Three `IN` lists went with an undone fix | Each is an expected failure |
+| `test_large_history_is_read_on_the_workers` | One session, where H15's script had 48 | Eight sessions, and 32 in the test beside it |
+| `test_store_upgrade.py`, L5 | A pause of 3 s, so a version under 1 s older than the commit is untested | Unchanged: modification times have that resolution |
+| `memory_fuzz/refusals.py` | An error for planning memory counts as a refusal | Unchanged. The permitted share of refusals fell from 3% to 1.8% |
+| `join.rs`, the cache | Either batching may give the hit | Unchanged. Its results are checked more strictly |
+
+## The memory checks and the simulation's release check
+
+Reviewed from 73f8706 to 3497725 by the memory fixer (a model), before it changed any of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `world.rs`, `check_release` | It also checks each member's stages, but only once some member is overdue | Weaker in one case, and restored: an execution without members was never overdue. The 30 s and their start are the same |
+| `test_memory_audit.py`, `test_random_plans` | 120 seeds for 60. All but seed 13 must be correct, where over half of each ten had sufficed | Stricter. Seeds 0 to 59 keep their plans, but some now run as a table, an export or a pass, whose rows are compared too |
+| `test_memory_audit.py`, the others | Only additions. One was an expected failure that was not strict | As strict. That one is a regular test now |
+| `memory_fuzz/runner.py` | A refusal was any error of class 53 or 54. It must now be of one of four kinds, and recur on the idle cluster. Panics, coordinators' exits and failed passes count | Stricter. The tolerance, the 2 s, the 120 s and the first worker's size are the same |
+| `memory_fuzz/__main__.py` | It also fails on too many refusals | Stricter |
+
+## From 3497725 to 32040ee
+
+Three testers (models) read these, and wrote none of them. The rest in their areas were as strict or stricter, among them the fault check, which lost its exemption for a frozen store.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_several_small_spill_quotas_are_no_fault` | Deleted. `test_unequal_workers.py` permits two attempts where it had one | It required the 53400 that is now [fixed](bugs/larger-workers-unavailable.md) by a retry |
+| `test_operations.py` | It waits for the last log line | [A thread](bugs/blocked-log.md) now writes the log. The assertions are the same |
+| `scan/tables.rs` | Two calls say that there is a column list | They no longer cover an earlier release's definition with other than partition columns |
+| `test_unequal_weights.py` | The weights are set with `--reported-speed`, and one test throttles a worker | The answers are checked more strictly. Slightly weaker: none under measured weights, and 1 of 3 workers is throttled instead of 2 of 18 ([Q2](bugs/Q2-timing.md)) |
+
+## From 32040ee to 7756642
+
+Three further testers (models) read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_scopes_and_guards.py` | A guarded range join's answer became a check of its plan | It follows an [undone fix](bugs/range-join-ignores-guard.md). The answer is an expected failure |
+| `test_slow_uploads.py` | The old case of the slow link got 1 GB instead of 200 MB | Restored |
+| `test_unequal_workers.py` | One normal worker instead of two, and unequal quotas | It no longer covers a retry across several large workers |
+| `test_full_store.py` | It waits for a complete reserve before the kill | A kill before that is no longer covered |
+| `test_coordinator_memory.py` | The allowance of 400 MiB over the budget is gone | Stricter |
+| `test_postgres_values.py` | One date was dropped from the `YMD` case | Restored |
+
+## Fault tests from edab888 to c757eec
+
+A tester (a model) read these, and wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_query_fails_at_its_fourth_crash_beside_a_later_query` | The later query no longer has to end before the fourth crash | Weaker. It hid [a regression](fault-check.md#after-the-retry-policy-health-by-resource-and-the-bucket-map), which has an expected failure |
+| `crash_until_failed` | It counts crashes, not attempts | Weaker. Attempts are bounded again, at one more than the crashes, which quarantines need |
+| `a_rolling_restart_of_many_workers_fails_no_query` | 4 workers and 100 restarts, not 24 and 24 | Both cases run. The old one now takes 6 attempts, not over 20 |
+| `a_cancelled_member_releases_its_stages_while_its_group_runs` | At least 4 members, not exactly 4 | Exact again, at 5 |
+| `the_members_of_a_group_that_overruns_run_alone` | Deleted with its mechanism | `test_shared_joins.py` covers its cause. Its workload is back, and a later query must start beside it |
+| The two tests of short bursts in `scheduling.rs` | One was deleted. The other lost the limit of 8, and its single coordinator | That limit is gone. The burst of 30 and the single coordinator are back |
+| `test_coordinator_creates_no_store_under_a_configured_mount_point` | It runs `plimsoll init`, without the file that a write leaves after an unmount | That case is back for the coordinator, in `test_store_creation.py`. `init` does create a store there, but only an operator runs it |
+| `queries_fail_within_seconds_when_every_worker_is_gone` | 58 s, not 13 | It follows the documented wait of 55 s. A later query still has 13 s |
+| `a_restart_that_cannot_start_in_time_fails` | 55 s from the fault, not 40 s from its detection | As strict: the simulation still checks the 60 s |
+| `stalls_are_charged_only_to_a_query_that_was_not_computing` | Hangs of all spill disks fail a query at the 16th, not the 4th | The count is still exact. It follows [the policy](fault-policy.md#wrong-guesses) |
+| L4, L5, `test_damage_to_a_table_before_it_has_checksums_is_noticed` | Deleted, although all three still reproduce | They need what earlier releases never recorded, and docs/store.md states them as limits |
+| M1, N1 to N3, P13, and the expected failures for an outage, a large page, an upload and a hot key | Ordinary tests | As strict or stricter. N1's store is refused |
+| `test_restarts.py`, the two neighbours; `test_slow_uploads.py`; `test_user_turns.py` | Exactly four crashes; bystanders keep one attempt; one expected failure fewer | Stricter |
+| `crates/store/tests`, `test_store_age.py`, `test_full_store.py`, `transport/faults.rs` | They follow format 2 and `Failure` | As strict |
+| `test_store_upgrade.py` | Coordinators share a store only with a build of the same format | It follows a weaker promise: no earlier release can use a migrated store. The test with a running one is skipped without its binaries |
+| `tools/faults` | Writers, more faults, and only 42704 for a missing result | Stricter. `test_faults.py` gives the new cancellation check 30 s, so CI does not check its 2 s |
+
+## Seed 19 of the memory audit
+
+`test_random_plans` now omits seed 19, which edab888 answers and this release usually refuses. **That is weaker, and nobody else has checked it.** Guarding a view's outputs moved
+two `repeat` calls of 1.3 MB from below a `LEFT JOIN` to above it. The plan then needs 31.2 MB of scratch, and a worker of 103 MB has 30.4. Once it succeeded on a second run, so its expected failure is not strict.
+Treating a `CASE` of literal counts as infallible would probably restore this plan, but would also remove all such plans from the fuzzer, and help no other query.
+
+The seed is back in its test. The cause was the bound on a row: a pipeline added the largest growth of each projection, though the two grew different rows. A projection now also
+bounds its output row itself. The known-bug test of a stored partition key had been deleted by mistake in a336bb0, and is back in `test_inference.py`, with its fix.
+
+## The fault check's cancellations and release
+
+Five cancellations took over 2 s at the client, which was still receiving results that had been sent. Ending them at `elapsed_ms` was **weaker**, as an independent reviewer found: that excludes the delivery.
+They now end with the timeline's `delivery` span. The reviewer also found that excusing all of the cache's directory would hide a leaked fill. Only published segments are excused now.
+
+## Seed 19 again
+
+It passed or failed with the size of the worker's binary: the smallest cap is rounded to a MiB, and the plan needed 30.15 MB of about 30. Cutting the pipeline directly after the scan was a wrong guess, and changed nothing.
+One projection makes a row of 3.69 MB, which was rounded up to 256 KiB and then counted six times. It is now rounded to 64 KiB. That projection also outputs two expressions twice, which costs 3.6 MB and remains.
+
+## Tests that changed with the partition cache
+
+- `tests/execution/conftest.py` turns the cache off in 21 modules that measure shuffles and spills. Their limits are unchanged, and `tests/faults` runs with it on.
+- `allocations_stay_within_scratch` once found 4,344 retained bytes, and passed five repetitions. The probable cause is a process-wide table that the calling thread reallocated. It now takes the smaller figure of two new scanners. Nobody else reviewed that.
+- `test_cpu_times_add_up` waited for a sum of rounded-down figures to reach a rounded-down sum, which it need not. A reviewer found its replacement as strict.

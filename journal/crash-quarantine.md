@@ -24,12 +24,6 @@ preempts the one that runs, which keeps the deadline in the way that a full clus
 An idle worker's crash clears a quarantined query only while that query computes. Otherwise a query that crashes all its workers at once would
 be cleared by the second closed connection.
 
-## One worker
-
-With one worker there is no other half, and a short query waited 49 s for a quarantine. Exempting only short queries would have left the same wait for medium ones.
-So every query is exempt that has met no crash and has no other worker. Suspects still take turns, which separates the cause from the neighbours that it has
-crashed. The price is that a new query which crashes the only worker fails the quarantined one, as any fourth unrelated crash does.
-
 ## Rolling restarts
 
 The same halving applies from a query's third drain. With N workers replaced at intervals of t, a query of duration T is best run on about

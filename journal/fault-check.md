@@ -235,4 +235,5 @@ The latter recurs at 962bd84, and its cause was not determined.
 1. **Repeated pauses held a query.** Each silence was compared with the work at risk by itself, and an answered one raised the timeout for the next. A worker that ran for 0.3 s of every 8.3 s kept a query
    for 75 s, until it counted as slow. A worker's silent ticks now add up, less those in which it has answered at once, and a total of one lease interrupts its executions. That query now restarts within 17 s.
    A total for each execution was rejected, since rare pauses would restart a query of several hours.
-2. **A quarantine blocks the only worker,** for twice the CPU time of the longest crashed attempt. After an attempt of 25 s, a short query waited 49 s, against 0.03 s at edab888. [Queries without a crash now run beside it](crash-quarantine.md#one-worker).
+2. **A quarantine blocks the only worker,** for twice the CPU time of the longest crashed attempt. After an attempt of 25 s, a short query waited 49 s, against 0.03 s at edab888. It is open:
+   `tests/known_bugs/test_crash_issues.py`.

@@ -43,23 +43,7 @@ the only worker's restart.
 - Fair CPU shares alone did not replace the burst limit. A burst took all 48 running queries of its user, whose cheap query on other columns
   then queued for 6.1 s. The last of the 48 is now kept from the burst.
 
-## A preemption before a fault shows
+## Open
 
-Seed 2938 of the simulation with groups, and 383, 1046 and 1488 with fills, broke the 60 s promise. A fault had hit an attempt, which was preempted before the
-fault showed. The query then waited like any queued one.
-
-| Option | Verdict |
-|---|---|
-| Every preempted query becomes a restart | Not built. Two long queries that do not fit together would preempt each other every 15 s, forever |
-| **It becomes one if a worker of its attempt is unusable within 40 s** | All four seeds pass. Its next attempt is on usable workers, so each fault causes one round |
-
-The rule also covers the other interruptions that only requeue a query, such as a missing cache piece.
-
-## A publication late in an outage
-
-Four of six runs of the fault check on S3 had queries that neither ended nor were retried for 61 to 72 s. Those that were examined were members of forced groups with one attempt, which spent about 40 s of a store's outage
-before their publication and then its full 30 s. One of them had been queued for 39 s. Why it waited again after it had started is not established; a restart to join a group or a fill counts no attempt.
-I first blamed waves, but one of two runs without them failed too. A publication now gives up once the store has been silent for 50 s, after at least 8 s of its own.
-
-One of three further runs still had stalls of 61 to 62 s. An upload that timed out behind another counted the outage from its own start, so the retry's deadline was at least 10 s late. It now counts from the earlier one.
-Neither change has a deterministic test.
+Seed 2938 of `promises_hold_for_groups_under_random_faults` fails, alone among 2,700 extra seeds. The query's last interruption is a
+preemption, apparently during the 10 s in which its worker's hung disk was not yet noticed. It then waits as a queued query, with no deadline.

@@ -10,9 +10,10 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
+- `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text. `RETURNING` accepts set-returning functions. A two-dimensional literal for a `text[]` column gives XX000.
 - Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
-- Binary `regtype` parameters fail. `(-1)::oid` and a `name` of over 63 bytes differ from PostgreSQL's.
+- Binary `regtype` parameters fail. `(-1)::oid`, a `name` of over 63 bytes and `'123'::regclass` differ from PostgreSQL's.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures
@@ -20,7 +21,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
-- `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
+- A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
+- `INSERT ... SELECT` from `generate_series(1, 300000)` exceeds the plan's limit. `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
@@ -46,18 +48,11 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
-- `sql_fuzz.scopes` reports 8 of the 12,000 seeds from 7100000 as different. Seven, such as 7100910, run where PostgreSQL raises 42703, probably all because an output can read an earlier one's name. Seed 7110607 fails a cast inside `LATERAL`.
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
-- `test_promises_hold_with_an_s3_store` failed in one of its last five runs. A query got 58030 when the coordinator's PUT of `_rows.parquet.crc`, for a temporary copy, failed after 0.2 s with `error sending request`. It is not diagnosed.
-- `test_throttled_worker_gets_a_lower_weight` timed out once at a load average over 100. `test_slow_links[incoming]` failed once, when an exchange failed before the exclusion.
-  `test_query_that_crashes_workers_fails_none_of_two_long_neighbours` failed once under load without waves; perhaps its query was not computing at one of the crashes.
-
 ## Not reproduced
 
-- `test_files_under_a_bare_mount_point_permit_no_export_or_query[restarted]` failed once under load: the coordinator listed the files under the bare mount point, and only
-  the worker's mount prevented their rows from being returned. **That could be a wrong answer.** The cause is unknown.
 - `test_queued_query_outlasts_a_pause_of_its_coordinator[CREATE TABLE...]` timed out once at "the report is withdrawn", and no log remains. It did not recur in 430 further runs of its
   scenario: 355 with 12 at a time on two cores, and 75 with pauses of 11 to 36 s. The cause is unknown.

@@ -5,11 +5,12 @@ Testers are models that wrote none of what they tested.
 
 ## Next
 
-1. **A possible wrong answer:** a bare mount point was listed once ([leads](open-leads.md#not-reproduced)). Then the other flaky tests there, and views that do not hide rows.
-2. The stalls of [the extended fault check](extended-fault-check.md), and its two errors of its own. Make waves respect quarantines, and [turn them on](recovery.md#why-it-is-off-by-default).
-3. **The empty cache.** Slow machines get a full share of each fill, so the others idle ([64 machines](main-job-on-400-machines.md)). The fill also costs 2.3 cold queries.
-4. **Fewer passes.** A warm burst makes a dozen, and its profile is flat ([roofline](warm-burst.md)). Then the tail, in which queries wait for the slowest machines.
-5. Measure [the new order](burst-order.md) and [delegation](delegation.md) on real machines; neither has been. Then the final hold of 400, and the final checks.
+1. Fix the differences under "Answers" in the known issues, and examine the leads on answers.
+2. **The 60 s promise:** a preempted query waits without a deadline. Seeds 383, 1046 and 1488 of [the simulation with fills](cache-fills.md), and [2938 of groups](fault-policy.md).
+3. **The slowest machine sets a warm burst's time,** while the others idle 28% to 47% ([16 machines](cache-on-machines.md)). Design that together with recovery: other workers must be able to take its buckets.
+4. The fill costs too much, so that a burst on an empty cache is slower than one without a cache. Also, a refill scans every file. A segment that lost a file cannot be completed.
+5. Warm CPU time: filter before decoding, shrink the partial groups, and share reads on the worker or across coordinators.
+6. A quarantined query must not block a cluster of one worker (49 s; 0.03 s at edab888).
 
 ## 31. Wrong answers and losses: open
 
@@ -19,7 +20,7 @@ Testers are models that wrote none of what they tested.
 | 10,000 random `numeric` expressions equal PostgreSQL's text | Met. edab888 cannot create the test's table; with a narrower one, 869 of 1,200 differ or fail. 46 of 210,000 further calls of `exp` and `power` at edge values differ; the two that were examined are PostgreSQL's misroundings |
 | SQL tests run in-process, in seconds | Met: `cargo test --release --workspace --test sql`, 19 s on a loaded machine |
 | 30 minutes of independent testing of each part | Met. `numeric` 31 minutes. After a first round of under 30 minutes each, files had 33 (shared with Delta and Iceberg), the store 37 (shared with uploads), and guards, keys and parameters 30. The last round's fixes have no independent tester |
-| No known wrong answer | The nine listed ones are resolved: eight were fixed, and one was PostgreSQL 15's. A tester's four further ones are fixed. Small differences remain in the leads, and `sum(DISTINCT -0)` |
+| No known wrong answer | **Missed**: the two earlier ones are fixed, but the last tester found more. See the known issues |
 | The main job runs, exact and under the cap | Met: `scripts/demo` peaks at 166.8 of 190.7 MiB, and `scripts/bench solo` is exact. Both ran on the code of f5340e0, before most of the testers' fixes |
 
 The tests of L4, L5 and damage before checksums were deleted; the changelog has them as upgrade steps. Unlike in PostgreSQL, a table's column in capitals needs no quotes.
@@ -50,16 +51,16 @@ Single expressions, from one run each on a loaded machine ([numeric](numeric.md)
 | `sum(p ^ 2)` | 15; since made 10 times faster |
 | 24 stacked views with `CASE`; a sum of 180 terms under `ROLLUP` | 2.5; 2.4 |
 
-## 32. Lose a worker: built, but waves are off by default; open
+## 32. Lose a worker: part 1 built, part 2 not begun
 
 | Required | Result |
 |---|---|
 | `Query` and `Execution`, `Failure`, health by resource, one retry policy, node ids, `BucketMap` | Built |
 | Hung mounts and stores, the only worker's outage, start-up, tmpfs, fair shares, S3's throttling, replaced files, the shared hot key | Fixed, with tests. The fix for starvation in the spill index has none |
-| The seven ratios of time with a fault | **Missed by default.** With [waves](recovery.md), the simulation gives 1.16 for one kill, 1.07 for a pause, 1.77 for a kill every 30 s, 1.11 for four drains and 0.63 for doubling. A plain shuffling join and a shared pass still restart. The burst with kills was not run. **Real runs do not confirm this**: on an idle machine one cold kill took 1.86, four drains 0.96, and three joins with a kill every 7.5 s had not ended at 3.1. Without a fault, waves took 0.65 to 1.51. The other runs met their timeouts |
+| The seven ratios of time with a fault | Not run |
 | A crashing query fails after four crashes, and its neighbours do not | Met, but a fourth unrelated crash during a quarantine can fail a query |
-| The simulation catches a planted double count and lost bucket | Met |
-| Fewer than 84 constants | 83 before waves, second copies and delegation, whose constants are not counted; from 110. The last seven were merged values and not deleted rules, and three new ones in `protocol` are not counted |
+| The simulation catches a planted double count and lost bucket | Not begun |
+| Fewer than 84 constants | 83, from 110. The last seven were merged values and not deleted rules, and three new ones in `protocol` are not counted |
 | docs/cluster.md has symptom, cause and action | Met |
 
 Several timeouts are longer than at edab888, and some fault tests could not keep their bounds: see [changed tests](changed-tests.md).
@@ -82,8 +83,8 @@ Timeouts ended the checks of the first run and of all bursts, so **their answers
 | A warm text join | 0.4 | 0.39 of the CPU time, loaded. `string_join` itself was not timed |
 | Keys that never repeat; three times the cache | 1.05 | Not run; 0.88 and 0.68 of the CPU time at four times, loaded |
 | 1% of the files added, replaced, removed | 3% | Met: 0.9%, 0.9%, 0 |
-| One of 64 workers lost or added | 5% | Met with [second copies](second-copies.md): no fill, and copies of 4% of the fill's bytes for a loss and an addition |
-| A rolling restart | 5% | 0 for 12 of 64 workers under queries |
+| One of 64 workers lost or added | 5% | 1.7%, but **84%** for a segment that has lost a file |
+| A rolling restart | 5% | 0 if idle. **About 100%** in total under queries, on 24 workers |
 | The seeded test catches a stale piece and a double read | | Met |
 | The fuzzers run with the cache on and off | | Met. Few members of `sharing_fuzz` share a cached join |
 | The cap on 1,000 workers; DuckDB on loaded tables | | Not run. The widest run had 200 workers |
@@ -97,11 +98,8 @@ Timeouts ended the checks of the first run and of all bursts, so **their answers
 | 31 plans over 300,000 files in 3 s; a small query beside them in 0.3 s | 1.54 s; **0.96 s, missed**. One run on a loaded machine. S3 was not measured, and is still listed twice |
 | Operators' CPU times add up | Met, within 3% |
 | `progress` | Its largest error for `route_day` is 17 points, from 59. For `parcel_rollup` it is still 42 |
-| A warm `varied` burst; a warm `route_day` alone | **Missed** ([all runs](main-job-on-400-machines.md)). On 400 machines the cache never stayed complete. On 382: 23 and 61 s; 5.2 s. edab888's burst had not ended at 150 s. After the fixes, on 64: 14.7 to 18.0 s; 2.6 to 3.1 s |
-| The burst from an empty cache | **Missed**: over 130 s on 400, and over 80 s on 64 |
-| The burst with three faulty machines, within 2x | 1.9 and 1.8 on 64, with a killed process instead of a destroyed machine |
-| A short query's 4 ms | **Missed**: 9 to 12 ms, loaded |
-| Sharing | Passes span snapshots, and serve all their planned members. Three coordinators take 0.94 to 1.09 of one's CPU time, and `peak`'s p95 0.89; loaded, with unchecked answers |
+| A warm `varied` burst; a warm `route_day` alone | 8.5 to 11.0 s; 1.3 to 1.6 s, on **16** machines with a production worker's data each. Not run on 400 |
+| Sharing | Passes span snapshots, and serve all their planned members. Coordinators share none: three raise the slowest `route_day` by 25%, loaded |
 | A warm plan over a million Delta or Iceberg files in 2 s | Met: 0.06 to 1.6 s, loaded. Managed tables were not measured |
 | Everything else | Not run |
 
@@ -113,40 +111,35 @@ Timeouts ended the checks of the first run and of all bursts, so **their answers
 | `route_day` within 1.1, and 1.25 with deletes | Delta 1.10, **Iceberg 1.12**; with deletes 1.11 and 1.16. Loaded; the CPU times are within 1.03 |
 | A new deletion vector | Shuffles that file again, so a delete in every file shuffles the table |
 | The nested files of parquet-testing; a field within 1.2 | Met; 1.11 of the CPU time |
-| JSON and `unnest` within DuckDB's time | **Missed**: `->>` 1.0 to 1.1, `@>` 1.3, chained `->` 0.9; `unnest` 0.3 to 1.5 |
+| JSON and `unnest` within DuckDB's time | **Missed**: `->>` 1.0 to 1.1, `@>` 2.4, chained `->` 3.6; `unnest` 0.3 to 1.5 |
 | The worker's code; the README | Met ([how](worker-code-size.md)) |
 | CSV files as tables | Not begun |
 
-## 36. Writes, dbt and access: built; open
+## 36. Writes, dbt and access: items 1 and 2 built; open
 
 | Required | Result |
 |---|---|
 | Format 2; stores of 7eb0671, 73f8706 and edab888 open whole | Met. The upgrade is not rolling. The test with a running coordinator of edab888 passes, but needs `HARNESS_FORMAT_1_BINARY_DIRECTORY`, so CI skips it |
-| Uploads with psql, pandas, ADBC and asyncpg | Met, in CI. Flight SQL has no ingestion. `check_gaps.py` passed 19 of 20, and the last after its fix |
+| Uploads with psql, pandas, ADBC and asyncpg | Met, in CI. Flight SQL has no ingestion. `check_gaps.py` passed 15 of 20, before nested columns |
 | Random statements equal PostgreSQL's | Met for the statements that exist, with at most one invalid value in each |
 | `\copy` of 10 million rows | 10.6 and 10.3 s against PostgreSQL's 13.3 and 10.7, loaded |
 | A scan after 10,000 inserts within 1.2 | 1.02, and 1.19 for `count(*)`; one run |
 | Writes under faults | `INSERT` and `COPY FROM` are in the fault check. A tester's 1,734 transactions under 47 kills and pauses lost nothing |
-| `UPDATE`, `DELETE`, `MERGE`, `REPEATABLE READ` | Built. 1,281 confirmed transfers on three coordinators under kills and pauses each appeared once. A tester found nothing wrong in 20 minutes and 7,800 statements |
-| dbt | Met, with dbt 1.11 in CI. A tester's comparison of incremental strategies is incomplete |
-| A `MERGE` of 3% within 3 cold `route_day` | 0.9 to 1.2 s against 1.5 to 1.9, at scale 0.02 instead of 0.05 |
-| No route to restricted rows | **Missed.** A tester found six in 40 minutes. Five are closed; views remain |
+| `UPDATE`, `DELETE`, `MERGE`, `REPEATABLE READ`, dbt, access | Not begun |
 
-## 37. Everyday SQL: items 2 and most of 1 and 3 built; open
+## 37. Everyday SQL: item 2 built, but for `WITH RECURSIVE`; open
 
 | Required | Result |
 |---|---|
 | 80 of the 89 queries | 82 run. Of the 45 in PostgreSQL's dialect, 44 are identical and one differs in a float's last digits |
-| New functions in the fuzzers, and timed | In `sql_fuzz`, but for `ASOF`, `IGNORE NULLS`, `approx_*` and JSON. Over DuckDB, loaded: `ASOF JOIN` 0.6, `approx_distinct` 0.8, `IGNORE NULLS` 1.7, `max_by` 1.9, `datediff` 1.6 |
-| One binder | DataFusion's SQL planner, coercion and registries are gone. Its `Expr` remains, an aggregate needs two entries, and one parser message is matched |
-| [Slow shapes](slow-shapes.md) | Inequality and as-of joins, `ROLLUP` and wide top-N take 0.05 to 0.5 of their CPU time. Text keys, variances and `count(DISTINCT)` are unchanged |
-| The three suites | Not run at their scales. At scale factor 1, loaded, TPC-H has 0.71 and TPC-DS 0.83 of DuckDB's CPU time. TPC-H is still 5% slower than edab888 |
+| New functions in the fuzzers, and timed | Not in the fuzzers. Over DuckDB, loaded: `ASOF JOIN` 0.6, `approx_distinct` 0.8, `IGNORE NULLS` 1.7, `max_by` 1.9, `datediff` 6 |
+| One binder; slow shapes | Not begun |
 
 ## 38. Ship it
 
 | Item | Result |
 |---|---|
-| 1. One fault check | Merged, and extended to the partition cache and uploads. It is without CPU starvation and the bounds on detection times. It finds edab888's late snapshot. [Independent runs](fault-check.md): 158 faults, 18,112 answers, no wrong answer or loss. CI allows a cancellation 30 s, not 2. [With waves, transfers and leaders](extended-fault-check.md): 84 faults, 12,405 answers, none wrong or lost, but **69 stalls of over 60 s** |
+| 1. One fault check | Merged, and extended to the partition cache and uploads. It is without CPU starvation and the bounds on detection times. It finds edab888's late snapshot. [Independent runs](fault-check.md): 158 faults, 18,112 answers, no wrong answer or loss. CI allows a cancellation 30 s, not 2 |
 | 2. Tests | Grouped by subject. The only fast tier is the in-process SQL test. Not run on 2 cores |
 | 3. Deployment | Image, chart, alerts, the worker's health port, and findings 3, 4, 8, 9, 10 and 12, and the S3 half of 6. 7, 11 and 13 are only documented. A metric to scale on. Open: the rest of 6, and an independent tester. The script of finding 3 passes only with a `plimsoll init` added |
 | 4. The web page | Done: the partition cache, delivery, order, search, pages, short ids, stable rows, long user names. Marks for retries and sharing have no test. Open: a member's plan, attempt counts, a paused worker, TLS and several coordinators |

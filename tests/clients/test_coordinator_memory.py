@@ -81,7 +81,7 @@ def test_large_history_is_read_on_the_workers(cluster):
 
 def test_statements_that_are_planned_together_wait_for_memory(cluster):
     """Each needs a large part of the planning memory, which the length of its text does not show."""
-    sql = """SELECT count(*) FROM generate_series(1.0, 6e5) AS series (n)
+    sql = """SELECT count(*) FROM generate_series(1, 1000000) AS series (n)
         WHERE n < 9 AND n = (SELECT count(*) FROM numbers WHERE value = 1)"""
     with ThreadPoolExecutor(6) as executor:
         assert list(executor.map(cluster.fetch_value, [sql] * 6)) == [1] * 6

@@ -11,7 +11,6 @@ import adbc_driver_postgresql.dbapi as adbc_postgresql
 import asyncpg
 import pandas as pd
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 import sqlalchemy
 
@@ -90,35 +89,6 @@ def test_error_names_the_line_and_loads_nothing(cities, content, sqlstate, messa
     assert cities.execute("TABLE cities").fetchall() == []
 
 
-@pytest.mark.parametrize(
-    ("options", "content", "sqlstate"),
-    [
-        ("FORMAT text", b"a\\.b\n", "22P04"),
-        ("FORMAT text", b"a\\.\nb\n", "22P04"),
-        ("FORMAT text", b"\\.b\n", "22P04"),
-        ("ENCODING 'WIN1252'", b"a\x81\n", "22P05"),
-        ("FORMAT binary", b"PGCOPY\n\xff\r\n" + bytes(9) + b"\0\1\0\0\0\2a\0\xff\xff", "22021"),
-    ],
-)
-def test_text_that_postgres_does_not_load_is_refused(connection, options, content, sqlstate):
-    connection.execute("CREATE TEMP TABLE notes (note text)")
-    with raises_sqlstate(sqlstate):
-        copy_bytes(connection, f"COPY notes FROM STDIN ({options})", content)
-
-
-@pytest.mark.parametrize(
-    "series", [range(1, 300_001), range(2**40, 2**40 - 7 * 2_000_003, -7), range(65_537)]
-)
-def test_long_series_is_inserted(connection, series):
-    source = f"SELECT * FROM generate_series({series[0]}, {series[-1]}, {series.step})"
-    connection.execute(f"CREATE TEMP TABLE series (n bigint); INSERT INTO series {source}")
-    totals = connection.execute("SELECT count(DISTINCT n), sum(n) FROM series").fetchone()
-    assert totals == (len(series), sum(series))
-    assert connection.execute(f"{source} OFFSET 60000 LIMIT 3000").fetchall() == list(
-        zip(series[60000:63000])
-    )
-
-
 def test_row_size_error_names_the_line(connection):
     connection.execute("CREATE TEMP TABLE notes (note text)")
     with raises_sqlstate("54000", "line 2: a row of"):
@@ -131,13 +101,12 @@ def test_empty_binary_input_is_refused(cities):
 
 
 @pytest.mark.parametrize("prepare", [False, True])
-def test_failed_delivery_of_returned_rows_inserts_nothing(cluster, cities, prepare):
-    path = cluster.state_directory / "store/exports/zero_bytes.parquet"
-    path.parent.mkdir(exist_ok=True)
-    pq.write_table(pa.table({"note": ["\0"]}), path)
-    cities.execute(f"CREATE OR REPLACE EXTERNAL TABLE zero_bytes LOCATION '{path}'")
+def test_failed_delivery_of_returned_rows_inserts_nothing(cities, prepare):
+    cities.execute("CREATE TEMP TABLE notes (note text)")
+    with cities.cursor().copy("COPY notes FROM STDIN (FORMAT binary)") as copy:
+        copy.write_row([b"\0"])
     with raises_sqlstate("22021", "the text format cannot hold"):
-        cities.execute("INSERT INTO cities SELECT 1, note FROM zero_bytes RETURNING city", prepare=prepare)
+        cities.execute("INSERT INTO cities SELECT 1, note FROM notes RETURNING city", prepare=prepare)
     assert cities.execute("SELECT id FROM cities").fetchall() == []
 
 

@@ -127,11 +127,6 @@ def test_members_that_aggregate_one_side_and_join_the_other_do_not_deadlock(tmp_
     assert report.differences == [] and report.shared_counts["any"] > 0
 
 
-def test_member_whose_partitions_together_exceed_the_result_quota_runs_alone(tmp_path):
-    """One member's result is 7% under the quota if it runs alone, and over it in the pass."""
-    assert compare_groups(tmp_path, [922088], 4, 0.3).differences == []
-
-
 def test_a_plan_shows_nothing_of_the_other_members(freight_cluster):
     statements = [
         f"EXPLAIN ANALYZE SELECT route_id, count(*) {JOIN} WHERE depot_id <> 123 GROUP BY 1",

@@ -50,11 +50,10 @@ def test_query_overtakes_a_burst_of_underestimated_queries(tmp_path, user_name, 
         assert not all(future.done() for future in burst)
 
 
-@pytest.mark.parametrize("user_names", [["ann"] * 3, ["ann1", "ann2", "ann3"]], ids=["user", "group"])
-def test_burst_of_long_queries_leaves_another_user_half_of_the_cpu(tmp_path, user_names):
+def test_burst_of_long_queries_leaves_another_user_half_of_the_cpu(tmp_path):
     sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
     endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
-    cpu_sql = "SELECT left(user_name, 3), sum(cpu_ms)::bigint FROM system.queries GROUP BY 1"
+    cpu_sql = "SELECT user_name, sum(cpu_ms)::bigint FROM system.queries GROUP BY 1"
     with Cluster(ClusterConfig(None, 1, 1), tmp_path) as cluster, ExitStack() as stack:
 
         def submit_query(user_name):
@@ -64,10 +63,8 @@ def test_burst_of_long_queries_leaves_another_user_half_of_the_cpu(tmp_path, use
         def fetch_cpu_ms(user_name):
             return dict(cluster.fetch_rows(cpu_sql)).get(user_name, 0)
 
-        cluster.execute("CREATE ROLE team; ALTER ROLE team SET cpu_share = 1")
-        cluster.execute(";".join(f"CREATE USER ann{number} IN ROLE team" for number in (1, 2, 3)))
-        for user_name in user_names:
-            submit_query(user_name)
+        for _ in range(3):
+            submit_query("ann")
         wait_until(lambda: fetch_cpu_ms("ann") > 2000, "the burst has used its credit")
         submit_query("bob")
         wait_until(lambda: fetch_cpu_ms("bob") > 100, "the other query runs", 20)

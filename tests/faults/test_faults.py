@@ -17,7 +17,6 @@ from faults.record import Request
 from faults.rules import Fault
 from faults.statements import FAILING_SQL
 from faults.testbed import NAMESPACE_COMMAND
-from faults.transfers import ACCOUNT_COUNT, Snapshot, Transfers
 from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
@@ -212,34 +211,3 @@ def test_stale_read_is_found(reads, stale_count):
 )
 def test_lost_early_failed_or_doubled_append_is_found(versions, start_time, is_wrong):
     assert bool(describe_wrong_members(WRITES, versions, start_time, start_time + 1)) == is_wrong
-
-
-@pytest.mark.parametrize(
-    ("ledger_ids", "debit", "credit", "violation_count"),
-    [
-        ([1, 2], 10, 10, 0),
-        ([1, 2, 4], 15, 15, 0),
-        ([1], 5, 5, 1),
-        ([1, 2, 2], 15, 15, 1),
-        ([1, 2, 3], 15, 15, 1),
-        ([1, 2], 10, 5, 1),
-        ([1, 2], 15, 15, 1),
-    ],
-)
-def test_lost_doubled_failed_or_partial_transfer_is_found(ledger_ids, debit, credit, violation_count):
-    balances = [-debit, credit] + [0] * (ACCOUNT_COUNT - 2)
-    rows = [(None, account, None, balance) for account, balance in enumerate(balances)]
-    rows += [(transfer_id, 0, 1, 5) for transfer_id in ledger_ids]
-    load = Transfers()
-    load.writes, load.snapshots = WRITES, [Snapshot(50, 51, rows, [])]
-    assert len(list(load.list_violations())) == violation_count
-
-
-@pytest.mark.parametrize(("account", "violation_count"), [(1, 1), (2, 0), (3, 1), (4, 1), (5, 1)])
-def test_conflict_needs_a_concurrent_commit_to_the_same_account(account, violation_count):
-    conflict = build_access(5, 34, 35, "40001")
-    conflict.request.connection_time = 15
-    load = Transfers()
-    load.writes, load.conflicts = WRITES, [conflict]
-    load.accounts = {write.version: {write.version} for write in WRITES} | {5: {account}}
-    assert len(list(load.list_violations())) == violation_count

@@ -30,6 +30,17 @@ def compare_results(empty_cluster, postgres):
         yield compare
 
 
+@pytest.mark.parametrize("output", ["sum(CASE WHEN id = 1 THEN x END)", "sum(x) FILTER (WHERE id = 1)"])
+def test_guard_prevents_overflow_in_subquery_output(compare_results, output):
+    compare_results(f"SELECT {output} FROM (SELECT id, id * 2000000000 AS x FROM items) AS q")
+
+
+def test_guard_protects_output_of_lateral_values(compare_results):
+    compare_results(
+        "SELECT sum(CASE WHEN divisor > 0 THEN x END) FROM items, LATERAL (VALUES (10 / divisor)) AS v (x)"
+    )
+
+
 def test_in_subquery_filters_rows_before_left_join_condition(compare_results):
     compare_results(
         """SELECT l.id FROM items AS l LEFT JOIN items AS r ON l.id = r.id AND 10 / l.divisor > r.divisor
@@ -54,20 +65,59 @@ def test_internal_char_casts_to_its_character_code(compare_results):
     compare_results("""SELECT '1'::"char"::int, 65::"char" """)
 
 
-def test_using_accepts_alias(compare_results):
-    compare_results("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j ORDER BY 1")
+def test_array_type_name_casts_to_regtype(compare_results):
+    compare_results("SELECT 'int[]'::regtype")
 
 
-def test_varchar_compares_with_char_and_text_at_once(compare_results):
-    compare_results("SELECT code BETWEEN 'a'::char(2) AND 'b'::text FROM items ORDER BY id")
-
-
-def test_case_protects_recursive_query(compare_results):
+def test_grouping_keys_of_different_types_are_distinct(compare_results):
     compare_results(
-        """SELECT CASE WHEN false THEN
-            (WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT 1 / n FROM r) SELECT max(n) FROM r) END"""
+        """SELECT x, l.x FROM (SELECT code::varchar(2) AS x FROM items) AS l
+            LEFT JOIN (SELECT 'a'::text AS x) AS r USING (x)
+            GROUP BY GROUPING SETS (x, l.x) ORDER BY 1, 2"""
     )
 
 
-def test_quoted_literal_is_a_join_condition(compare_results):
-    compare_results("SELECT count(*) FROM items AS l JOIN items AS r ON 't'")
+@pytest.mark.parametrize(
+    ("sql", "values"),
+    [
+        pytest.param(
+            "SELECT $1 BETWEEN date '2024-01-01' AND timestamp '2024-01-01 06:00'",
+            ["2024-01-01 12:00"],
+            id="between",
+        ),
+        pytest.param("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"], id="compared_with_parameter"),
+        pytest.param("SELECT $1::regtype, $1", ["int4"], id="regtype"),
+        pytest.param("SELECT 'a'::char(2) = $1, $1 || 'x'", ["a "], id="char"),
+        pytest.param("SELECT $1::timestamp IN (SELECT $1::date)", ["2024-01-01 12:00"], id="in_subquery"),
+    ],
+)
+def test_repeated_untyped_parameter_has_inferred_type(compare_results, sql, values):
+    compare_results(sql, [(None, value) for value in values])
+
+
+def test_literal_in_any_array_has_element_type(compare_results):
+    compare_results("SELECT timestamp '2024-01-01 12:00' = ANY(ARRAY[date '2024-01-02', '2024-01-01 12:00'])")
+
+
+def test_real_array_keeps_its_type_when_integer_is_appended(compare_results):
+    compare_results("SELECT ARRAY[0.1::real] || 1")
+
+
+def test_sum_of_negative_zero_keeps_its_sign(compare_results):
+    compare_results("SELECT sum('-0'::float8)")
+
+
+def test_boolean_aggregate_accepts_quoted_literal(compare_results):
+    compare_results("SELECT bool_and('t')")
+
+
+def test_union_converts_quoted_literal_in_operand_with_limit(compare_results):
+    compare_results("(SELECT '01' LIMIT 1) UNION SELECT 1")
+
+
+def test_group_by_accepts_distinct(compare_results):
+    compare_results("SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id) ORDER BY id")
+
+
+def test_using_accepts_alias(compare_results):
+    compare_results("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j ORDER BY 1")

@@ -11,6 +11,16 @@ def test_guard_protects_the_rows_of_a_subquery_that_a_view_outputs(empty_cluster
     assert empty_cluster.fetch_value(sql) == 4
 
 
+@pytest.mark.xfail(raises=psycopg.errors.FeatureNotSupported, strict=True, reason="a known issue")
+def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
+    sql = """WITH RECURSIVE types AS (
+            SELECT oid, typelem FROM pg_type WHERE oid = 1007
+            UNION ALL SELECT element.oid, element.typelem FROM pg_type element, types
+            WHERE element.oid = types.typelem
+        ) SELECT oid FROM types ORDER BY 1"""
+    assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]
+
+
 @pytest.mark.xfail(raises=psycopg.errors.ProgramLimitExceeded, strict=True, reason="a known issue")
 def test_copy_accepts_a_volatile_default_of_several_kilobytes(empty_cluster):
     empty_cluster.execute("CREATE TABLE padded (id int, pad text DEFAULT repeat(md5(random()::text), 100))")

@@ -137,18 +137,6 @@ def test_schemas_are_read_only(cluster):
         cluster.execute("CREATE SCHEMA sales")
 
 
-def test_privileges_cover_a_table_and_its_files(cluster, orders):
-    cluster.execute("CREATE ROLE team IN ROLE pg_writer; CREATE USER ada IN ROLE team")
-    statements = ["TABLE sales.orders", f"CREATE EXTERNAL TABLE files LOCATION '{orders.location()}'"]
-    with cluster.connect("ada") as ada:
-        cluster.execute("REVOKE ALL ON sales.orders FROM PUBLIC")
-        for sql in statements:
-            with raises_sqlstate("42501", "table orders"):
-                ada.execute(sql)
-        cluster.execute("GRANT SELECT ON ALL TABLES IN SCHEMA sales TO team")
-        ada.execute(";".join(statements))
-
-
 def test_table_must_be_in_a_permitted_location(cluster, catalog, tmp_path):
     catalog.create_table(
         "sales.outside", pa.schema({"id": pa.int64()}), location=f"file://{tmp_path}/outside"

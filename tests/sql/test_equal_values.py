@@ -64,7 +64,7 @@ def test_equal_values_stay_distinguishable(connection, postgres, sql):
     [
         "SELECT DISTINCT x FROM shuffled",
         "SELECT x FROM shuffled GROUP BY ROLLUP (x)",
-        "SELECT DISTINCT ON (x) x FROM shuffled, (VALUES (1), (2)) AS copies (n)",
+        "SELECT DISTINCT ON (x) x FROM (TABLE shuffled UNION ALL TABLE shuffled) AS unordered",
         "SELECT x FROM shuffled INTERSECT ALL SELECT x FROM shuffled WHERE id % 2 = 1",
         "SELECT min(x) AS x FROM shuffled UNION ALL SELECT max(x) FROM shuffled",
         "SELECT min(x) OVER () AS x FROM shuffled",
@@ -95,23 +95,3 @@ def test_exists_compares_only_distinct_floats(connection):
         WHERE EXISTS (SELECT 1 FROM readings b WHERE abs(b.threshold - a.measured) < 0.5)"""
     assert sorted(connection.execute(sql)) == [(1,), (2,), (3,), (4,)]
     assert "encode_identity" in str(connection.execute(f"EXPLAIN {sql}").fetchall())
-
-
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT sum('-0'::float8)::text, sum('-0'::real)::text, avg('-0'::float8)::text",
-        "SELECT sum(z)::text, (sum(z) FILTER (WHERE n % 3 = 0))::text FROM terms",
-        "SELECT n, sum(z)::text, sum(z::real)::text, avg(z)::text, var_pop(z * 0) FROM terms GROUP BY n",
-        "SELECT n, sum(z)::text, min(m::text) FROM terms GROUP BY n",
-        "SELECT n % 3, n, sum(z)::text FROM terms GROUP BY ROLLUP (n % 3, n)",
-        "SELECT n, m, (sum(z) OVER (ORDER BY n, m))::text, (sum(z) OVER (PARTITION BY n))::text FROM terms",
-        "SELECT n, m, (sum(z) OVER (PARTITION BY n ORDER BY m ROWS 1 PRECEDING))::text FROM terms",
-    ],
-)
-def test_sum_is_negative_zero_only_if_all_terms_are(connection, postgres, sql):
-    terms = """WITH terms AS (SELECT a.n, b.n AS m, CASE WHEN a.n % 3 = 1 AND b.n = 5 THEN 0
-        WHEN a.n % 3 = 2 AND b.n IN (5, 6) THEN 5.5 - b.n ELSE '-0'::float8 END AS z FROM days a, days b) """
-    assert sorted(connection.execute(terms + sql), key=repr) == sorted(
-        postgres.execute(terms + sql), key=repr
-    )

@@ -114,9 +114,9 @@ REFUSED_QUERIES = {
     "fraction": ("SELECT percentile_cont(2) WITHIN GROUP (ORDER BY f) FROM a", "22003", "between 0 and 1"),
     "ungrouped column": ("SELECT id FROM a GROUP BY n", "42803", "GROUP BY"),
     "sum of text": ("SELECT sum(s) FROM a", "42883", "sum(text)"),
-    "aggregate": ("SELECT bit_xor(k) FROM a", "42883", "bit_xor"),
+    "aggregate": ("SELECT bit_xor(k) FROM a", "0A000", "bit_xor"),
     "recursion": (
-        "WITH RECURSIVE r AS (SELECT x FROM r UNION SELECT 1 AS x) SELECT * FROM r",
+        "WITH RECURSIVE r AS (SELECT 1 AS x UNION SELECT x FROM r) SELECT * FROM r",
         "0A000",
         "RECURSIVE",
     ),

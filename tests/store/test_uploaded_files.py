@@ -82,22 +82,6 @@ def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
         second.close()
         store.wait_for_table_directories(first_directories)
         cluster.coordinators[0].kill()
-        # Only the tables of a lost coordinator may stay for this time.
-        cluster.coordinators[0].command.append("--result-retention=3s")
         cluster.coordinators[0].start()
         store.wait_for_table_directories(set())
         first.close()
-
-
-def test_temporary_table_outlasts_a_pause_of_its_coordinator(start_cluster, store):
-    with start_cluster(coordinator_count=2, worker_count=1) as cluster, cluster.connect() as connection:
-        paused, other = cluster.coordinators
-        connection.execute("CREATE TEMP TABLE mine AS TABLE numbers; DELETE FROM mine WHERE value > 9")
-        query_ids = [directory.split(".")[0] for directory in store.list_table_directories()]
-        claim = '"temporary_query_ids":["{}","{}"]'.format(*sorted(query_ids))
-        wait_until(lambda: store.is_claimed(claim), "the table is claimed")
-        paused.pause()
-        for _ in range(2):
-            store.wait_for_collection(other)
-        paused.resume()
-        assert connection.execute("SELECT sum(value) FROM mine").fetchone() == (45,)

@@ -9,7 +9,6 @@ repeats them in order. Clients are spread over the coordinators that `--connect`
 import argparse
 import itertools
 import json
-import math
 import os
 import sys
 import time
@@ -144,13 +143,8 @@ class Deployment:
 
 def main() -> None:
     options, cores = parse_options(), os.sched_getaffinity(0)
-    client_count = 1 if options.peak is None else len(options.clients.list_clients())
-    pool_size = math.ceil(client_count / len(options.connect))
     with ExitStack() as stack:
-        pools = [
-            stack.enter_context(closing(ClientPool(conninfo, cores, pool_size)))
-            for conninfo in options.connect
-        ]
+        pools = [stack.enter_context(closing(ClientPool(conninfo, cores, 1))) for conninfo in options.connect]
         deployment = Deployment(pools, json.loads(options.answers.read_text()), options.timeout)
         for name in filter(None, options.queries.split(",")):
             deployment.run_alone(name)

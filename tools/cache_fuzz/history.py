@@ -51,10 +51,6 @@ class History:
             "restart on a full disk": workers.restart_on_full_disk if can_mount else workers.restart_worker,
             "damage pieces": workers.damage_pieces,
             "remove a worker": workers.remove_worker,
-            "remove a worker that has second copies": workers.remove_copied_worker,
-            "damage pieces that have second copies": workers.damage_copied_pieces,
-            "interrupt a transfer": workers.interrupt_transfer,
-            "change a worker's thread count": workers.change_thread_count,
             "add a worker": workers.add_worker,
         }
 

@@ -39,9 +39,6 @@ def parse_options() -> argparse.Namespace:
     add("--lasting", type=float, default=0.4, help="the share that last until recovery (default: 0.4)")
     add("--cancelling", type=float, default=0.2, help="the share that cancel all queries (default: 0.2)")
     add("--overlapping", type=float, default=0.3, help="the share that the next overlaps (default: 0.3)")
-    # Use it on idle cores. It is off for CI, where ten more clients could delay a query past the limit
-    # of 60 s. See journal/extended-fault-check.md.
-    add("--extended", action="store_true", help="add transfers, forced recovery and faults of the leader")
     add("--workers", type=int, default=4, help="(default: 4)")
     add("--coordinators", type=int, default=2, help="at least 2 (default: 2)")
     add(
@@ -64,14 +61,14 @@ def parse_options() -> argparse.Namespace:
         known_names = {case.fault_name for case in options.cases}
     else:
         options.store = options.store or "directory"
-        known_names = set(list_fault_names(options.store, options.extended))
+        known_names = set(list_fault_names(options.store))
     if unknown_names := set(options.only or []) - known_names:
         parser.error(f"--only names no fault of this mode and store: {sorted(unknown_names)}")
     return options
 
 
 def run_faults(checker: Checker, options: argparse.Namespace) -> None:
-    kinds = options.only or list_fault_names(options.store, options.extended)
+    kinds = options.only or list_fault_names(options.store)
     fault_count, rng = options.faults or len(kinds), random.Random(options.seed)
     weights = (1 - options.lasting - options.cancelling, options.lasting, options.cancelling)
 
@@ -103,13 +100,6 @@ def summarize_run(checker: Checker) -> dict[str, object]:
         ),
         "answer_count": len(answered),
         "cached_answer_count": sum(request.has_read_cache for request in answered),
-        "forced_recovery_answer_count": sum(request.is_recovery_forced for request in answered),
-        "recovered_answer_count": sum(
-            request.is_recovery_forced and len(request.attempt_times) > 1 for request in answered
-        ),
-        "ended_delegation_count": sum(
-            coordinator.read_log().count("without the leader") for coordinator in checker.cluster.coordinators
-        ),
         "shared_answer_count": sum(request.is_last_attempt_shared() for request in answered),
         "interrupted_pass_answer_count": sum(request.has_interrupted_pass() for request in answered),
         "reshared_answer_count": count_reshared_answers(requests),
@@ -153,7 +143,7 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
     )
     with ExitStack() as stack:
         testbed = Testbed(config, directory, stack, options.store, coordinator_count=options.coordinators)
-        checker = Checker(testbed, data_directory, options.seed, options.extended)
+        checker = Checker(testbed, data_directory, options.seed)
         stack.callback(write_record, checker, directory / "record.json")
         try:
             release.check_member_release(checker.testbed)

@@ -21,8 +21,6 @@ WORKLOAD_CLIENT_COUNT = 31
 VARIANT_CLIENT_GROUP_SIZES = [None] * 4 + [3] * 8
 # Further clients submit all queries with the cache forced, since the tables may be too small to be cached.
 FORCED_CACHE_CLIENT_COUNT = 6
-# Further clients run all queries in waves, which no query of this size does by default.
-FORCED_RECOVERY_CLIENT_COUNT = 4
 MAX_CANCELLATION_DELAY_SECONDS = 3
 RECENT_QUERY_COUNT = 60
 # A query that was not delivered may have no result.
@@ -54,11 +52,6 @@ class Analysts:
             clients.start_client(self.run_cancelled_query, 0.2)
             clients.start_client(self.read_recent_result, 0.4)
 
-    def start_recovery_clients(self) -> None:
-        for _ in range(FORCED_RECOVERY_CLIENT_COUNT):
-            self.clients.start_client(self.run_partitioned_query, forced_recovery_share=1)
-        self.clients.start_client(self.run_cancelled_query, 0.2, forced_recovery_share=1)
-
     def run_query(self, session: Session, request: Request, settings: str = "") -> None:
         session.run_query(request, settings)
         self.queries.append(request)
@@ -74,10 +67,6 @@ class Analysts:
 
     def run_cached_query(self, choices: list[str], session: Session, rng: random.Random) -> None:
         self.run_query(session, session.begin_request(rng.choice(choices)), "SET partition_cache = force")
-
-    def run_partitioned_query(self, session: Session, rng: random.Random) -> None:
-        settings = rng.choice(["SET force_distribution = hash", "SET partition_cache = force"])
-        self.run_query(session, session.begin_request(rng.choice(list(self.expected_digests))), settings)
 
     def run_cancelled_query(self, session: Session, rng: random.Random) -> None:
         method = rng.choice(["cancel request", "disconnection", "timeout", "statement"])

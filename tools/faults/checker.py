@@ -13,10 +13,10 @@ from typing import Literal
 import psycopg
 from psycopg.rows import kwargs_row
 
-from faults import injection, release, rules, transfers, uploads, writers
+from faults import injection, release, rules, uploads, writers
 from faults.analysts import Analysts
 from faults.clients import Clients
-from faults.cluster_faults import LEADER_FAULTS, find_leader, select_coordinator_faults, select_store_faults
+from faults.cluster_faults import select_coordinator_faults, select_store_faults
 from faults.injection import Injection
 from faults.record import Request
 from faults.rules import PASS_FAULT, RECOVERY_SECONDS, Fault
@@ -35,23 +35,20 @@ LEASE_EXPIRY_SECONDS = 13
 COLLECTION_SECONDS = 90
 BUCKET_COUNT = 16_384
 POLL_SECONDS = 0.3
-# The share of the write loads' sessions that run in waves, with `--extended`.
-FORCED_RECOVERY_SHARE = 0.25
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
 
 
-def list_fault_names(store_kind: str, is_extended: bool = False) -> list[str]:
+def list_fault_names(store_kind: str) -> list[str]:
     return [
         *select_worker_faults(store_kind, has_s3_tables=False),
         PASS_FAULT,
         *select_coordinator_faults(store_kind),
-        *(LEADER_FAULTS if is_extended else []),
         *select_store_faults(store_kind),
     ]
 
 
 class Checker:
-    def __init__(self, testbed: Testbed, data_directory: Path, seed: int, is_extended: bool) -> None:
+    def __init__(self, testbed: Testbed, data_directory: Path, seed: int) -> None:
         self.testbed, self.cluster, self.rng = testbed, testbed.cluster, random.Random(seed)
         self.worker_faults = select_worker_faults(testbed.store_kind, has_s3_tables=False)
         self.clients = Clients(self.cluster.coordinators, seed)
@@ -67,12 +64,8 @@ class Checker:
             "replacement": writers.ReplacedFile(data_directory),
             "export": writers.Exports(testbed.store, data_directory),
         }
-        if is_extended:
-            self.cluster.execute(transfers.CREATION_SQL)
-            self.write_loads["transfer"] = transfers.Transfers()
-            self.analysts.start_recovery_clients()
         for load in self.write_loads.values():
-            load.start_clients(self.clients, FORCED_RECOVERY_SHARE if is_extended else 0)
+            load.start_clients(self.clients)
         self.faults: list[Fault] = []
         self.targets: list[Process] = []
         """Those of the faults that are in place."""
@@ -131,10 +124,7 @@ class Checker:
             return self.kill_worker_in_pass()
         if store_fault := select_store_faults(self.testbed.store_kind).get(name):
             return store_fault(self.testbed)
-        coordinator_faults = select_coordinator_faults(self.testbed.store_kind)
-        if name in LEADER_FAULTS:
-            return coordinator_faults[LEADER_FAULTS[name]](self.testbed, find_leader(self.testbed))
-        if coordinator_fault := coordinator_faults.get(name):
+        if coordinator_fault := select_coordinator_faults(self.testbed.store_kind).get(name):
             return coordinator_fault(self.testbed, self.rng.choice(self.cluster.coordinators))
         return self.worker_faults[name](self.testbed, self.choose_worker())
 
@@ -189,8 +179,7 @@ class Checker:
                 start_time = time.monotonic()
                 target = next(repair.enter_context(closing(self.build_injection(name))))
                 self.targets += [target] if target else []
-                target_name = target.log_path.stem if target else None
-                self.faults.append(Fault(LEADER_FAULTS.get(name, name), target_name, start_time))
+                self.faults.append(Fault(name, target.log_path.stem if target else None, start_time))
                 time.sleep(self.rng.uniform(0.2, 2))
             if ending == "lasting":
                 self.wait_for_recovery(attempt_counts)
@@ -329,9 +318,7 @@ class Checker:
 
     def check_collection(self) -> None:
         """Once the tables are dropped, no file remains of any version, failed write or lost coordinator."""
-        self.cluster.execute(
-            "DROP TABLE IF EXISTS replaced, pair_left, pair_right, appended, uploaded, accounts, ledger"
-        )
+        self.cluster.execute("DROP TABLE IF EXISTS replaced, pair_left, pair_right, appended, uploaded")
         try:
             wait_until(
                 lambda: not self.testbed.store.list_keys("tables"),

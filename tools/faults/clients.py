@@ -19,8 +19,6 @@ from harness.cluster import Coordinator, Row
 
 Connection = psycopg.Connection[Row]
 ERROR_PAUSE_SECONDS = 0.2
-# A shared pass always streams.
-FORCED_RECOVERY_SETTINGS = "SET recovery = force; SET sharing = off"
 
 
 class Session:
@@ -30,11 +28,9 @@ class Session:
         self.coordinator, self.add_request = coordinator, add_request
         self.connection: Connection | None = None
         self.connection_time = 0.0
-        self.is_recovery_forced = False
 
     def begin_request(self, sql: str) -> Request:
         request = Request(sql, self.coordinator.log_path.stem, time.monotonic())
-        request.is_recovery_forced = self.is_recovery_forced
         self.add_request(request)
         return request
 
@@ -57,8 +53,6 @@ class Session:
         if not self.connection:
             self.connection_time = request.start_time
             self.connection = self.coordinator.connect()
-            if self.is_recovery_forced:
-                self.connection.execute(FORCED_RECOVERY_SETTINGS)
         request.connection_time, request.reply_time = self.connection_time, math.inf
         self.connection.add_notice_handler(record_query_id)
         try:
@@ -114,10 +108,7 @@ class Clients:
         self.threads: list[threading.Thread] = []
 
     def start_client(
-        self,
-        run_step: Callable[[Session, random.Random], None],
-        pause_seconds: float = 0,
-        forced_recovery_share: float = 0,
+        self, run_step: Callable[[Session, random.Random], None], pause_seconds: float = 0
     ) -> None:
         """Call `run_step` repeatedly, each time with a new session on a random coordinator."""
         rng = random.Random(f"{self.seed} {len(self.threads)}")
@@ -126,8 +117,6 @@ class Clients:
             while self.is_submitting.wait() and not self.has_ended.wait(pause_seconds):
                 try:
                     with self.open_session(rng.choice(self.coordinators)) as session:
-                        if forced_recovery_share:
-                            session.is_recovery_forced = rng.random() < forced_recovery_share
                         run_step(session, rng)
                 except Exception:
                     self.exceptions.append(traceback.format_exc())

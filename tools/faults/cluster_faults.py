@@ -1,7 +1,6 @@
 """The faults of one coordinator, and those of the store."""
 
 from collections.abc import Callable
-from pathlib import Path
 
 from faults import injection
 from faults.injection import Injection, hold_context
@@ -11,17 +10,6 @@ from harness.process import Process
 
 CoordinatorFault = Callable[[Testbed, Process], Injection]
 StoreFault = Callable[[Testbed], Injection]
-# Each is a fault of a coordinator, whose target is the one that the others delegate their queries to.
-LEADER_FAULTS = {"kill leader": "kill coordinator", "pause leader": "pause coordinator"}
-
-
-def find_leader(testbed: Testbed) -> Process:
-    """Return the oldest coordinator."""
-
-    def read_start_ticks(process: Process) -> int:
-        return int(Path(f"/proc/{process.pid}/stat").read_text().split()[21])
-
-    return min(testbed.cluster.coordinators, key=read_start_ticks)
 
 
 def hang_store(testbed: Testbed) -> Injection:

@@ -29,7 +29,6 @@ class Request:
     is_separated: bool = False
     """Whether it had to run again alone, after an error that was not attributed to a worker."""
     is_group_forced: bool = False
-    is_recovery_forced: bool = False
     is_cancelled: bool = False
     cancellation_time: float = math.inf
     reply_time: float = math.inf

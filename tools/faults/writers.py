@@ -46,11 +46,11 @@ class WriteLoad(ABC):
         self.writes: list[Access] = []
         self.reads: list[Request] = []
 
-    def start_clients(self, clients: Clients, forced_recovery_share: float) -> None:
+    def start_clients(self, clients: Clients) -> None:
         for _ in range(self.writer_count):
-            clients.start_client(self.run_write, self.write_pause_seconds, forced_recovery_share)
+            clients.start_client(self.run_write, self.write_pause_seconds)
         for _ in range(self.reader_count):
-            clients.start_client(self.run_read, 0.5, forced_recovery_share)
+            clients.start_client(self.run_read, 0.5)
 
     def add_initial_version(self, version: int | None) -> None:
         self.writes.append(Access(Request("", "", 0, end_time=time.monotonic()), version))

@@ -12,8 +12,6 @@ from typing import TypeVar
 
 from harness.cgroup import MemoryCgroup
 
-# Chromium refuses to connect to port 10080.
-FIRST_PORT = 10_081
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
 T = TypeVar("T")
@@ -48,7 +46,7 @@ port_claims: list[socket.socket] = []
 def find_free_port() -> int:
     """Return a port that neither an outgoing connection nor a concurrent test can take before it is used."""
     first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    for port in random.SystemRandom().sample(range(FIRST_PORT, first_ephemeral_port), 100):
+    for port in random.SystemRandom().sample(range(10_000, first_ephemeral_port), 100):
         claim = socket.socket(socket.AF_UNIX)
         try:
             claim.bind(f"\0plimsoll-harness-port-{port}")
@@ -58,7 +56,7 @@ def find_free_port() -> int:
         else:
             port_claims.append(claim)
             return port
-    raise RuntimeError(f"found no free port between {FIRST_PORT} and {first_ephemeral_port}")
+    raise RuntimeError(f"found no free port between 10000 and {first_ephemeral_port}")
 
 
 def is_listening(port: int) -> bool:

@@ -179,8 +179,6 @@ class GroupRunner:
                         f"got {str(outcome)[:99]} ({error}), expected {str(expected_outcome)[:99]}"
                     )
                 may_fail_in_pass = member.has_failing_rows or outcome == SQLSTATES.get(member.behavior)
-                # A pass may store the same rows in more bytes.
-                may_fail_in_pass |= member.behavior is Behavior.QUOTA
                 if classify_retry(query) == RERUN_LABEL and not may_fail_in_pass:
                     raise AssertionError(f"query {query_id} ran again alone, but did not fail then")
             except AssertionError as difference:

@@ -1,4 +1,4 @@
-"""Random scalar, aggregate and window expressions that mean the same in Plimsoll and DuckDB."""
+"""Random scalar, aggregate and window expressions that mean the same in PostgreSQL and DuckDB."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -7,7 +7,6 @@ from random import Random
 from sql_fuzz.tables import Kind, format_label
 
 COMPARISONS = ("=", "<>", "<", "<=", ">", ">=")
-DATE_FIELDS = ("year", "quarter", "month", "week", "dayofweek", "dayofyear")
 EXACT_KINDS = (Kind.INTEGER, Kind.DECIMAL)
 ORDERED_KINDS = (Kind.INTEGER, Kind.DECIMAL, Kind.FLOAT, Kind.TEXT, Kind.DATE)
 
@@ -64,9 +63,6 @@ class ExpressionGenerator:
 
         templates: list[Callable[[], str]] = [
             lambda: f"coalesce({build()}, {self.build_literal(kind)})",
-            lambda: f"ifnull({build()}, {build()})",
-            lambda: f"if({self.build_predicate(scope, 0)}, {build()}, {build()})",
-            lambda: f"(ARRAY[{build()}, {build()}])[{self.random.randint(1, 3)}]",
             lambda: f"nullif({build()}, {self.build_literal(kind)})",
             lambda: f"CASE WHEN {self.build_predicate(scope, 0)} THEN {build()} ELSE {build()} END",
             lambda: f"CASE WHEN {self.build_predicate(scope, 0)} THEN {build()} END",
@@ -76,11 +72,6 @@ class ExpressionGenerator:
             Kind.INTEGER: [
                 lambda: f"(CAST({build()} AS bigint) {self.random.choice('+-')} {build()})",
                 lambda: f"({build()} % {self.random.randint(2, 9)})",
-                lambda: f"try_cast({build()} AS smallint)",
-                lambda: f"try_cast(right({build(Kind.TEXT)}, 1) AS integer)",
-                lambda: f"{self.random.choice(DATE_FIELDS)}({build(Kind.DATE)})",
-                lambda: f"datediff('month', {build(Kind.DATE)}, {build(Kind.DATE)})",
-                lambda: f"date_diff('day', {build(Kind.DATE)}, {build(Kind.DATE)})",
                 lambda: f"length({build(Kind.TEXT)})",
                 lambda: f"CAST(extract(day FROM {build(Kind.DATE)}) AS integer)",
                 lambda: f"CAST({build(Kind.DECIMAL)} AS bigint)",
@@ -91,13 +82,8 @@ class ExpressionGenerator:
                 lambda: f"right({build()}, 2)",
                 lambda: f"({build()} || 'x')",
                 lambda: f"upper({build()})",
-                lambda: f"strftime({build(Kind.DATE)}, '%Y/%m/%d')",
             ],
-            Kind.DATE: [
-                lambda: f"({build()} + 3)",
-                lambda: f"CAST(date_add({build()}, INTERVAL '1 month') AS date)",
-                lambda: f"CAST(date_trunc('week', {build()}) AS date)",
-            ],
+            Kind.DATE: [lambda: f"({build()} + 3)", lambda: f"CAST(date_trunc('week', {build()}) AS date)"],
         }
         return self.random.choice(templates + specific[kind])()
 
@@ -136,12 +122,11 @@ class ExpressionGenerator:
 
     def build_aggregate(self, scope: Scope, window: str = "") -> Value:
         """With `window`, an OVER clause, return an aggregate window function."""
-        names = ["count(*)", "count", "count_if", "sum", "avg", "min", "max", "bool_and", "bool_or"]
+        names = ["count(*)", "count", "sum", "avg", "min", "max", "bool_and", "bool_or"]
         if "BETWEEN" not in window:
             names += ["count(DISTINCT)", "sum(DISTINCT)"]
         if not window:
             names += ["count(DISTINCT row)", "percentile_cont", "percentile_disc", "string_agg"]
-            names += ["max_by", "min_by", "arg_max"]
         name = self.choose_feature("window" if window else "aggregate", names)
         suffix = window
         if self.draw_chance(0.15):
@@ -153,7 +138,6 @@ class ExpressionGenerator:
                 "sum": (*EXACT_KINDS, Kind.FLOAT),
                 "avg": (Kind.INTEGER,),
                 "percentile_cont": (Kind.INTEGER,),
-                "count_if": (Kind.BOOLEAN,),
                 "bool_and": (Kind.BOOLEAN,),
                 "bool_or": (Kind.BOOLEAN,),
                 "string_agg": (Kind.TEXT,),
@@ -168,13 +152,6 @@ class ExpressionGenerator:
                 return Value(call, Kind.INTEGER)
             case "sum" if kind == Kind.INTEGER:
                 return Value(f"CAST({call} AS bigint)", kind)
-            case "count_if":
-                # DuckDB gives NULL for no values.
-                return Value(f"CAST(coalesce({call}, 0) AS bigint)", Kind.INTEGER)
-            case "max_by" | "min_by" | "arg_max":
-                # The value is a function of the key, so ties do not matter.
-                value = f"least({argument}, {self.build_literal(kind)})"
-                return Value(f"{function}({value}, {argument}){suffix}", kind)
             case "avg":
                 # DuckDB's mean is a float, so the two agree only after rounding.
                 return Value(f"CAST(floor(avg({argument} % 1000){suffix} * 64) AS bigint)", kind)

@@ -15,7 +15,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{ValueRange, mix};
@@ -27,14 +26,12 @@ use serde::{Deserialize, Serialize};
 use crate::cache_error;
 
 /// Raise it whenever the layout, a coding, the page format or the order of rows changes. Other files are deleted.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 2;
 /// The alignment of addresses, offsets and lengths that direct I/O requires.
 pub const ALIGNMENT: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;
 pub const TRAILER_BYTES: usize = size_of::<[u64; 2]>();
 pub const MAX_STRIPE_BYTES: usize = 1 << 20;
-/// The most memory of one decoded index. It suffices for about 100 million narrow rows, or 4 GB of wide ones.
-pub const MAX_INDEX_BYTES: usize = 1 << 20;
 pub const SECTION_NUMBER_COUNT: usize = 2 * BUCKET_COUNT;
 
 /// A row's *section number* is its bucket, plus [`BUCKET_COUNT`] if it is spread.
@@ -46,11 +43,6 @@ pub enum Section {
 }
 
 impl Section {
-    /// Returns the numbers of both sections of `buckets`.
-    pub(crate) fn list_all_numbers(buckets: &BucketSet) -> BucketSet {
-        Self::Spread.list_numbers(buckets).compute_union(buckets)
-    }
-
     pub(crate) fn list_numbers(self, buckets: &BucketSet) -> BucketSet {
         let shift_run = |run: &Range<u16>| run.start + BUCKET_COUNT as u16..run.end + BUCKET_COUNT as u16;
         match self {
@@ -72,17 +64,13 @@ pub enum SystemColumn {
 pub const SYSTEM_COLUMN_COUNT: usize = SystemColumn::Position as usize + 1;
 
 /// The part of a file's metadata that stays in memory.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Header {
     pub segment_id: SegmentId,
     pub columns: Arc<[ColumnId]>,
     /// By stored column.
     pub summaries: Vec<ColumnSummary>,
     pub buckets: BucketSet,
-    pub is_second_copy: bool,
-    /// The end of the earliest fill that its rows come from, on this worker's clock.
-    pub filled_at: SystemTime,
-    /// That of all blocks.
     pub row_count: u64,
     pub max_row_bytes: usize,
     /// The byte ranges of those records.
@@ -121,11 +109,9 @@ impl ColumnSummary {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Block {
-    /// It bounds the section numbers of the rows that belong to the holding.
+    /// From the section number of its first row to that of its last one.
     pub sections: Range<u16>,
     pub row_count: u16,
-    /// Whether it was copied from another file, and may have rows outside `sections` or the holding's buckets.
-    pub is_clipped: bool,
 }
 
 /// The index lists them in the order of their rows, which need not be that of their offsets.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use plimsoll_link::{Channel, Link, Listener, encode_message};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, Greeting, Introduction, LEASE_DURATION, TICK_INTERVAL, WorkerMessage,
+    ClusterShape, ConnectionId, Greeting, LEASE_DURATION, Registration, TICK_INTERVAL, WorkerMessage,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Store;
@@ -20,7 +20,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::bucket_sync::synchronize_bucket_map;
 use crate::cache::{MAX_CONSULTED_FILE_COUNT, PartitionCache};
-use crate::delegation::{DelegationHandler, LeaderBackoff, serve_origin};
 use crate::execution::MergeablePlan;
 use crate::part_check::deliver_message;
 use crate::registry::Registry;
@@ -42,7 +41,6 @@ pub(crate) struct State {
     pub directives: HashMap<UnitId, mpsc::UnboundedSender<Directive>>,
     /// The latest plan of each of those queries that may share a pass.
     pub mergeable_plans: HashMap<QueryId, Arc<dyn MergeablePlan>>,
-    pub leader_backoff: Option<LeaderBackoff>,
     /// Removing an entry closes its connection.
     connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
 }
@@ -93,8 +91,6 @@ impl State {
 pub(crate) struct Shared {
     state: Mutex<State>,
     pub store: Store,
-    pub link: Link,
-    pub delegation_handler: OnceLock<DelegationHandler>,
     /// Has [`MAX_CONSULTED_FILE_COUNT`] permits.
     pub consulted_files: Semaphore,
     address: SocketAddr,
@@ -103,11 +99,6 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Returns the [`Greeting::coordinator_id`].
-    pub fn get_id(&self) -> u64 {
-        self.clock_origin.1.as_nanos() as u64
-    }
-
     /// Runs `update` with the time since the Unix epoch, and applies the scheduler's effects.
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State, Duration) -> T) -> T {
         let mut state = self.state.lock();
@@ -129,19 +120,16 @@ impl Cluster {
     pub fn start(config: ClusterConfig, store: Store) -> Result<Self> {
         let listener = config.link.listen(config.address)?;
         let state = State {
-            scheduler: Scheduler::new(config.limits).with_id_seed(rand::random()),
+            scheduler: Scheduler::new(config.limits),
             registry: Registry::default(),
             cache: PartitionCache::default(),
             directives: HashMap::new(),
             mergeable_plans: HashMap::new(),
-            leader_backoff: None,
             connections: HashMap::new(),
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             store,
-            link: config.link,
-            delegation_handler: OnceLock::new(),
             consulted_files: Semaphore::new(MAX_CONSULTED_FILE_COUNT),
             address: listener.get_address(),
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
@@ -182,7 +170,7 @@ async fn serve_workers(cluster: Weak<Shared>, mut listener: Listener) {
     loop {
         tokio::select! {
             _ = ticks.tick() => match cluster.upgrade() {
-                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.handle_cache_tick(now); }),
+                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.cache.handle_tick(now); }),
                 None => return,
             },
             (connection, address) = listener.accept() => {
@@ -200,18 +188,12 @@ async fn serve_worker(
     mut channel: Channel,
     remote_address: SocketAddr,
 ) -> Option<()> {
-    let greeting = cluster.upgrade().map(|shared| Greeting {
-        store_url: shared.store.get_url().into(),
-        coordinator_id: shared.get_id(),
-    })?;
+    let greeting = Greeting { store_url: cluster.upgrade()?.store.get_url().into() };
     let handshake = async {
         channel.send(&greeting).await?;
-        channel.receive::<Introduction>().await
+        channel.receive::<Registration>().await
     };
-    let mut registration = match timeout(LEASE_DURATION, handshake).await.ok()?.ok()? {
-        Introduction::Worker(registration) => *registration,
-        Introduction::Coordinator => return serve_origin(cluster.upgrade()?, channel).await,
-    };
+    let mut registration = timeout(LEASE_DURATION, handshake).await.ok()?.ok()?;
     if registration.peer.exchange_address.ip().is_unspecified() {
         registration.peer.exchange_address.set_ip(remote_address.ip());
     }

@@ -7,26 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::control::ClusterShape;
-use plimsoll_protocol::execution::{AttemptId, ExecutionId, NodeMetrics, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
-use plimsoll_protocol::result::{ResultPart, ResultTarget};
+use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MergeOptions;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Manifest, SpanKind};
-use plimsoll_table::Table;
 use tokio::sync::mpsc;
 
 use crate::cache::{CacheablePlan, Requester, apply_cache, apply_cached_rows};
 use crate::cluster::{Shared, State};
-use crate::delegation::reuse_first_plan;
 use crate::scheduler::{
     CacheUsage, Completion, Directive, MergeChoice, MergeRequest, Plan, SPLIT_BATCH_LENGTH,
     SPLIT_TIMER_INTERVAL, Submission, UnitId,
@@ -40,8 +37,6 @@ type ListSplits = Arc<dyn Fn(ScanId, Option<Expr>) -> BoxStream<'static, Result<
 #[derive(Clone)]
 pub struct ExecutablePlan {
     pub plan: Arc<QueryPlan>,
-    /// By scan. A fill has none.
-    pub tables: Vec<Arc<Table>>,
     /// The names and engine types of the result's columns.
     pub schema: SchemaRef,
     pub list_splits: ListSplits,
@@ -90,17 +85,6 @@ pub struct QueryOutcome {
     pub plan_text: Arc<str>,
 }
 
-/// A query may have waited for most of an outage before its publication starts, and must still end within a minute.
-const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(50);
-const MIN_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// The unpublished result of a query.
-pub(crate) struct QueryOutput {
-    pub attempt_id: AttemptId,
-    pub parts: Vec<ResultPart>,
-    pub plan_text: Arc<str>,
-}
-
 type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 
 /// The outcome of an operation that a directive started.
@@ -120,11 +104,9 @@ struct UnitTask<'a> {
 }
 
 /// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
-pub(crate) struct QueryTask<'a> {
+struct QueryTask<'a> {
     unit: UnitTask<'a>,
-    pub query_id: QueryId,
-    /// `None` if another coordinator publishes the result, or prevents that.
-    handle: Option<&'a QueryHandle>,
+    query_id: QueryId,
     is_published: bool,
     /// Where the query's parts are, until its publication starts and a manifest may name them.
     discardable_target: Option<ResultTarget>,
@@ -140,87 +122,34 @@ impl Cluster {
     ///
     /// `replan` is called again if a plan no longer fits on the workers, and must then use the same files. Its second
     /// argument is the index of the snapshot. That rises after a file has changed, and the tables must then be listed again.
-    /// With `encode_statement`, the query may be [delegated](crate::Delegation) to another coordinator.
     pub async fn run_query<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
         &self,
         handle: &QueryHandle,
         replan: impl Fn(ClusterShape, u32) -> Planning,
         submission: Submission,
-        encode_statement: Option<impl FnOnce() -> Bytes>,
     ) -> Result<QueryOutcome> {
-        let shared = &self.shared;
-        let mut task = QueryTask::new(shared, handle.get_id(), Some((handle, submission.result.target)));
-        let outcome = match Box::pin(task.delegate_query(&replan, &submission, encode_statement)).await {
-            Ok(outcome) => outcome,
-            Err(first_plan) => {
-                let start_count = first_plan.as_ref().map(|_| 0);
-                task.execute_query(reuse_first_plan(first_plan, replan), submission.clone(), start_count)
-                    .await
-            }
-        };
-        let QueryOutput { attempt_id, parts, plan_text } = outcome?;
-
-        handle.begin_span(SpanKind::Publication);
-        let schema = task.unit.planned.as_ref().expect("a completed query has a plan").schema.clone();
-        task.discardable_target = None;
-        let user = (&*submission.user_name, handle.user_created_at);
-        let manifest = tokio::select! {
-            manifest = shared.store.publish(attempt_id, user, &submission.result, schema, parts) => manifest?,
-            () = shared.store.wait_for_outage(MIN_PUBLICATION_TIMEOUT, STORE_OUTAGE_TIMEOUT) => bail!(
-                CommitOutcomeUnknown,
-                "the outcome of saving the result is unknown: store {} has not answered for {STORE_OUTAGE_TIMEOUT:?}",
-                shared.store.get_url()
-            ),
-        };
-        task.is_published = true;
-        Ok(QueryOutcome { manifest, plan_text })
-    }
-}
-
-impl<'a> QueryTask<'a> {
-    /// A query that another coordinator has delegated has no `owner` here.
-    pub fn new(
-        shared: &'a Arc<Shared>,
-        query_id: QueryId,
-        owner: Option<(&'a QueryHandle, ResultTarget)>,
-    ) -> Self {
-        let unit =
-            UnitTask { shared, unit_id: UnitId::Query(query_id), planned: None, listings: HashMap::new() };
-        let (handle, discardable_target) = owner.unzip();
-        Self { unit, query_id, handle, is_published: false, discardable_target }
-    }
-
-    pub fn get_shared(&self) -> &'a Arc<Shared> {
-        self.unit.shared
-    }
-
-    /// Records that the query may have parts from now on.
-    pub fn set_plan(&mut self, plan: ExecutablePlan) {
-        self.unit.planned = Some(plan);
-    }
-
-    /// Runs the query under this coordinator's scheduler. With a `start_count`, it continues from its entry in the
-    /// registry, and its attempts get higher numbers than that.
-    pub async fn execute_query<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
-        &mut self,
-        replan: impl Fn(ClusterShape, u32) -> Planning,
-        submission: Submission,
-        start_count: Option<u32>,
-    ) -> Result<QueryOutput> {
-        let (shared, query_id, target) = (self.unit.shared, self.query_id, submission.result.target);
+        let query_id = handle.get_id();
         let (sender, directives) = mpsc::unbounded_channel();
-        shared.update_state(|state, now| {
-            if let Some(error) = self.handle.and_then(|handle| handle.cancellation.get()) {
-                return Err(error.clone());
+        self.shared.update_state(|state, now| match handle.cancellation.get() {
+            Some(error) => Err(error.clone()),
+            None => {
+                state.directives.insert(UnitId::Query(query_id), sender);
+                state.scheduler.submit_query(query_id, submission.clone(), now);
+                Ok(())
             }
-            let resumed = start_count.and_then(|count| Some((state.build_status(query_id, now)?, count)));
-            state.directives.insert(UnitId::Query(query_id), sender);
-            state.scheduler.submit_query(query_id, submission, now);
-            if let Some((status, start_count)) = resumed {
-                state.scheduler.resume_query(query_id, status.age, status.statistics, start_count);
-            }
-            Ok(())
         })?;
+        let shared = &self.shared;
+        let mut task = QueryTask {
+            unit: UnitTask {
+                shared,
+                unit_id: UnitId::Query(query_id),
+                planned: None,
+                listings: HashMap::new(),
+            },
+            query_id,
+            is_published: false,
+            discardable_target: Some(submission.result.target),
+        };
         // After a fill, only the plan's use of the cache is out of date.
         let (replan, last_cold_plan) = (&replan, &Mutex::new(None));
         let replan = |shape, snapshot_index| {
@@ -237,17 +166,27 @@ impl<'a> QueryTask<'a> {
                 Ok(apply_cache(shared, requester, shape, plan).await)
             }
         };
-        let Completion { attempt_id, parts, has_other_parts, plan, member_index, node_metrics } =
-            self.unit.execute_directives(directives, replan).await?;
-        let planned = self.unit.planned.as_ref().expect("a completed query has a plan");
+        let Completion { attempt_id, parts, plan, member_index, node_metrics } =
+            task.unit.execute_directives(directives, replan).await?;
+
+        handle.begin_span(SpanKind::Publication);
+        let planned = task.unit.planned.as_ref().expect("a completed query has a plan");
+        let schema = planned.schema.clone();
         let plan_text =
             set_plan_text(shared, query_id, (planned.format_plan)(&plan, member_index, Some(&node_metrics)));
-        if has_other_parts
-            && let Err(error) = shared.store.discard_other_parts(target, attempt_id, &parts).await
-        {
-            tracing::warn!(%query_id, %error, "cannot delete the parts of an interrupted wave");
-        }
-        Ok(QueryOutput { attempt_id, parts, plan_text })
+        task.discardable_target = None;
+        let manifest = shared
+            .store
+            .publish(
+                attempt_id,
+                (&submission.user_name, handle.user_created_at),
+                &submission.result,
+                schema,
+                parts,
+            )
+            .await?;
+        task.is_published = true;
+        Ok(QueryOutcome { manifest, plan_text })
     }
 }
 
@@ -426,7 +365,7 @@ impl UnitTask<'_> {
 impl Drop for QueryTask<'_> {
     fn drop(&mut self) {
         let (query_id, shared) = (self.query_id, self.unit.shared);
-        let needs_tombstone = self.handle.is_some() && self.unit.planned.is_some() && !self.is_published;
+        let needs_tombstone = self.unit.planned.is_some() && !self.is_published;
         shared.update_state(|state, now| {
             state.directives.remove(&self.unit.unit_id);
             state.mergeable_plans.remove(&query_id);

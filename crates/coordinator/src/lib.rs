@@ -3,7 +3,6 @@
 mod bucket_sync;
 mod cache;
 mod cluster;
-mod delegation;
 mod essential_task;
 mod execution;
 mod part_check;
@@ -12,11 +11,9 @@ pub mod scheduler;
 
 pub use cache::{CacheablePlan, FillPlanner, FillSpec, FillTotals, SegmentInfo};
 pub use cluster::{Cluster, ClusterConfig};
-pub use delegation::Delegation;
 pub use essential_task::spawn_essential_task;
 pub use execution::{ExecutablePlan, MergeablePlan, MergedPlan, QueryOutcome};
 pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
 pub use scheduler::{
-    QueryStatistics, QueueLimits, RecoveryMode, SharingMode, Submission, WorkerInfo, WorkerState,
-    limit_plan_width,
+    QueryStatistics, QueueLimits, SharingMode, Submission, WorkerInfo, WorkerState, limit_plan_width,
 };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, ErrorKind, error};
 use plimsoll_store::{QueryRecord, QueryStatistics, SpanKind, Timeline};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::sync::SetOnce;
 
 use crate::Cluster;
@@ -20,7 +20,7 @@ const MAX_SQL_BYTES: usize = 64 << 10;
 /// An error can quote a token or a value of any length.
 const MAX_ERROR_BYTES: usize = 8 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum QueryState {
     Queued,
@@ -98,13 +98,6 @@ impl QueryInfo {
         }
     }
 
-    fn apply_status(&mut self, status: DelegatedStatus) {
-        let DelegatedStatus { state, statistics, plan_text, timeline_json, .. } = status;
-        let timeline = serde_json::from_str(&timeline_json).unwrap_or_default();
-        (self.state, self.record.statistics) = (state, statistics);
-        (self.record.plan_text, self.record.timeline) = (plan_text, timeline);
-    }
-
     fn get_elapsed_us(&self, now: Duration) -> u64 {
         now.as_micros() as u64 - self.record.submitted_at
     }
@@ -120,25 +113,12 @@ impl QueryInfo {
     }
 }
 
-/// The part of a live query's entry that its origin and its [leader](crate::delegation) send each other.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DelegatedStatus {
-    state: QueryState,
-    pub age: Duration,
-    pub statistics: QueryStatistics,
-    plan_text: Option<Arc<str>>,
-    /// A timeline omits empty fields, which only a self-describing format can decode.
-    timeline_json: String,
-}
-
 type EndObserver = Box<dyn Fn(&QueryInfo) + Send>;
 
 #[derive(Default)]
 pub(crate) struct Registry {
     end_observers: Vec<EndObserver>,
     live: HashMap<QueryId, QueryInfo>,
-    /// The queries that this coordinator runs for others. Only their origins list them.
-    delegated: HashMap<QueryId, QueryInfo>,
     ended: VecDeque<QueryInfo>,
     /// The queries that left `ended` during their delivery. They are listed only while rows are being sent.
     evicted: VecDeque<QueryInfo>,
@@ -168,44 +148,16 @@ impl Registry {
         found.filter(|info| info.delivery_state == state)
     }
 
-    fn update_live(&mut self, query_id: QueryId, update: impl FnOnce(&mut QueryInfo)) {
-        if let Some(info) = self.live.get_mut(&query_id).or(self.delegated.get_mut(&query_id)) {
-            update(info);
-        }
-    }
-
-    pub fn add_delegated(&mut self, query_id: QueryId, status: DelegatedStatus, now: Duration) {
-        let record =
-            QueryRecord { submitted_at: (now - status.age).as_micros() as u64, ..QueryRecord::default() };
-        self.delegated.entry(query_id).or_insert(QueryInfo::new(query_id, record)).apply_status(status);
-    }
-
-    pub fn remove_delegated(&mut self, query_id: QueryId) {
-        self.delegated.remove(&query_id);
-    }
-
-    pub fn apply_status(&mut self, query_id: QueryId, status: DelegatedStatus) {
-        self.update_live(query_id, |info| info.apply_status(status));
-    }
-
-    /// Records that the origin takes a query back from the leader.
-    pub fn end_delegation(&mut self, query_id: QueryId, reason: String) {
-        self.update_live(query_id, |QueryInfo { state, record: QueryRecord { statistics, .. }, .. }| {
-            (*state, statistics.progress, statistics.wait_reason) = (QueryState::Running, 0.0, None);
-            statistics.retry_reason = (statistics.attempt_count > 0).then_some(reason);
-        });
-    }
-
     pub fn set_statistics(&mut self, query_id: QueryId, statistics: QueryStatistics) {
-        self.update_live(query_id, |info| info.record.statistics = statistics);
+        self.live.entry(query_id).and_modify(|info| info.record.statistics = statistics);
     }
 
     pub fn set_plan_text(&mut self, query_id: QueryId, text: Arc<str>) {
-        self.update_live(query_id, |info| info.record.plan_text = Some(text));
+        self.live.entry(query_id).and_modify(|info| info.record.plan_text = Some(text));
     }
 
     pub fn record_event(&mut self, query_id: QueryId, event: TimelineEvent, now: Duration) {
-        self.update_live(query_id, |info| match event {
+        self.live.entry(query_id).and_modify(|info| match event {
             TimelineEvent::SpanBegan { kind, reason } => info.begin_span(kind, reason, now),
             TimelineEvent::AttemptEnded(stages) => {
                 Arc::make_mut(&mut info.record.timeline).set_stages(stages)
@@ -236,31 +188,11 @@ impl State {
                 statistics.wait_reason = self.scheduler.describe_execution_wait(info.query_id, now);
             }
             info.record.statistics = statistics;
-        } else if info
-            .record
-            .timeline
-            .spans
-            .last()
-            .is_some_and(|span| span.kind == SpanKind::Queueing && span.reason.is_none())
-            && info.record.statistics.wait_reason.is_none()
-        {
-            // Its session waits before it submits the query.
-            info.state = QueryState::Queued;
-            info.record.statistics.wait_reason = Some("a role has reached its max_running_queries".into());
         }
         if let Some(stages) = self.scheduler.list_stages(info.query_id) {
             Arc::make_mut(&mut info.record.timeline).set_stages(stages);
         }
         info
-    }
-
-    pub fn build_status(&self, query_id: QueryId, now: Duration) -> Option<DelegatedStatus> {
-        let info = self.registry.live.get(&query_id).or(self.registry.delegated.get(&query_id))?;
-        let age = Duration::from_micros(info.get_elapsed_us(now));
-        let QueryInfo { state, record: QueryRecord { statistics, plan_text, timeline, .. }, .. } =
-            self.refresh_info(info.clone(), now);
-        let timeline_json = serde_json::to_string(&timeline).expect("a timeline has only text and numbers");
-        Some(DelegatedStatus { state, age, statistics, plan_text, timeline_json })
     }
 
     fn cancel_query(&mut self, query_id: QueryId, error: Error, now: Duration) -> bool {

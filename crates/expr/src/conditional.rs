@@ -201,7 +201,7 @@ impl Branch {
                 return Ok(Some(Selection { operand: result?, rows: rows.clone(), is_compact: false }));
             }
         }
-        let filter = RowFilter::new(&BooleanArray::new(rows.clone(), None));
+        let filter = RowFilter::new(&BooleanArray::new(rows.clone(), None), 1);
         let mut columns = input.columns.to_vec();
         for &index in &self.columns {
             columns[index] = filter.filter_array(&columns[index])?;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, Int32Array, Int64Array};
+use arrow::array::{AsArray, BooleanArray, Int32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use plimsoll_expr::Projection;
-use plimsoll_page::{Batch, MAX_BATCH_ROWS, get_destination, hash_rows, mix, vectorize};
+use plimsoll_page::{Batch, get_destination, hash_rows, mix, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
 use plimsoll_protocol::cache::plan::{BucketAssignment, CacheKey};
@@ -69,48 +69,24 @@ impl BucketAssigner {
         })
     }
 
-    fn list_sections(&self, hashes: &[u64], files: &[i32], positions: &[i64]) -> Vec<i32> {
-        let mut sections = Vec::with_capacity(hashes.len());
+    fn list_sections(&self, batch: &Batch) -> Result<Vec<i32>> {
+        let (hashes, mut sections) = (self.hasher.hash_keys(batch)?, Vec::with_capacity(batch.row_count));
         vectorize!(sections.extend(hashes.iter().map(|&hash| i32::from(get_bucket(hash)))));
-        for row in select_listed_hashes(hashes, &self.hot_hashes).set_indices() {
-            let bucket = get_spread_bucket(files[row], positions[row]);
+        let [.., files, positions] = &batch.columns[..] else {
+            panic!("the file index or position is missing")
+        };
+        let (files, positions) = (files.as_primitive::<Int32Type>(), positions.as_primitive::<Int64Type>());
+        for row in select_listed_hashes(&hashes, &self.hot_hashes).set_indices() {
+            let bucket = get_spread_bucket(files.value(row), positions.value(row));
             sections[row] = BUCKET_COUNT as i32 + i32::from(bucket);
         }
-        sections
+        Ok(sections)
     }
-}
-
-/// The cache's writer compares only positions of one file and section. If the rows are consecutive, this returns the first
-/// position plus each row's rank in its section. These take fewer bits, and give the same order in any batches.
-fn narrow_positions(sections: &[i32], files: &[i32], positions: &[i64]) -> Option<Vec<i64>> {
-    let (&first_file, &first_position) = (files.first()?, positions.first()?);
-    let differences = vectorize! {
-        let offsets = positions.iter().enumerate().map(move |(row, position)| (position - row as i64) ^ first_position);
-        offsets.fold(0, |bits, offset| bits | offset) | i64::from(files.iter().fold(0, move |bits, file| bits | file ^ first_file))
-    };
-    let mut row_counts = [0u16; BUCKET_COUNT];
-    let get_position = |&section: &i32| {
-        let row_count = &mut row_counts[section as usize % BUCKET_COUNT];
-        first_position + i64::from(std::mem::replace(row_count, *row_count + 1))
-    };
-    (differences == 0 && positions.len() <= MAX_BATCH_ROWS)
-        .then(|| sections.iter().map(get_position).collect())
 }
 
 impl Operator for BucketAssigner {
     fn push(&self, mut batch: Batch, output: &mut dyn Output) -> Result<()> {
-        let hashes = self.hasher.hash_keys(&batch)?;
-        let [.., files, position_column] = &mut batch.columns[..] else {
-            panic!("the file index or position is missing")
-        };
-        let (files, positions) = (
-            files.as_primitive::<Int32Type>().values(),
-            position_column.as_primitive::<Int64Type>().values(),
-        );
-        let sections = self.list_sections(&hashes, files, positions);
-        if let Some(positions) = narrow_positions(&sections, files, positions) {
-            *position_column = Arc::new(Int64Array::from(positions));
-        }
+        let sections = self.list_sections(&batch)?;
         let mask = self.kept_buckets.as_ref().map(|kept| {
             BooleanBuffer::collect_bool(sections.len(), |row| {
                 kept.value(sections[row] as usize % BUCKET_COUNT)
@@ -125,19 +101,5 @@ impl Operator for BucketAssigner {
 
     fn get_extra_scratch_bytes(&self) -> usize {
         OPERATOR_SCRATCH_BYTES / 2
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_consecutive_positions_of_one_file_become_ranks() {
-        let sections = [5, 9, 5, 2, 5];
-        let positions = [70, 71, 72, 73, 74];
-        assert_eq!(narrow_positions(&sections, &[1; 5], &positions), Some(vec![70, 70, 71, 70, 72]));
-        assert_eq!(narrow_positions(&sections, &[1, 1, 1, 2, 2], &positions), None);
-        assert_eq!(narrow_positions(&sections, &[1; 5], &[70, 71, 73, 74, 75]), None);
     }
 }

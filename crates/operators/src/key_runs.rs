@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, NullArray};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, NullArray};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use plimsoll_page::{Batch, Column, find_run_starts, list_run_indexes};
+use plimsoll_page::{Batch, Column, find_run_starts, list_run_indexes, list_set_bits};
 
 /// The leading rows that show whether a batch is worth searching.
 const SAMPLE_ROW_COUNT: usize = 64;
@@ -13,8 +13,9 @@ const MIN_MEAN_RUN_LENGTH: usize = 2;
 pub struct KeyRuns {
     /// The first row of each run. Only its key columns have values.
     pub first_rows: Batch,
-    /// By row, whether it begins a run.
-    pub is_start: BooleanBuffer,
+    /// The index of each run's first row, followed by the row count.
+    pub starts: Vec<u32>,
+    is_start: BooleanBuffer,
 }
 
 impl KeyRuns {
@@ -28,20 +29,32 @@ impl KeyRuns {
     /// Neither `batch` nor `keys` may be empty.
     pub fn new(batch: &Batch, keys: &[usize]) -> Self {
         let is_start = select_first_rows(batch, keys, batch.row_count);
-        let mask = BooleanArray::new(is_start.clone(), None);
-        let first_keys =
-            batch.select_columns(keys).filter_rows(&mask).expect("the mask has the batch's length");
-        let run_count = first_keys.row_count;
+        let mut starts = list_set_bits(&is_start);
+        let run_count = starts.len();
         let mut columns = vec![Arc::new(NullArray::new(run_count)) as ArrayRef; batch.columns.len()];
+        let first_keys = batch.select_columns(keys).take_rows(&starts).expect("the rows are in the batch");
         for (&key, array) in keys.iter().zip(first_keys.columns) {
             columns[key] = array;
         }
-        Self { first_rows: Batch::new(columns, run_count), is_start }
+        starts.push(batch.row_count as u32);
+        Self { first_rows: Batch::new(columns, run_count), starts, is_start }
     }
 
     /// Returns the index of each row's run.
     pub fn list_run_indexes(&self) -> ScalarBuffer<u32> {
         list_run_indexes(&self.is_start).into_parts().1
+    }
+
+    /// Repeats each run's bit for its rows.
+    pub fn expand_mask(&self, mask: &BooleanBuffer) -> BooleanBuffer {
+        let row_count = self.starts[mask.len()] as usize;
+        let mut rows = BooleanBufferBuilder::new(row_count);
+        for (first_run, end_run) in mask.set_slices() {
+            rows.append_n(self.starts[first_run] as usize - rows.len(), false);
+            rows.append_n(self.starts[end_run] as usize - rows.len(), true);
+        }
+        rows.append_n(row_count - rows.len(), false);
+        rows.finish()
     }
 }
 

@@ -11,7 +11,6 @@ pub mod masks;
 mod partitioner;
 mod payload;
 pub mod pipeline;
-pub mod retained;
 pub mod runtime_filter;
 pub mod sort;
 pub mod spool;

@@ -69,7 +69,7 @@ impl Batch {
 
     /// Keeps the rows for which `mask` is true.
     pub fn filter_rows(&self, mask: &BooleanArray) -> Result<Self> {
-        let filter = RowFilter::new(mask);
+        let filter = RowFilter::new(mask, self.columns.len());
         let columns = self.columns.iter().map(|column| filter.filter_array(column));
         Ok(Self::new(columns.collect::<Result<_>>()?, filter.get_row_count()))
     }

@@ -13,7 +13,7 @@ use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, Inte
 use plimsoll_protocol::expr::is_tagged_type;
 
 use crate::simd::SINGLE_BITS;
-use crate::{build_value_keys, repeat_values, unwrap_tagged_array, vectorize, wrap_tagged_array};
+use crate::{build_value_keys, unwrap_tagged_array, vectorize, wrap_tagged_array};
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
@@ -410,14 +410,6 @@ impl Strings {
         bytemuck::cast_slice(self.get_views())
     }
 
-    /// See [`crate::repeat_values`].
-    pub(crate) fn repeat_views(&self, run_starts: &BooleanBuffer) -> Self {
-        let views =
-            Buffer::from_vec(repeat_values::<i128>(bytemuck::cast_slice(self.get_views()), run_starts));
-        // SAFETY: every view is one of a valid array with the same data buffers.
-        Self(unsafe { BinaryViewArray::new_unchecked(views.into(), self.0.data_buffers().to_vec(), None) })
-    }
-
     /// Returns the data buffers, followed by that of the views.
     pub(crate) fn list_buffers(&self) -> Vec<Buffer> {
         self.0.data_buffers().iter().chain([self.0.views().inner()]).cloned().collect()
@@ -435,7 +427,7 @@ impl Strings {
 
     /// # Safety
     /// Every string must be valid UTF-8.
-    pub unsafe fn into_text_unchecked(self, nulls: Option<NullBuffer>) -> ArrayRef {
+    pub(crate) unsafe fn into_text_unchecked(self, nulls: Option<NullBuffer>) -> ArrayRef {
         // SAFETY: the caller guarantees it.
         Arc::new(unsafe { self.attach_nulls(nulls).to_string_view_unchecked() })
     }

@@ -1,47 +1,32 @@
 //! Selection of rows by a bit mask.
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
-use arrow::compute::{FilterBuilder, FilterPredicate, prep_null_mask_filter, take};
+use arrow::array::{Array, ArrayRef, BooleanArray};
+use arrow::compute::{FilterBuilder, FilterPredicate};
 use plimsoll_protocol::Result;
-
-use crate::list_set_bits;
-
-/// Compressing whole vectors is faster than gathering rows, if a mask has more than this fraction of them.
-#[cfg(target_arch = "x86_64")]
-const COMPRESSION_DIVISOR: usize = 8;
-/// Copying ranges is faster than gathering rows, if a mask lacks less than this fraction of them.
-const RANGE_DIVISOR: usize = 16;
 
 /// Keeps the rows of any number of arrays for which one mask is true.
 pub struct RowFilter {
     predicate: FilterPredicate,
-    /// The mask, if AVX-512 is available and fastest.
+    /// The mask, if AVX-512 is available and faster than Arrow's lists of rows and ranges.
     #[cfg(target_arch = "x86_64")]
     words: Option<Vec<u64>>,
-    /// The selected rows, if gathering them is fastest.
-    rows: Option<UInt32Array>,
 }
 
 impl RowFilter {
-    pub fn new(mask: &BooleanArray) -> Self {
-        if mask.null_count() > 0 {
-            return Self::new(&prep_null_mask_filter(mask));
-        }
-        let predicate = FilterBuilder::new(mask).build();
-        let selected_count = predicate.count();
+    pub fn new(mask: &BooleanArray, array_count: usize) -> Self {
+        let builder = FilterBuilder::new(mask);
         #[cfg(target_arch = "x86_64")]
         if avx512::is_available()
-            && (mask.len() / COMPRESSION_DIVISOR + 1..mask.len()).contains(&selected_count)
+            && mask.null_count() == 0
+            && (mask.len() / 3 + 1..mask.len()).contains(&mask.true_count())
         {
             let words = mask.values().bit_chunks().iter_padded().take(mask.len().div_ceil(64)).collect();
-            return Self { predicate, words: Some(words), rows: None };
+            return Self { predicate: builder.build(), words: Some(words) };
         }
-        let is_scattered = (1..mask.len() - mask.len() / RANGE_DIVISOR).contains(&selected_count);
         Self {
-            predicate,
+            predicate: if array_count > 1 { builder.optimize() } else { builder }.build(),
             #[cfg(target_arch = "x86_64")]
             words: None,
-            rows: is_scattered.then(|| list_set_bits(mask.values()).into()),
         }
     }
 
@@ -52,21 +37,14 @@ impl RowFilter {
     /// `array` must have the length of the mask.
     pub fn filter_array(&self, array: &dyn Array) -> Result<ArrayRef> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(words) = &self.words {
-            if let Some(bits) = arrow::array::AsArray::as_boolean_opt(array) {
-                // SAFETY: `words` is set only if the CPU has the required features.
-                let compress = |bits| unsafe { avx512::compress_bits(bits, words, self.get_row_count()) };
-                let nulls = bits.nulls().map(|nulls| compress(nulls.inner()).into());
-                return Ok(std::sync::Arc::new(BooleanArray::new(compress(bits.values()), nulls)));
-            }
-            if let width @ (4 | 8 | 16) = crate::get_decoded_width(array.data_type())
-                && !array.data_type().is_nested()
-            {
-                // SAFETY: as above.
-                return Ok(unsafe { avx512::filter_array(array, width, words) });
-            }
+        if let (Some(words), width @ (4 | 8 | 16)) =
+            (&self.words, crate::get_decoded_width(array.data_type()))
+            && !array.data_type().is_nested()
+        {
+            // SAFETY: `words` is set only if the CPU has the required features.
+            return Ok(unsafe { avx512::filter_array(array, width, words) });
         }
-        Ok(self.rows.as_ref().map_or_else(|| self.predicate.filter(array), |rows| take(array, rows, None))?)
+        Ok(self.predicate.filter(array)?)
     }
 }
 
@@ -129,7 +107,7 @@ mod avx512 {
     }
 
     #[target_feature(enable = "bmi2,popcnt")]
-    pub fn compress_bits(bits: &BooleanBuffer, words: &[u64], row_count: usize) -> BooleanBuffer {
+    fn compress_bits(bits: &BooleanBuffer, words: &[u64], row_count: usize) -> BooleanBuffer {
         let (mut output, mut position) = (vec![0u64; row_count / 64 + 2], 0);
         for (bits, &word) in bits.bit_chunks().iter_padded().zip(words) {
             let selected = u128::from(_pext_u64(bits, word)) << (position % 64);

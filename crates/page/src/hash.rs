@@ -68,12 +68,16 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
     let mut hashes = Vec::with_capacity(row_count);
     for key in keys {
         let column = Column::from_comparison_keys(key).unwrap_or_else(|| Column::from_key_array(key));
-        let mut null_hashes = Vec::with_capacity(column.nulls.as_ref().map_or(0, |nulls| nulls.null_count()));
-        if let Some(nulls) = &column.nulls {
-            for row in (!nulls.inner()).set_indices() {
-                null_hashes.push((row, combine(hashes.get(row).copied().unwrap_or(0), NULL_WORD)));
-            }
-        }
+        let null_hashes: Vec<_> = column
+            .nulls
+            .iter()
+            .flat_map(|nulls| {
+                (!nulls.inner())
+                    .set_indices()
+                    .map(|row| (row, combine(hashes.get(row).copied().unwrap_or(0), NULL_WORD)))
+                    .collect::<Vec<_>>()
+            })
+            .collect();
         match &column.values {
             Values::I128(values) => combine_wide_values(&mut hashes, bytemuck::cast_slice(values)),
             Values::Strings(strings) if strings.get_max_length() <= MAX_INLINE_LENGTH => {

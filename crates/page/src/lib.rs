@@ -38,9 +38,7 @@ pub use hash::{assign_partitions, get_destination, hash_rows, mix, remix, undo_r
 #[doc(hidden)]
 pub use multiversion::multiversion;
 pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};
-pub use runs::{
-    collect_bits, find_run_starts, list_run_indexes, list_set_bits, repeat_bits, repeat_rows, repeat_values,
-};
+pub use runs::{collect_bits, find_run_starts, list_run_indexes, list_set_bits};
 pub use simd::prefetch;
 pub use simd::prefetch_for_write;
 pub use tagged::{

@@ -1,8 +1,7 @@
-use arrow::array::{Array, BooleanArray, Int64Array, UInt32Array};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::{cast, filter, take};
+use arrow::array::{Array, BooleanArray, Int64Array};
+use arrow::compute::{cast, filter};
 use arrow::datatypes::DataType::*;
-use plimsoll_page::{Batch, list_run_indexes, repeat_rows};
+use plimsoll_page::Batch;
 use rand::prelude::*;
 
 #[test]
@@ -28,36 +27,6 @@ fn filtered_rows_equal_those_of_arrow() {
         for (actual, column) in actual.columns.iter().zip(&columns) {
             actual.to_data().validate_full().unwrap();
             assert_eq!(actual, &filter(column, &mask).unwrap());
-        }
-    }
-}
-
-#[test]
-fn repeated_rows_equal_those_taken_by_run_index() {
-    let mut random = StdRng::seed_from_u64(1);
-    for _ in 0..2000 {
-        let [valid_probability, start_probability] =
-            [(); 2].map(|()| *[0.0, 0.03, 0.5, 0.97, 1.0].choose(&mut random).unwrap());
-        let row_count = random.random_range(0..400);
-        let run_starts = BooleanBuffer::collect_bool(row_count + 3, |row| {
-            row == 3 || random.random_bool(start_probability)
-        })
-        .slice(3, row_count);
-        let indexes = UInt32Array::from_iter_values(
-            (1..=row_count).map(|end| run_starts.slice(0, end).count_set_bits() as u32 - 1),
-        );
-        assert_eq!(list_run_indexes(&run_starts), indexes);
-        let draw_value = |_| {
-            random
-                .random_bool(valid_probability)
-                .then(|| random.random::<i64>() >> random.random_range(0..64))
-        };
-        let integers = Int64Array::from_iter((0..run_starts.count_set_bits()).map(draw_value));
-        for data_type in [Boolean, Int16, Int32, Int64, Decimal128(38, 10), Utf8View] {
-            let values = cast(&integers, &data_type).unwrap();
-            let actual = repeat_rows(&values, &run_starts);
-            actual.to_data().validate_full().unwrap();
-            assert_eq!(&actual, &take(&values, &indexes, None).unwrap());
         }
     }
 }

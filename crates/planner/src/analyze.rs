@@ -1,4 +1,4 @@
-//! Applies the session's settings to a logical plan of bounded size.
+//! Runs DataFusion's type coercion on a logical plan of bounded size.
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionState;
@@ -11,6 +11,7 @@ use crate::scalar::resolve_types;
 /// Counted with each reference to a CTE or view expanded, which can grow exponentially with the SQL text.
 const MAX_OPERATOR_COUNT: usize = 10_000;
 
+/// Unlike DataFusion's own driver, this does not refuse the subqueries that DataFusion cannot decorrelate.
 pub fn analyze_plan(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut operator_count = 0;
     let count_operator = |_: &LogicalPlan| {

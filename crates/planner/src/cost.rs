@@ -6,7 +6,7 @@ use plimsoll_protocol::runtime_filter::KeyEstimate;
 use crate::ClusterShape;
 use crate::bloom_cost::BloomSize;
 use crate::relation::JoinKind;
-use crate::traffic::{ExchangeRouting, MIN_RELAY_WIDTH};
+use crate::traffic::ExchangeRouting;
 
 /// A thread is worth starting for about this much work.
 const MIN_THREAD_COST: f64 = 1e6;
@@ -144,13 +144,7 @@ impl CostModel {
         // Each pair of a sender and a receiver has a fixed cost, so time is `cost / width + pair cost * width`.
         let for_cpu = for_cpu.min((cost / (PAIR_COST * f64::from(self.shape.thread_count))).sqrt());
         let for_memory = state_bytes / self.get_operator_bytes();
-        let width = self.limit_width(for_cpu.max(for_memory));
-        // Each width has other relay groups, and so opens other connections.
-        if width >= MIN_RELAY_WIDTH && width > self.shape.worker_count / 2 {
-            self.shape.worker_count
-        } else {
-            width
-        }
+        self.limit_width(for_cpu.max(for_memory))
     }
 
     /// Returns the number of workers that gives each split a thread.

@@ -1,8 +1,66 @@
-//! The errors of the parser and of DataFusion's plan constructors, with a SQLSTATE.
+//! DataFusion's errors as errors with a SQLSTATE, in SQL's terms.
+
+use std::sync::LazyLock;
 
 use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
+use plimsoll_expr::{get_engine_type, get_type_name};
 use plimsoll_protocol::{Error, ErrorKind, error};
+use regex::{Captures, Regex};
+
+/// DataFusion reports most semantic errors as `Plan(message)`. The first matching fragment decides the kind.
+const PLAN_ERROR_KINDS: &[(&str, ErrorKind)] = &[
+    ("' not found", ErrorKind::UndefinedTable),
+    ("No table named", ErrorKind::UndefinedTable),
+    ("failed to resolve", ErrorKind::UndefinedTable),
+    ("Invalid function", ErrorKind::UndefinedFunction),
+    ("No function matches", ErrorKind::UndefinedFunction),
+    ("must be in GROUP BY", ErrorKind::Grouping),
+    ("not in grouping columns", ErrorKind::Grouping),
+    ("coerce", ErrorKind::TypeMismatch),
+    ("common argument type", ErrorKind::TypeMismatch),
+    ("Incompatible inputs", ErrorKind::TypeMismatch),
+    ("non-boolean", ErrorKind::TypeMismatch),
+];
+
+/// Patterns for the parts of a message that describe DataFusion and not the statement, with their replacements.
+const REWRITES: &[(&str, &str)] = &[
+    (
+        r"(?s)^.*No function matches the given name and argument types '(.*)'\. You might.*",
+        "function $1 does not exist",
+    ),
+    (r"(?s)^Invalid function '([^']*)'.*", "function $1 does not exist"),
+    (r"(?s)\.?\nThis issue was likely caused by a bug in DataFusion.*", ""),
+    (r"(?s)^.*While expanding wildcard, (.*), currently only .*", "$1"),
+    (r"(?s)(calls|nested): '.*' is nested inside .*", "$1"),
+    (
+        r"(?s)^Cannot create filter with non-boolean predicate .* returning ",
+        "a condition must be type boolean, not type ",
+    ),
+    // The debugging form of a syntax tree or an expression, and of a literal.
+    (r"(?s)(:|, got)? \[?([A-Z]\w*\(\[?)*[A-Z]\w* \{ \w+: .*|, got Literal\(.*", ""),
+    (r#"\b(?:U?Int\d+|Float\d+|Boolean|Utf8)\(("[^"]*"|[^()]*)\)"#, "$1"),
+];
+const ARROW_TYPE_PATTERN: &str = r"\b((U?Int|Float|Date)\d+|Utf8(View)?|BinaryView|Boolean|Null)\b|\b(Decimal\d+|Time64|Timestamp|Interval|Struct)\([^()]*\)";
+
+/// Rewrites text that DataFusion produced, so that it has SQL's type names and none of DataFusion's structures.
+pub(crate) fn translate_message(message: &str) -> String {
+    fn compile_pattern(pattern: &str) -> Regex {
+        Regex::new(pattern).expect("the pattern is valid")
+    }
+    static PATTERNS: LazyLock<Vec<Regex>> =
+        LazyLock::new(|| REWRITES.iter().map(|(pattern, _)| compile_pattern(pattern)).collect());
+    static ARROW_TYPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(ARROW_TYPE_PATTERN));
+    let mut message = message.to_owned();
+    for (pattern, (_, replacement)) in PATTERNS.iter().zip(REWRITES) {
+        message = pattern.replace_all(&message, *replacement).into_owned();
+    }
+    let translate_type = |found: &Captures| {
+        let data_type = found[0].parse().ok().and_then(|data_type| get_engine_type(&data_type).ok());
+        data_type.map_or(found[0].into(), |data_type| get_type_name(&data_type).into_owned())
+    };
+    ARROW_TYPE.replace_all(&message, translate_type).into_owned()
+}
 
 /// Classifies `source`. An [`Error`] that DataFusion only carried is returned unchanged.
 pub fn convert_error(source: DataFusionError) -> Error {
@@ -13,18 +71,25 @@ pub fn convert_error(source: DataFusionError) -> Error {
             None => ErrorKind::Internal,
         },
         DataFusionError::SQL(inner, _) => return convert_parser_error(inner),
-        DataFusionError::NotImplemented(_) => ErrorKind::Unsupported,
+        DataFusionError::NotImplemented(message) => {
+            return error!(Unsupported, "not supported: {}", translate_message(message));
+        }
         DataFusionError::SchemaError(inner, _) => match **inner {
             SchemaError::FieldNotFound { .. } => ErrorKind::UndefinedColumn,
             _ => ErrorKind::AmbiguousColumn,
         },
-        DataFusionError::Plan(_) => ErrorKind::Syntax,
+        DataFusionError::Plan(message) => PLAN_ERROR_KINDS
+            .iter()
+            .find(|(fragment, _)| message.contains(fragment))
+            .map_or(ErrorKind::Syntax, |(_, kind)| *kind),
         DataFusionError::ArrowError(..) | DataFusionError::Execution(_) => ErrorKind::InvalidData,
         DataFusionError::Configuration(_) => ErrorKind::InvalidArgument,
         DataFusionError::ResourcesExhausted(_) => ErrorKind::OutOfMemory,
         _ => ErrorKind::Internal,
     };
-    Error::new(kind, root.message())
+    // These messages quote only the statement's own names.
+    let has_only_names = matches!(kind, ErrorKind::UndefinedColumn | ErrorKind::UndefinedTable);
+    Error::new(kind, if has_only_names { root.message().into() } else { translate_message(&root.message()) })
 }
 
 pub(crate) fn convert_parser_error(source: &ParserError) -> Error {

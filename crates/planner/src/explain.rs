@@ -150,7 +150,6 @@ impl Formatter<'_> {
                 let text = format!("Assign buckets by {}", format_cache_keys(&spec.keys, &names));
                 (text, [names, vec!["bucket".into()]].concat())
             }
-            NodeKind::ReadRetained(step) => (format!("Read retained output of step {step}"), vec![]),
             NodeKind::Values(_) => ("Values".into(), vec![]),
             NodeKind::Receive(stage) => (format!("Receive stage {stage}"), self.stage_names[*stage].clone()),
             NodeKind::ReadSpool(stage) => {
@@ -285,7 +284,6 @@ fn format_output(output: &Output, names: &[String]) -> String {
     };
     match output {
         Output::Result => "save the result".into(),
-        Output::Retain(_) => "retain".into(),
         Output::Cache(_) => "fill the partition cache".into(),
         Output::FanOut => "fan out".into(),
         Output::Spool => "spool".into(),

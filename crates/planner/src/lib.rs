@@ -18,12 +18,11 @@ mod expression;
 mod format_1_scale;
 mod function_types;
 mod guard;
+mod id_arrays;
 mod lineage;
-mod logical_types;
 mod merge;
 mod optimize;
 mod projection;
-mod recursion;
 mod relation;
 mod scalar;
 mod scale_separation;
@@ -51,20 +50,18 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
-pub use recursion::{Recursion, RecursionCount, has_recursion, prepare_recursions};
-pub use scalar::{ARRAY_ELEMENT, build_casting_view, check_assignment};
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
     resolve_calls, type_null_columns,
 };
-pub use sql::{ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind};
+pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
     RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
     derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
 };
 pub use sql::{check_nesting, lower_inserted_value};
-pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
+pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};
 use tokio::runtime::Handle;
 
 use crate::cost::CostModel;
@@ -80,12 +77,14 @@ pub struct PlannedQuery {
     pub cacheable: Option<Arc<CacheablePlan>>,
 }
 
-/// Returns a state with the table functions. The caller adds the catalog.
-pub fn create_session_state(config: SessionConfig) -> SessionState {
-    SessionStateBuilder::new()
-        .with_config(config)
-        .with_table_function_list(scalar::list_table_functions())
-        .build()
+/// Returns a state with PostgreSQL's dialect, functions and types. The caller adds the catalog.
+pub fn create_session_state(mut config: SessionConfig) -> SessionState {
+    // As in PostgreSQL, a subquery's ORDER BY holds until an operator reorders the rows.
+    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
+    let builder = SessionStateBuilder::new().with_config(config).with_default_features();
+    let mut state = scalar::configure(builder).build();
+    function_types::declare_functions(&mut state).expect("SessionState accepts every function");
+    state
 }
 
 /// Applies the `force_distribution` setting, whose `value` is `off`, `broadcast` or `hash`.

@@ -24,9 +24,6 @@ use crate::format_1_scale::restore_numeric;
 use crate::relation::{self, ColumnSet, Operator, Query, Relation};
 use crate::{convert_error, normalize_name, run_planning_task};
 
-/// The maximum length of a column that is declared `varchar` without one.
-pub const UNLIMITED_LENGTH: u32 = u32::MAX;
-
 /// A logical plan that scans this provider keeps its snapshot, so every attempt reads the same files until
 /// [`reopen_tables`] is called.
 #[derive(Debug)]
@@ -64,7 +61,7 @@ impl ParquetTable {
     pub fn with_type_modifiers(mut self, type_modifiers: Vec<Option<u32>>) -> Self {
         self.type_modifiers = type_modifiers;
         let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            match field.data_type().is_string() && matches!(self.type_modifiers.get(index), Some(Some(_))) {
+            match field.data_type().is_string() && self.get_type_modifier(index).is_some() {
                 true => field.as_ref().clone().with_data_type(SqlType::Varchar.get_logical_type()),
                 false => field.as_ref().clone(),
             }
@@ -73,7 +70,7 @@ impl ParquetTable {
     }
 
     pub(crate) fn get_type_modifier(&self, index: usize) -> Option<u32> {
-        self.type_modifiers.get(index)?.filter(|&length| length != UNLIMITED_LENGTH)
+        *self.type_modifiers.get(index)?
     }
 
     pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {
@@ -152,12 +149,6 @@ pub async fn reopen_tables(
     state: &Arc<SessionState>,
     plan: Arc<LogicalPlan>,
 ) -> plimsoll_protocol::Result<()> {
-    if crate::has_recursion(state) {
-        plimsoll_protocol::bail!(
-            SourceChanged,
-            "a file changed during a recursive query; run the query again"
-        );
-    }
     run_planning_task(state, move |_, runtime| {
         let mut tables = HashMap::new();
         let collect_table = |provider: &ParquetTable| {
@@ -232,8 +223,7 @@ pub fn visit_tables(plan: &LogicalPlan, mut visit: impl FnMut(&ParquetTable)) ->
     let visit_scan = |node: &LogicalPlan| {
         plimsoll_budget::check_budget();
         if let LogicalPlan::TableScan(scan) = node
-            && let Ok(provider) = source_as_provider(&scan.source)
-            && let Some(table) = provider.downcast_ref::<ParquetTable>()
+            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
         {
             visit(table);
         }

@@ -14,7 +14,7 @@ const NETWORK_BYTE_COST: f64 = 1.0;
 /// Of the two round trips through the coordinator with which a wide stage starts and ends.
 const RELAY_STAGE_COST: f64 = 1e7;
 /// Among fewer workers frames are large, so relays would only add work.
-pub const MIN_RELAY_WIDTH: u32 = 32;
+const MIN_RELAY_WIDTH: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExchangeRouting {

@@ -1,4 +1,4 @@
-//! The owner and the second holder of each hash bucket, by persistent node id.
+//! The owner of each hash bucket, by persistent node id.
 //!
 //! The map is only a hint. Each execution carries its own [copy](crate::partition_map::RoutingTable), so coordinators
 //! that disagree still give exact answers.
@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::cache::piece::{BucketSet, Digest};
 use crate::partition_map::Weight;
 
 pub const BUCKET_COUNT: usize = 1 << 14;
@@ -16,9 +15,6 @@ pub const BUCKET_COUNT: usize = 1 << 14;
 pub const HASH_VERSION: u32 = 1;
 /// The map remembers this many buckets of absent nodes, and forgets first the node that left first.
 const MAX_ABSENT_BUCKET_COUNT: usize = 4 * BUCKET_COUNT;
-/// A node's second copies begin as this many ranges, each of another owner. More would balance the load along shorter chains, but
-/// make it likelier that two lost nodes have a bucket in common.
-const SECOND_RANGE_COUNT: usize = 4;
 
 pub type Bucket = u16;
 /// The nodes that own buckets. No weight is 0.
@@ -57,43 +53,32 @@ struct Node {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketMap {
-    owners: Placement,
-    /// It gives no node a bucket that it owns. It is not updated while there is only one node.
-    second_holders: Placement,
-}
-
-/// The buckets of which one node should have the first and the second copy.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct NodeBuckets {
-    pub owned: BucketSet,
-    pub second: BucketSet,
+    /// In the order in which they joined.
+    nodes: Vec<Node>,
 }
 
 impl BucketMap {
     pub fn list_weights(&self) -> NodeWeights {
-        self.owners.iterate_present_nodes().map(|node| (node.id, node.weight)).collect()
+        self.iterate_present_nodes().map(|node| (node.id, node.weight)).collect()
     }
 
     pub fn count_buckets(&self) -> BTreeMap<NodeId, usize> {
-        self.owners.iterate_present_nodes().map(|node| (node.id, node.buckets.len())).collect()
+        self.iterate_present_nodes().map(|node| (node.id, node.buckets.len())).collect()
     }
 
-    pub fn list_node_buckets(&self) -> BTreeMap<NodeId, NodeBuckets> {
-        let list_buckets = |node: &Node| BucketSet::from_iter(node.buckets.iter().copied());
-        let build_entry =
-            |node: &Node| (node.id, NodeBuckets { owned: list_buckets(node), second: BucketSet::default() });
-        let mut entries = BTreeMap::from_iter(self.owners.iterate_present_nodes().map(build_entry));
-        for node in self.second_holders.iterate_present_nodes() {
-            if let Some(NodeBuckets { owned, second }) = entries.get_mut(&node.id) {
-                *second = list_buckets(node).compute_difference(owned);
-            }
-        }
-        entries
+    fn iterate_present_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.weight > 0)
     }
 
     /// Returns each bucket's owner after [`Self::rebalance_buckets`], as an index into `weights`, which is not empty.
     pub fn list_owners(&self, weights: &NodeWeights) -> Vec<u16> {
-        self.owners.list_owners(weights)
+        let new_nodes = self.list_new_nodes(weights);
+        let nodes = Vec::from_iter(self.nodes.iter().chain(&new_nodes));
+        let sorted_ids = Vec::from_iter(weights.keys());
+        let ranks =
+            Vec::from_iter(nodes.iter().map(|node| sorted_ids.partition_point(|id| **id < node.id) as u16));
+        let owners = Assignment::compute(&nodes, weights).owners.into_iter();
+        owners.map(|owner| ranks[owner.expect("the quotas add up to all buckets") as usize]).collect()
     }
 
     /// Gives each node of `weights` its share. It moves as few buckets as possible, except that a node that returns
@@ -102,44 +87,8 @@ impl BucketMap {
         if weights.is_empty() || *weights == self.list_weights() {
             return;
         }
-        self.owners.rebalance_buckets(weights, None);
-        if weights.len() > 1 {
-            let mut owner_ids = vec![NodeId::default(); BUCKET_COUNT];
-            for node in self.owners.iterate_present_nodes() {
-                node.buckets.iter().for_each(|&bucket| owner_ids[usize::from(bucket)] = node.id);
-            }
-            self.second_holders.rebalance_buckets(weights, Some(&owner_ids));
-        }
-    }
-}
-
-/// One node for each bucket, which here is called its owner.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Placement {
-    /// In the order in which they joined.
-    nodes: Vec<Node>,
-}
-
-impl Placement {
-    fn iterate_present_nodes(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.weight > 0)
-    }
-
-    fn list_owners(&self, weights: &NodeWeights) -> Vec<u16> {
-        let new_nodes = self.list_new_nodes(weights);
-        let nodes = Vec::from_iter(self.nodes.iter().chain(&new_nodes));
-        let sorted_ids = Vec::from_iter(weights.keys());
-        let ranks =
-            Vec::from_iter(nodes.iter().map(|node| sorted_ids.partition_point(|id| **id < node.id) as u16));
-        let owners = Assignment::compute(&nodes, weights, None).owners.into_iter();
-        owners.map(|owner| ranks[owner.expect("the quotas add up to all buckets") as usize]).collect()
-    }
-
-    /// `excluded_ids` has for each bucket a node that must not get it.
-    fn rebalance_buckets(&mut self, weights: &NodeWeights, excluded_ids: Option<&[NodeId]>) {
         self.nodes.extend(self.list_new_nodes(weights));
-        let Assignment { owners, acquired, .. } =
-            Assignment::compute(&Vec::from_iter(&self.nodes), weights, excluded_ids);
+        let Assignment { owners, acquired, .. } = Assignment::compute(&Vec::from_iter(&self.nodes), weights);
         self.forget_returned_buckets(weights);
         for ((node, acquired), index) in self.nodes.iter_mut().zip(acquired).zip(0..) {
             let Some(&weight) = weights.get(&node.id) else {
@@ -217,16 +166,10 @@ struct Assignment {
     deficits: Vec<isize>,
     /// By node, each bucket that it has taken.
     acquired: Vec<Vec<Bucket>>,
-    /// By bucket, the node that must not get it. It is empty if any may.
-    excluded_indexes: Vec<usize>,
 }
 
 impl Assignment {
-    fn compute(nodes: &[&Node], weights: &NodeWeights, excluded_ids: Option<&[NodeId]>) -> Self {
-        let list_indexes = |ids: &[NodeId]| {
-            let indexes = BTreeMap::from_iter(nodes.iter().map(|node| node.id).zip(0..));
-            ids.iter().map(|id| indexes[id]).collect()
-        };
+    fn compute(nodes: &[&Node], weights: &NodeWeights) -> Self {
         let weights =
             Vec::from_iter(nodes.iter().map(|node| weights.get(&node.id).map_or(0, |&weight| weight.into())));
         let quotas = compute_quotas(&weights);
@@ -234,16 +177,13 @@ impl Assignment {
             owners: vec![None; BUCKET_COUNT],
             deficits: quotas.iter().map(|&quota| quota as isize).collect(),
             acquired: vec![Vec::new(); nodes.len()],
-            excluded_indexes: excluded_ids.map_or(Vec::new(), list_indexes),
         };
         let present = nodes.iter().enumerate().filter(|(index, _)| weights[*index] > 0);
         for (index, node) in present.clone().filter(|(_, node)| node.weight > 0) {
-            for &bucket in &node.buckets {
-                if assignment.is_allowed(bucket, index) {
-                    assignment.owners[usize::from(bucket)] = Some(index as u32);
-                    assignment.deficits[index] -= 1;
-                }
-            }
+            node.buckets
+                .iter()
+                .for_each(|&bucket| assignment.owners[usize::from(bucket)] = Some(index as u32));
+            assignment.deficits[index] -= node.buckets.len() as isize;
         }
         // Of two returning nodes that had one bucket, the one that left first was its owner.
         let mut returning = Vec::from_iter(present.clone().filter(|(_, node)| node.weight == 0));
@@ -257,59 +197,12 @@ impl Assignment {
         for (index, node) in present.clone() {
             assignment.take_free_buckets(node.buckets.iter().chain(&node.former_buckets).copied(), index);
         }
-        if excluded_ids.is_some() {
-            assignment.deal_free_buckets(present.map(|(index, node)| (index, node.id)).collect(), &quotas);
-        } else {
-            let mut all_buckets = 0..BUCKET_COUNT as Bucket;
-            present.for_each(|(index, _)| assignment.take_free_buckets(&mut all_buckets, index));
-        }
+        let mut all_buckets = 0..BUCKET_COUNT as Bucket;
+        present.for_each(|(index, _)| assignment.take_free_buckets(&mut all_buckets, index));
         assignment
     }
 
-    /// Gives the free buckets to the `present` nodes in ranges, in a pseudorandom order.
-    fn deal_free_buckets(&mut self, mut present: Vec<(usize, NodeId)>, quotas: &[usize]) {
-        let buckets = 0..BUCKET_COUNT as Bucket;
-        let mut free_buckets =
-            Vec::from_iter(buckets.filter(|&bucket| self.owners[usize::from(bucket)].is_none()));
-        let mut turns = Vec::from_iter(
-            (0..SECOND_RANGE_COUNT).flat_map(|round| present.iter().map(move |node| (round, *node))),
-        );
-        turns.sort_by_cached_key(|(round, (_, id))| Digest::from_value(&(round, id)));
-        let mut swappable_buckets = free_buckets.clone().into_iter().chain(0..BUCKET_COUNT as Bucket);
-        for (_, (index, _)) in turns {
-            let count = quotas[index].div_ceil(SECOND_RANGE_COUNT).min(self.deficits[index].max(0) as usize);
-            let allowed = free_buckets.extract_if(.., |bucket| self.is_allowed(*bucket, index));
-            Vec::from_iter(allowed.take(count))
-                .into_iter()
-                .for_each(|bucket| self.take_bucket(bucket, index));
-        }
-        // Only the node that must not get these still has room. It swaps them, first for those that move anyway.
-        present.sort_by_key(|&(index, _)| Reverse(self.deficits[index]));
-        for bucket in free_buckets {
-            let excluded_index = self.excluded_indexes[usize::from(bucket)];
-            let swap = swappable_buckets.find_map(|other| {
-                let index = self.owners[usize::from(other)]? as usize;
-                (index != excluded_index && self.is_allowed(other, excluded_index)).then_some((other, index))
-            });
-            if let Some((other, index)) = swap {
-                self.take_bucket(other, excluded_index);
-                self.take_bucket(bucket, index);
-            } else {
-                let other = present.iter().find(|(index, _)| *index != excluded_index);
-                self.take_bucket(bucket, other.expect("there are several nodes").0);
-            }
-        }
-    }
-
-    fn is_allowed(&self, bucket: Bucket, index: usize) -> bool {
-        self.excluded_indexes.get(usize::from(bucket)) != Some(&index)
-    }
-
-    /// Does nothing if node `index` must not get `bucket`.
     fn take_bucket(&mut self, bucket: Bucket, index: usize) {
-        if !self.is_allowed(bucket, index) {
-            return;
-        }
         if let Some(previous) = self.owners[usize::from(bucket)].replace(index as u32) {
             self.deficits[previous as usize] += 1;
         }

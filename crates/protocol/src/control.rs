@@ -27,14 +27,12 @@ use serde::{Deserialize, Serialize};
 use crate::bucket_map::{NodeClaim, NodeId};
 use crate::cache::piece::{CacheCommand, CacheReport, CacheStatus};
 use crate::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, QueryId, StageCommand, StageEvent, UserId,
-    UserPriority,
+    AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
 };
 use crate::failure::Resource;
 use crate::metrics::CpuTimes;
 use crate::partition_map::RoutingTable;
 use crate::result::ResultSpec;
-use crate::retention::{OutputId, WaveSpec};
 use crate::speed::Speeds;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -63,8 +61,6 @@ pub struct SlotRequest {
     /// If workers have repeatedly crashed under the query, the CPU time for which it must have its workers to itself. The
     /// shortest goes first.
     pub quarantine_cpu_time: Option<Duration>,
-    /// Whether it may run beside a quarantined query, because it has met no crash and has no other worker.
-    pub is_exempt_from_quarantine: bool,
     pub precedence: Precedence,
 }
 
@@ -91,32 +87,15 @@ pub struct ExecutionStart {
     pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
-    pub wave: Option<WaveSpec>,
 }
 
 /// The coordinator's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub store_url: String,
-    /// The coordinator's start, in nanoseconds since the Unix epoch.
-    pub coordinator_id: u64,
 }
 
-/// A coordinator's [`Greeting::coordinator_id`], and where a worker has reached it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CoordinatorAddress {
-    pub id: u64,
-    pub address: std::net::SocketAddr,
-}
-
-/// Answers the [`Greeting`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Introduction {
-    Worker(Box<Registration>),
-    /// Another coordinator, which delegates one query.
-    Coordinator,
-}
-
+/// The worker's first message, which answers the [`Greeting`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub peer: Peer,
@@ -140,8 +119,6 @@ pub struct Registration {
 pub struct WorkerStatus {
     pub node: NodeClaim,
     pub cpu_times: CpuTimes,
-    /// The time for which compute tasks have held a thread that was not running on a core.
-    pub cpu_wait_ms: u64,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
@@ -154,8 +131,6 @@ pub struct WorkerStatus {
     pub outages: Vec<Resource>,
     /// Whether it has a quarantined query, or one of [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
-    /// Those that it is connected to.
-    pub coordinators: Vec<CoordinatorAddress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -176,8 +151,6 @@ pub enum CoordinatorMessage {
     /// Lets other executions run beside a quarantined one.
     EndQuarantine(ExecutionId),
     Release(ExecutionId),
-    /// Names all [retained outputs](crate::retention) of a query that the worker keeps, or is about to write.
-    KeepOutputs(QueryId, Vec<OutputId>),
     Cache(CacheCommand),
 }
 

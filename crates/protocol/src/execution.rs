@@ -13,7 +13,6 @@ use crate::metrics::NodeProgress;
 use crate::partition_map::RoutingTable;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
-use crate::retention::WaveSpec;
 use crate::runtime_filter::{FilterId, ValueSummary};
 use crate::scan::Split;
 
@@ -35,21 +34,13 @@ pub struct AttemptId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
 
-/// A user, or a group whose members count as one. A worker divides its CPU between these.
+/// A hash of a user's name. A worker divides its CPU between these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct UserId {
-    name_hash: u64,
-    /// The shares of the CPU that it has beyond that of a single user.
-    pub extra_share_count: u16,
-}
+pub struct UserId(pub u64);
 
 impl UserId {
     pub fn from_name(user_name: &str) -> Self {
-        Self::from_group(user_name, 0)
-    }
-
-    pub fn from_group(name: &str, extra_share_count: u16) -> Self {
-        Self { name_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(name), extra_share_count }
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(user_name))
     }
 }
 
@@ -94,7 +85,6 @@ pub struct ExecutionSpec {
     pub user_priority: UserPriority,
     /// By member, unless it has left.
     pub results: Vec<Option<(AttemptId, ResultSpec)>>,
-    pub wave: Option<WaveSpec>,
 }
 
 /// From the coordinator to a worker.
@@ -157,7 +147,7 @@ pub enum StageEvent {
     HotKeysFound { stage: StageId, hashes: Vec<u64> },
     /// Sent on a tick if the stage has advanced, and never after its `Finished`. `nodes` is ordered as there.
     Progressed { stage: StageId, nodes: Vec<NodeProgress> },
-    /// `sent_row_counts` is by destination partition, if the stage fills an exchange. A retained output is one destination.
+    /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
     Finished {
         stage: StageId,
         sent_row_counts: Vec<u64>,

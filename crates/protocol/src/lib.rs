@@ -17,7 +17,6 @@ pub mod partition_map;
 pub mod plan;
 pub mod preemption;
 pub mod result;
-pub mod retention;
 pub mod routing;
 pub mod runtime_filter;
 pub mod scan;

@@ -63,16 +63,6 @@ impl NodeMetrics {
         }
     }
 
-    /// Adds the merged figures of a later wave, in which the same partition may have been the busiest.
-    pub fn append_run(&mut self, other: &Self) {
-        let maxima = (
-            self.max_output_row_count + other.max_output_row_count,
-            self.max_cpu_microseconds + other.max_cpu_microseconds,
-        );
-        self.merge(other);
-        (self.max_output_row_count, self.max_cpu_microseconds) = maxima;
-    }
-
     /// Adds another partition's figures. The peak memory and the depth are those of the worst partition.
     pub fn merge(&mut self, other: &Self) {
         *self = Self {

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::cache::plan::{BucketAssignment, CacheFill, CacheRead, CachedInput};
 use crate::define_id;
 use crate::expr::{ColumnReference, Expr, Scalar};
-use crate::retention::StepId;
 use crate::routing::Hop;
 use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
@@ -38,7 +37,7 @@ define_id! {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryPlan {
-    /// Producers come before their consumers. The last stage's output [is final](Output::is_final).
+    /// Producers come before their consumers. The last stage has [`Output::Result`] or [`Output::Cache`].
     pub stages: Vec<Stage>,
     pub scans: Vec<ScanSpec>,
     pub cached_inputs: Vec<CachedInput>,
@@ -91,15 +90,6 @@ pub enum Output {
     Result,
     /// Rows are stored in the partition cache of the worker that produced them.
     Cache(Box<CacheFill>),
-    /// Rows stay on the worker that produced them, for later [waves](crate::retention). With keys, they can be read by bucket.
-    Retain(Option<Vec<usize>>),
-}
-
-impl Output {
-    /// Whether the rows outlive the execution.
-    pub fn is_final(&self) -> bool {
-        matches!(self, Self::Result | Self::Cache(_) | Self::Retain(_))
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,8 +134,6 @@ pub enum NodeKind {
     ReadHotBuildRows(StageId),
     /// Reads the buckets of this worker, or those of the enclosing [`Self::ForEachBucket`]. Its stage runs on all workers.
     ReadCache(CacheRead),
-    /// Reads the wave's buckets of the outputs that this worker keeps of a step.
-    ReadRetained(StepId),
     /// Runs `input` once for each of some disjoint sets of this worker's buckets, and emits the rows of all runs.
     /// Every leaf of `input` reads ordinary cached rows, except that a join's build input may read a spool, whole in
     /// each run. `input` has no further loop, `Limit`, `Sort` or run-time filter step.
@@ -227,7 +215,6 @@ impl Node {
             NodeKind::ReadSpool(_) | NodeKind::ReadHotBuildRows(_) => "ReadSpool",
             NodeKind::Subscribe(_) => "Subscribe",
             NodeKind::ReadCache(_) => "ReadCache",
-            NodeKind::ReadRetained(_) => "ReadRetained",
             NodeKind::ForEachBucket { .. } => "ForEachBucket",
             NodeKind::AssignBuckets { .. } => "AssignBuckets",
             NodeKind::Filter { .. } => "Filter",
@@ -270,14 +257,6 @@ impl Node {
         }
     }
 
-    /// Returns the nodes of this tree in pre-order, as a stage's metrics are.
-    pub fn iterate_nodes(&self) -> impl Iterator<Item = &Node> {
-        let mut pending = vec![self];
-        std::iter::from_fn(move || {
-            pending.pop().inspect(|node| pending.extend(node.get_inputs().into_iter().rev()))
-        })
-    }
-
     pub fn get_inputs(&self) -> Vec<&Node> {
         match &self.kind {
             NodeKind::Scan(_)
@@ -286,7 +265,6 @@ impl Node {
             | NodeKind::ReadSpool(_)
             | NodeKind::Subscribe(_)
             | NodeKind::ReadCache(_)
-            | NodeKind::ReadRetained(_)
             | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::ForEachBucket { input, .. }
@@ -313,7 +291,6 @@ impl Node {
             | NodeKind::ReadSpool(_)
             | NodeKind::Subscribe(_)
             | NodeKind::ReadCache(_)
-            | NodeKind::ReadRetained(_)
             | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::ForEachBucket { input, .. }

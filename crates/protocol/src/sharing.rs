@@ -104,7 +104,10 @@ impl QueryPlan {
     /// Returns the result stage of each member.
     pub fn list_result_stages(&self) -> Vec<StageId> {
         let stages = StageId::iterate_ids().zip(&self.stages);
-        stages.filter(|(_, stage)| stage.output.is_final()).map(|(id, _)| id).collect()
+        stages
+            .filter(|(_, stage)| matches!(stage.output, Output::Result | Output::Cache(_)))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Returns the members that own each stage.

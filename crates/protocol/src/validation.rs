@@ -27,9 +27,13 @@ struct Validator<'a> {
 impl QueryPlan {
     /// Checks that each cached row is read exactly once.
     fn check_cached_inputs(&self) -> Result<()> {
+        let width = self.stages.iter().map(|stage| stage.width).max();
         let mut read_counts = vec![[0; 2]; self.cached_inputs.len()];
-        for read in self.list_cache_reads() {
-            read_counts[read.input][usize::from(read.rows == CachedRows::Hot)] += 1;
+        for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
+            for read in stage.root.list_cache_reads() {
+                require_condition(Some(stage.width) == width, id, "reads the cache on only some workers")?;
+                read_counts[read.input][usize::from(read.rows == CachedRows::Hot)] += 1;
+            }
         }
         for (index, (input, counts)) in self.cached_inputs.iter().zip(read_counts).enumerate() {
             let mut spread_keys = input.coverage.segments.iter().flat_map(|segment| &segment.hot_keys);
@@ -43,12 +47,6 @@ impl QueryPlan {
     }
 
     pub fn validate(&self) -> Result<()> {
-        self.check_cached_inputs()?;
-        self.validate_stages()
-    }
-
-    /// Like [`Self::validate`], for a plan that may read only some of its cached inputs.
-    pub fn validate_stages(&self) -> Result<()> {
         let mut validator = Validator {
             plan: self,
             is_complete: vec![false; self.stages.len()],
@@ -56,9 +54,14 @@ impl QueryPlan {
             is_scanned: vec![false; self.scans.len()],
         };
         require_condition(!self.stages.is_empty(), StageId(0), "is missing")?;
+        self.check_cached_inputs()?;
         for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
             let is_last = id.to_index() + 1 == self.stages.len();
-            require_condition(stage.output.is_final() || !is_last, id, "is the last, but writes no result")?;
+            require_condition(
+                matches!(stage.output, Output::Result | Output::Cache(_)) || !is_last,
+                id,
+                "is the last, but writes no result",
+            )?;
             if !matches!(stage.output, Output::Exchange { .. }) {
                 validator.check_stage(id)?;
             }
@@ -131,11 +134,6 @@ impl<'a> Validator<'a> {
                 )
             }
             NodeKind::Scan(scan) | NodeKind::ReadCache(CacheRead { scan, .. }) => {
-                require(
-                    matches!(node.kind, NodeKind::Scan(_))
-                        || self.plan.stages.iter().all(|other| other.width <= stage.width),
-                    "reads the cache on only some workers",
-                )?;
                 let is_first = self
                     .is_scanned
                     .get_mut(scan.to_index())

@@ -170,7 +170,7 @@ fn the_map_stays_small_while_nodes_are_replaced() {
         cluster.set_weight(node, 0);
         cluster.add_node();
     }
-    assert!(postcard::to_stdvec(&cluster.map).unwrap().len() < 2 * 16 * BUCKET_COUNT);
+    assert!(postcard::to_stdvec(&cluster.map).unwrap().len() < 16 * BUCKET_COUNT);
 }
 
 #[test]
@@ -225,41 +225,5 @@ fn the_routing_table_is_compact() {
         let nodes = cluster.shuffle_nodes();
         let byte_count = postcard::to_stdvec(&RoutingTable::new(&nodes, Some(&cluster.map))).unwrap().len();
         assert!(byte_count <= max_bytes, "{byte_count} bytes for {node_count} nodes with seed {seed}");
-    }
-}
-
-#[test]
-fn each_bucket_has_another_second_holder_and_a_change_moves_few() {
-    let list_second_holders = |cluster: &Cluster| {
-        let mut holders = vec![None; BUCKET_COUNT];
-        for (node, buckets) in cluster.map.list_node_buckets() {
-            assert!(buckets.second.compute_intersection(&buckets.owned).is_empty());
-            assert!(buckets.second.count_buckets() <= BUCKET_COUNT / cluster.weights.len() * 3 / 2);
-            assert!(
-                buckets
-                    .second
-                    .iterate_buckets()
-                    .all(|bucket| holders[usize::from(bucket)].replace(node).is_none())
-            );
-        }
-        Vec::from_iter(holders.into_iter().map(Option::unwrap))
-    };
-    for (node_count, seed) in [(3, 0), (4, 1), (16, 0), (64, 2), (400, 0), (1000, 0)] {
-        let mut cluster = Cluster::new(node_count, seed);
-        for round in 0..10 {
-            let node = cluster.choose_node();
-            for (node, weight) in
-                [(node, 0), (if round % 2 == 0 { node } else { NodeId(round) }, FULL_WEIGHT)]
-            {
-                let previous = list_second_holders(&cluster);
-                cluster.set_weight(node, weight);
-                let moved_count = list_second_holders(&cluster)
-                    .iter()
-                    .zip(&previous)
-                    .filter(|(new, old)| new != old)
-                    .count();
-                assert!(moved_count <= 2 * BUCKET_COUNT / node_count, "{moved_count} on {node_count} nodes");
-            }
-        }
     }
 }

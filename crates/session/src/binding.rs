@@ -23,10 +23,8 @@ use plimsoll_pgformat::{Kind, Parameter, Type};
 use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Dependency};
+use plimsoll_store::{Catalog, Dependency, Role};
 
-use crate::access::Rights;
-use crate::audit::{AUDIT_TABLE, find_time_bounds};
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
@@ -50,14 +48,10 @@ pub struct BoundQuery {
     pub whole_result_id: Option<QueryId>,
     /// The relations whose column metadata it needs.
     pub described_relations: Vec<RelationPattern>,
-    /// From [`find_time_bounds`].
-    pub audit_time_bounds: Vec<(String, bool)>,
     /// The relations that it names as values of `regclass`.
     pub required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
     pub dependencies: Option<Vec<Dependency>>,
-    /// The rights with which a stored view reads. Any other query has those of the session.
-    pub view_owner: Option<Rights>,
     /// Set if it is the query of an `INSERT`.
     pub insertion_target: Option<InsertionTarget>,
 }
@@ -83,22 +77,10 @@ pub fn count_parameters(tree: &impl ast::Visit) -> usize {
     parameter_count
 }
 
-/// BETWEEN is two comparisons, which share an operand.
-fn repeats_parameter(expr: &Expr) -> bool {
-    match expr {
-        Expr::Between { expr: value, .. } => count_parameters(value) > 0,
-        Expr::Function(call) => {
-            call.name.to_string() == "\"between symmetric\"" && count_parameters(&call.args) > 0
-        }
-        _ => false,
-    }
-}
-
 pub fn has_repeated_parameter(tree: &impl ast::Visit) -> bool {
     let mut numbers = HashSet::new();
     let search = ast::visit_expressions(tree, |expr| match get_parameter_number(expr) {
         Some(number) if !numbers.insert(number) => ControlFlow::Break(()),
-        None if repeats_parameter(expr) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     search.is_break()
@@ -118,7 +100,7 @@ struct BindingContext {
     mode: BindingMode,
     parameters: Vec<Parameter>,
     user_name: String,
-    role_name: String,
+    is_writer: bool,
     settings: Settings,
     schemas: VisibleSchemas,
     backend_pid: i32,
@@ -146,12 +128,12 @@ impl Session {
         let catalog = self.get_cached_catalog();
         let context = BindingContext {
             schemas: self.list_visible_schemas(&catalog),
-            role_name: self.identity.get_role_name(&catalog).into(),
             catalog,
             dependencies,
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
+            is_writer: self.identity.role >= Role::Writer,
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
         };
@@ -202,20 +184,17 @@ impl BindingContext {
         let (mut references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
         binder.id_relations.retain(|relation| !references.contains(relation));
         references.extend(binder.id_relations);
-        let mut reads_audit_log = references.iter().any(|reference| reference.table() == AUDIT_TABLE);
-        // A user's view can read column metadata and the audit log too.
+        // A user's view can read column metadata too.
         if !references.iter().all(pg_catalog::is_builtin_relation) {
-            (described_relations, reads_audit_log) = (vec![RelationPattern::Any], false);
+            described_relations = vec![RelationPattern::Any];
         }
         Ok(BoundQuery {
-            audit_time_bounds: if reads_audit_log { find_time_bounds(&statement) } else { Vec::new() },
             whole_result_id: find_whole_result(&statement, &references),
             statement,
             references,
             described_relations,
             required_relations,
             dependencies: self.dependencies.clone(),
-            view_owner: None,
             insertion_target: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
@@ -230,9 +209,8 @@ impl BindingContext {
         let Some((name, arguments)) = parse_plain_call(expr) else { return Ok(None) };
         let is_function = matches!(expr, Expr::Function(_));
         let value: &str = match (name.as_str(), arguments) {
-            ("session_user", []) => &self.user_name,
-            ("current_user" | "current_role", []) => &self.role_name,
-            ("user", []) if is_function => &self.role_name,
+            ("current_user" | "session_user" | "current_role", []) => &self.user_name,
+            ("user", []) if is_function => &self.user_name,
             ("current_catalog", []) => CATALOG_NAME,
             ("current_database", []) if is_function => CATALOG_NAME,
             ("current_schema", []) => match self.schemas.search_path.first() {
@@ -242,6 +220,7 @@ impl BindingContext {
             ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
+            ("$is_writer", []) => return Ok(Some((name, Value::Boolean(self.is_writer)))),
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,
@@ -334,7 +313,6 @@ impl VisitorMut for Binder<'_> {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        pg_catalog::bind_keywords_call(factor);
         if let TableFactor::Table { name, .. } = factor {
             self.has_relations = true;
             self.reads_catalog |= pg_catalog::is_catalog_relation(name);
@@ -447,10 +425,7 @@ fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
         _ if let Kind::Array(element_type) = value_type.kind() => DataType::Array(
             ArrayElemTypeDef::SquareBracket(convert_parameter_type(element_type)?.into(), None),
         ),
-        Type::REGCLASS => DataType::Regclass,
-        Type::BPCHAR | Type::REGTYPE | Type::REGNAMESPACE => {
-            DataType::Custom(vec![Ident::new(value_type.name())].into(), Vec::new())
-        }
+        Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
         Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR => DataType::Text,
         Type::BOOL => DataType::Boolean,
         Type::JSON => DataType::JSON,

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use plimsoll_pgformat::RowFormat;
 use plimsoll_pgformat::input::InputFormat;
-use plimsoll_planner::ChangeClauses;
-use plimsoll_protocol::execution::QueryId;
-use plimsoll_store::{Privileges, TEMPORARY_SCHEMA};
+use plimsoll_protocol::execution::{QueryId, UserPriority};
+use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
 use crate::ParameterizedColumns;
-use crate::access::{AccessCommand, RoleCommand, RoleName};
 use crate::namespace::RelationName;
 use crate::uploads::{BufferedTable, LiteralRows};
 
@@ -22,11 +20,7 @@ pub struct Statement {
 impl Statement {
     /// Such a statement must not commit before its rows are delivered, since the delivery can fail.
     pub fn has_returning_clause(&self) -> bool {
-        match &self.command {
-            Command::Insert(insertion) => insertion.returning.is_some(),
-            Command::ChangeRows(change) => change.has_returning_clause,
-            _ => false,
-        }
+        matches!(&self.command, Command::Insert(insertion) if insertion.returning.is_some())
     }
 }
 
@@ -77,7 +71,6 @@ pub enum Command {
         includes_defaults: bool,
     },
     Insert(Insertion),
-    ChangeRows(Box<RowChange>),
     /// The session issues this itself, for the rows of a transaction's earlier `INSERT`s.
     WriteBufferedRows(Arc<BufferedTable>),
     Comment(Comment),
@@ -91,9 +84,7 @@ pub enum Command {
     Alter(AlterRelation),
     Drop(DropRelations),
     CreateSchema {
-        /// `None` is the name of `owner`.
-        name: Option<String>,
-        owner: RoleName,
+        name: String,
         if_not_exists: bool,
     },
     DropSchemas {
@@ -101,8 +92,7 @@ pub enum Command {
         if_exists: bool,
         cascade: bool,
     },
-    Role(RoleCommand),
-    Access(AccessCommand),
+    User(UserCommand),
     CancelQuery(QueryId),
     /// A value of `None` is the default.
     Set {
@@ -224,29 +214,27 @@ pub struct Insertion {
     pub returning: Option<Box<Query>>,
 }
 
-impl Insertion {
-    pub fn get_privileges(&self) -> Privileges {
-        if self.returning.is_some() { Privileges::INSERT | Privileges::SELECT } else { Privileges::INSERT }
-    }
-}
-
-/// An `UPDATE`, a `DELETE` or a `MERGE`.
-#[derive(Clone, Debug)]
-pub struct RowChange {
-    pub target: TargetName,
-    pub alias: Option<String>,
-    /// Has the sources, and the expressions of `clauses`.
-    pub query: Query,
-    pub clauses: ChangeClauses,
-    pub has_returning_clause: bool,
-}
-
 #[derive(Clone, Debug)]
 pub struct DropRelations {
     pub names: Vec<RelationName>,
     pub is_view: bool,
     pub if_exists: bool,
     pub cascade: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum UserCommand {
+    Set {
+        name: String,
+        is_new: bool,
+        password: Option<String>,
+        role: Option<Role>,
+        priority: Option<UserPriority>,
+    },
+    Drop {
+        name: String,
+        if_exists: bool,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -279,7 +267,6 @@ impl Command {
             | Self::CopyToClient { .. }
             | Self::CopyFromClient { .. } => true,
             Self::Insert(insertion) => insertion.returning.is_some(),
-            Self::ChangeRows(change) => change.has_returning_clause,
             Self::CreateTable { target, .. }
             | Self::CreateEmptyTable { target, .. }
             | Self::CreateTableLike { target, .. }
@@ -308,7 +295,6 @@ impl Command {
             | Self::CopyToFile { query, .. }
             | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
-            Self::ChangeRows(change) => Some(&change.query),
             Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
             _ => None,
         }

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use plimsoll_expr::NumericExtent;
 use plimsoll_expr::SqlType;
 use plimsoll_page::Batch;
@@ -67,7 +65,7 @@ impl Execution<'_> {
         format: Option<&RowFormat>,
     ) -> Result<String> {
         let service = &self.session.service;
-        let url = self.resolve_export(location).await?;
+        let url = service.locations.resolve_writable(location).await?;
         FileUpload::check_absent(&service.storage, &url).await?;
         let check_schema = |schema: &Schema| match format {
             None => get_column_names(schema, &[]).and_then(|_| check_parquet_types(schema)),
@@ -75,7 +73,6 @@ impl Execution<'_> {
         };
         let query = self.bind_query(query).await?;
         let mut rows = if let Some(query_id) = query.whole_result_id {
-            self.resolver.record_private_read();
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
@@ -98,8 +95,7 @@ impl Execution<'_> {
         let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         // A link may have appeared while the query ran.
-        let url = self.resolve_export(location).await?;
-        self.restrict_export(&url).await?;
+        let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.store, &url).await?;
         let _staging_intent =
             service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;
@@ -115,9 +111,7 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => {
-                    write_parquet(&mut upload, rows.schema.clone(), rows.into_batches(), reservation).await
-                }
+                None => write_parquet(&mut upload, rows, reservation).await,
             }
         };
         let row_count = writing.await?;
@@ -167,12 +161,11 @@ pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
 /// Returns the row count. `reservation` grows if the encoder needs more.
 pub async fn write_parquet(
     upload: &mut FileUpload,
-    schema: SchemaRef,
-    mut batches: BoxStream<'_, Result<RecordBatch>>,
+    rows: RowStream,
     mut reservation: FileWriterMemory,
 ) -> Result<u64> {
-    let mut encoder = ParquetEncoder::new(Vec::new(), schema).map_err(build_error)?;
-    let mut row_count = 0;
+    let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
+    let (mut batches, mut row_count) = (rows.into_batches(), 0);
     while let Some(batch) = batches.try_next().await? {
         let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
         row_count += batch.row_count as u64;

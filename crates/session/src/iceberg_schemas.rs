@@ -80,20 +80,8 @@ impl IcebergSchemas {
     }
 
     pub async fn has_table(&self, schema_name: &str, name: &str) -> Result<bool> {
-        Ok(self.list_table_names(schema_name).await?.iter().any(|other| other == name))
-    }
-
-    pub async fn list_table_names(&self, schema_name: &str) -> Result<Vec<String>> {
-        let Some(catalog) = &self.catalog else { return Ok(Vec::new()) };
-        catalog.list_tables(schema_name).await
-    }
-
-    pub async fn find_table_url(&self, schema_name: &str, name: &str) -> Result<String> {
-        self.catalog
-            .as_ref()
-            .expect("the catalog has listed the table")
-            .find_table_url(schema_name, name)
-            .await
+        let Some(catalog) = &self.catalog else { return Ok(false) };
+        Ok(catalog.list_tables(schema_name).await?.iter().any(|other| other == name))
     }
 
     async fn list_tables(&self, store_catalog: &Catalog) -> Result<Vec<(String, String)>> {

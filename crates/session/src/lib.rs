@@ -2,15 +2,12 @@
 //!
 //! One [`Service`] is shared by all clients of a coordinator, and each client has a [`Session`].
 
-mod access;
 mod alteration;
-mod audit;
 mod binding;
 mod command;
 mod comments;
 mod compaction;
 mod definition;
-mod delegation;
 mod delivery;
 mod delivery_status;
 mod equality_deletes;
@@ -32,11 +29,8 @@ mod parser;
 mod pg_catalog;
 mod plans;
 mod query;
-mod recursion;
 mod relations;
 mod resolver;
-mod role_limits;
-mod row_changes;
 mod rows;
 mod saved_result;
 mod schemas;
@@ -66,8 +60,6 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::CatalogTransaction;
 use tokio::sync::mpsc;
 
-pub use self::audit::Client;
-use self::audit::SessionAudit;
 use self::command::TransactionCommand;
 pub use self::command::{Command, ConnectionCommand, Statement};
 pub use self::delivery::Delivery;
@@ -117,9 +109,6 @@ pub struct Session {
     /// Pays for what the client can hold indefinitely.
     pub account: Account,
     id: u64,
-    /// `None` for the coordinator's own sessions.
-    pub client: Option<Client>,
-    audit: SessionAudit,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
     /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
@@ -152,8 +141,6 @@ impl Session {
             service,
             identity,
             id: rand::random(),
-            client: None,
-            audit: SessionAudit::default(),
             backend_pid: 0,
             omits_saved_rows: false,
             default_settings: settings,
@@ -173,8 +160,7 @@ impl Session {
     /// Fails if the user was dropped or has a new password.
     pub fn refresh_identity(&mut self) -> Result<&Identity> {
         self.identity = self.service.refresh_identity(&self.identity)?;
-        self.service.refresh_limits(&self.identity.user_name, &mut self.settings.current);
-        self.identity.assumed_role = self.get_settings().get_role().map(String::from);
+        self.settings.current.user_priority = self.service.get_user_priority(&self.identity.user_name);
         Ok(&self.identity)
     }
 
@@ -188,23 +174,12 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Option<SchemaRef>> {
-        self.audit.relation_names.lock().clear();
-        let schema = self.describe_statement(statement, parameters).await;
-        schema.inspect_err(|error| self.record_refusal(Some(&statement.sql), error))
-    }
-
-    async fn describe_statement(
-        &self,
-        statement: &Statement,
-        parameters: &[Parameter],
-    ) -> Result<Option<SchemaRef>> {
         Ok(match &statement.command {
             Command::Query(query) => Some(self.describe_query(query, parameters).await?),
             Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
             Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
             Command::CallSettings(calls) => Some(setting_calls::build_setting_row(calls, &[])?.schema),
             Command::Insert(insertion) => self.describe_returning(insertion, parameters).await?,
-            Command::ChangeRows(change) => self.describe_change(change, parameters).await?,
             _ => None,
         })
     }
@@ -216,31 +191,13 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        let audit = self.begin_audit(statement, interrupt).await?;
-        let response = self.dispatch_statement(statement, parameters, interrupt).await;
-        self.end_audit(audit, response.as_ref().err());
-        // The statement may have changed the role, or restored earlier settings. The next one reports any failure.
-        _ = self.refresh_identity();
-        response
-    }
-
-    async fn dispatch_statement(
-        &mut self,
-        statement: &Statement,
-        parameters: &[Parameter],
-        interrupt: &Interrupt,
-    ) -> Result<Response> {
         (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;
-            self.catalog_transaction
-                .lock()
-                .check_rights_unchanged(self.service.store.get_cached_catalog())?;
         }
         self.refresh_identity()?;
         self.count_statement(&statement.command);
-        self.fix_snapshot(&statement.command).await?;
         match &statement.command {
             Command::Insert(insertion)
                 if let Some(tag) = self.buffer_insertion(statement, insertion, parameters).await? =>
@@ -291,7 +248,7 @@ impl Session {
             _ if self.get_settings().is_read_only() => {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
-            Command::Role(command) => interrupt.run(self.change_roles(command)).await?,
+            Command::User(command) => interrupt.run(self.change_user(command)).await?,
             command => {
                 let response = self.execute_data_statement(statement, parameters, interrupt).await?;
                 self.export_count += u64::from(matches!(command, Command::CopyToFile { .. }));

@@ -127,7 +127,6 @@ impl LocalExecutor {
         };
         let stage_count = plan.stages.len() as u32;
         let spec = ExecutionSpec {
-            wave: None,
             execution_id: ExecutionId(0),
             routing: Default::default(),
             plan: Arc::new(plan),

@@ -10,7 +10,6 @@ use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Activity, Claims, Collector, QueryRecord, build_lost_delivery_error};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::audit::{run_audit_expiry, run_audit_writes};
 use crate::compaction::run_compactions;
 use crate::migration::run_checksum_migration;
 use crate::{Identity, Service};
@@ -58,8 +57,6 @@ impl Service {
         self.restore_history(records);
         spawn_essential_task(run_flushes(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
-        spawn_essential_task(run_audit_writes(Arc::downgrade(self)));
-        tokio::spawn(run_audit_expiry(Arc::downgrade(self), *self.config.audit_retention));
         tokio::spawn(run_compactions(Arc::downgrade(self)));
         tokio::spawn(run_checksum_migration(self.store.clone()));
         let collector = Collector::new(self.store.clone(), self.config.get_retention())
@@ -114,10 +111,10 @@ impl Service {
         self.update_listed_query(query_id, ListedState::Incomplete).await;
     }
 
-    /// Saves the audit log and the queries that have ended, and claims those that have not, and the files that sessions need.
+    /// Saves the queries that have ended, and claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
-        let (saving, auditing) = tokio::join!(self.save_history(), self.audit_writer.flush_records());
-        saving.and(auditing).and(self.renew_activity().await)
+        let saving = self.save_history().await;
+        saving.and(self.renew_activity().await)
     }
 
     async fn save_history(&self) -> Result<()> {

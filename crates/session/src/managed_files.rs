@@ -10,7 +10,7 @@ use plimsoll_planner::{ParquetTable, build_casting_view};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::is_json_type;
 use plimsoll_store::{Catalog, Column, ColumnType, DataFile, DataFiles, RelationId};
-use plimsoll_table::{Deletion, FieldId, FileGroup, ManagedTable, Table, TableColumn};
+use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
 use crate::Service;
 use crate::managed_table::get_data_type;
@@ -32,7 +32,7 @@ fn split_key(file: &DataFile) -> (&str, &str) {
 }
 
 impl Service {
-    /// `relation_id` is `None` unless the files are all of one table. Without `columns`, the files decide.
+    /// `relation_id` is `None` if the files are not in the catalog. Without `columns`, the files decide.
     pub(crate) async fn open_managed_files(
         &self,
         relation_id: Option<RelationId>,
@@ -41,43 +41,18 @@ impl Service {
         variable_scales: &BTreeMap<String, String>,
         files: DataFiles,
     ) -> Result<Arc<dyn TableProvider>> {
-        self.open_files(relation_id, name, columns, variable_scales, files, false).await
-    }
-
-    /// Like [`Self::open_managed_files`], with two more columns: the hash of each row's file, and its position there.
-    pub(crate) async fn open_with_row_ids(
-        &self,
-        relation_id: Option<RelationId>,
-        name: &str,
-        columns: &[Column],
-        files: DataFiles,
-    ) -> Result<Arc<dyn TableProvider>> {
-        self.open_files(relation_id, name, columns, &BTreeMap::new(), files, true).await
-    }
-
-    async fn open_files(
-        &self,
-        relation_id: Option<RelationId>,
-        name: &str,
-        columns: &[Column],
-        variable_scales: &BTreeMap<String, String>,
-        files: DataFiles,
-        has_row_ids: bool,
-    ) -> Result<Arc<dyn TableProvider>> {
         let groups = match relation_id {
             Some(relation_id) => self.load_groups(relation_id, &files)?,
             None => self.build_groups(&files, &GroupedFiles::default())?,
         };
-        let (store, is_outside_catalog) = (self.store.clone(), relation_id.is_none() && columns.is_empty());
+        let store = self.store.clone();
         let has_removed_file = move || {
             let (store, files) = (store.clone(), files.clone());
             let search = async move {
-                if is_outside_catalog {
-                    return Ok(false);
-                }
-                let catalog = store.read_catalog().await?;
-                let committed_keys = HashSet::<_>::from_iter(catalog.list_file_keys());
-                Ok(files.iter().flat_map(|file| file.list_keys()).any(|key| !committed_keys.contains(key)))
+                let Some(relation_id) = relation_id else { return Ok(false) };
+                let committed_files = store.read_catalog().await?.get_files(relation_id);
+                let committed_keys = HashSet::<_>::from_iter(committed_files.iter().map(|file| &file.key));
+                Ok(files.iter().any(|file| !committed_keys.contains(&file.key)))
             };
             search.boxed()
         };
@@ -95,17 +70,13 @@ impl Service {
                 }),
             )
         };
-        let mut table = ManagedTable {
+        let table = ManagedTable {
             name: name.into(),
             url: self.build_managed_url(relation_id.unwrap_or_else(RelationId::generate)),
             columns: columns.iter().map(convert_column).collect(),
             groups,
             has_removed_file: Arc::new(has_removed_file),
         };
-        let row_id_columns = Vec::from_iter(
-            TableColumn::build_row_id_columns(&table.columns).into_iter().filter(|_| has_row_ids),
-        );
-        table.columns.extend_from_slice(&row_id_columns);
         let rename_scale = |(stored_name, scale): (&String, &String)| {
             let column = columns.iter().find(|column| column.stored_name == *stored_name);
             let name = column.map(|column| &column.name).or(columns.is_empty().then_some(stored_name))?;
@@ -123,20 +94,7 @@ impl Service {
             Some(_) => plimsoll_expr::SqlType::Varchar.get_logical_type(),
             None => get_data_type(column.sql_type.clone()),
         };
-        let row_id_types = row_id_columns.into_iter().map(|column| column.data_type);
-        build_casting_view(
-            name,
-            table,
-            &Vec::from_iter(columns.iter().map(get_logical_type).chain(row_id_types)),
-        )
-    }
-
-    fn list_deletions(&self, file: &DataFile) -> Arc<[Deletion]> {
-        let deletions = file.deletions.iter().map(|vector| Deletion::Vector {
-            url: format!("{}/{}", self.store.get_url(), vector.key).into(),
-            byte_range: vector.byte_range.clone(),
-        });
-        deletions.collect()
+        build_casting_view(name, table, &Vec::from_iter(columns.iter().map(get_logical_type)))
     }
 
     fn build_managed_url(&self, relation_id: RelationId) -> String {
@@ -187,10 +145,9 @@ impl Service {
                     let run = files.iter().take_while(|file| {
                         (split_key(file).0, file.has_checksums) == (directory, first.has_checksums)
                     });
-                    let entries =
-                        run.map(|file| (split_key(file).1, file.byte_count, self.list_deletions(file)));
+                    let sizes = run.map(|file| (split_key(file).1, file.byte_count));
                     let url = format!("{}/{directory}", self.store.get_url());
-                    FileGroup::from_managed_files(&self.storage, &url, entries, first.has_checksums)?
+                    FileGroup::from_managed_files(&self.storage, &url, sizes, first.has_checksums)?
                 }
             };
             files = &files[group.files.len()..];

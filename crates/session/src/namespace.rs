@@ -13,7 +13,6 @@ use plimsoll_store::{
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
-use crate::access::Rights;
 use crate::iceberg_schemas::is_reserved_name;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::remove_version;
@@ -88,8 +87,6 @@ pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
-    /// Those of the session's role.
-    pub rights: Rights,
     /// The schemas of `search_path` that exist. Unless it names the temporary one, that is first.
     pub search_path: Vec<String>,
     /// Where a new relation goes by default.
@@ -106,12 +103,6 @@ impl Namespace {
     pub fn record_read(&self, key: &RelationKey, relation: &Arc<Relation>) {
         self.table_claim.add_table(relation.id);
         self.transaction.lock().record_read(&self.committed, key, relation);
-    }
-
-    /// Notes that the statement reads the table at `key`, and may delete rows of it.
-    pub fn begin_deletion(&self, key: &RelationKey) {
-        self.catalog.get_relation(key).inspect(|relation| self.record_read(key, relation));
-        self.transaction.lock().begin_deletion(&self.committed);
     }
 
     /// Called when the statement is planned. Until then, the files of all tables stay.
@@ -181,11 +172,6 @@ impl Namespace {
         if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema()) {
             self.get_changeable_schema(schema_name)?;
         }
-        if let Some(schema_name) =
-            name.schema.as_ref().filter(|name| self.catalog.schemas.contains_key(*name))
-        {
-            self.rights.require_usage(&self.catalog, schema_name)?;
-        }
         match self.find_relation(name).await? {
             Some(key) if self.catalog.get_relation(&key).is_none() => {
                 bail!(PermissionDenied, "table \"{}\" is in --data, which is read-only", key.name)
@@ -249,15 +235,15 @@ impl Namespace {
 impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
-        let (committed, catalog) = CatalogTransaction::read_catalog(&self.catalog_transaction, store).await?;
+        let committed = store.read_catalog().await?;
         let table_claim = store.claim_tables(committed.clone());
+        let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         let mut search_path = self.list_visible_schemas(&catalog).search_path;
         let current_schema = search_path.first().cloned();
         if !search_path.contains(&TEMPORARY_SCHEMA.into()) {
             search_path.insert(0, TEMPORARY_SCHEMA.into());
         }
         Ok(Namespace {
-            rights: self.identity.get_rights(&catalog),
             search_path,
             current_schema,
             catalog,

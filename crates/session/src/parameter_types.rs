@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableFactor, Visit, Visitor};
-use plimsoll_expr::{IdType, SqlType};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
@@ -41,10 +40,6 @@ impl ParameterizedColumns {
             |item: &_| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
         let wildcard_index = items.iter().position(is_wildcard).filter(|index| indexes.last() >= Some(index));
         Self { indexes, open_range: wildcard_index.map(|index| index..) }
-    }
-
-    pub(crate) fn include_all_if_any(&mut self) {
-        self.open_range = (self.open_range.is_some() || !self.indexes.is_empty()).then_some(0..);
     }
 
     pub fn contains_index(&self, index: usize) -> bool {
@@ -101,13 +96,9 @@ impl Session {
             return Ok(());
         }
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
-        if let Command::Insert(insertion @ Insertion { literal_rows: Some(rows), .. }) = &statement.command {
+        if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
             return rows
-                .infer_parameter_types(
-                    &resolver,
-                    &self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?,
-                    types,
-                )
+                .infer_parameter_types(&resolver, &self.resolve_target(&resolver, target).await?, types)
                 .await;
         }
         let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
@@ -116,14 +107,8 @@ impl Session {
         let planning = async {
             let mut query = query?;
             if let Command::Insert(insertion) = &statement.command {
-                query.insertion_target = Some(
-                    self.resolve_target(&resolver, &insertion.target, insertion.get_privileges())
-                        .await?
-                        .insertion,
-                );
-            }
-            if let Command::ChangeRows(change) = &statement.command {
-                query.insertion_target = Some(self.resolve_change(&resolver, change).await?.insertion);
+                query.insertion_target =
+                    Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
             }
             resolver.plan_query(query).await
         };
@@ -136,15 +121,13 @@ impl Session {
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
         {
-            let data_type = inferred.remove(&format!("${number}")).unwrap_or(DataType::Utf8View);
-            *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
-                (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
-                (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
-                (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
-                (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
-                (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
-                (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,
-                _ => get_postgres_type(&data_type),
+            let (data_type, is_padded) = inferred
+                .remove(&format!("${number}"))
+                .map_or((DataType::Utf8View, false), |inferred| (inferred.data_type, inferred.is_padded));
+            *value_type = match array_numbers.contains(&number) {
+                true => get_postgres_type(&DataType::new_list(data_type, true)),
+                false if is_padded => Type::BPCHAR,
+                false => get_postgres_type(&data_type),
             };
         }
         Ok(())

@@ -28,7 +28,6 @@ pub fn build_executable_plan(planned: PlannedQuery, pool: &Pool, budget: Plannin
     let plan = Arc::new(plan);
     ExecutablePlan {
         plan: plan.clone(),
-        tables: tables.clone(),
         schema,
         list_splits: Arc::new(move |scan, predicate| {
             let _budget = &budget;

@@ -5,15 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use arrow::datatypes::SchemaRef;
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome, Submission, limit_plan_width};
+use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    format_plan, freeze_query, get_planning_budget, get_result_schema, has_recursion, plan_local_query,
-    plan_query, reopen_tables, run_planning_task,
+    format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
+    reopen_tables, run_planning_task,
 };
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -91,7 +89,6 @@ impl Session {
             }
             if !matches!(statement.command, Command::WriteBufferedRows(_)) {
                 self.send_notice(Notice::QueryStarted(handle.get_id()));
-                *self.audit.query_id.lock() = Some(handle.get_id());
             }
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
@@ -127,50 +124,6 @@ impl Session {
         response
     }
 
-    /// Returns the `replan` of [`plimsoll_coordinator::Cluster::run_query`].
-    pub(crate) fn build_planner<'a>(
-        &'a self,
-        state: &'a Arc<SessionState>,
-        plan: &'a Arc<LogicalPlan>,
-    ) -> impl Fn(ClusterShape, u32) -> BoxFuture<'a, Result<ExecutablePlan>> {
-        let min_worker_count = self.get_settings().get_min_planned_worker_count();
-        let opened_snapshot_index = Arc::new(AtomicU32::new(0));
-        move |shape, snapshot_index| {
-            let opened_snapshot_index = opened_snapshot_index.clone();
-            Box::pin(async move {
-                if snapshot_index != opened_snapshot_index.load(Ordering::Relaxed) {
-                    reopen_tables(state, plan.clone()).await?;
-                    opened_snapshot_index.store(snapshot_index, Ordering::Relaxed);
-                }
-                let planned_shape =
-                    ClusterShape { worker_count: shape.worker_count.max(min_worker_count), ..shape };
-                let (mut planned, budget) =
-                    (plan_query(state, plan.clone(), &planned_shape).await?, get_planning_budget(state));
-                if planned_shape != shape {
-                    limit_plan_width(&mut planned.plan, shape.worker_count);
-                    planned.cacheable = None;
-                }
-                Ok(build_executable_plan(
-                    planned,
-                    &self.service.memory.statements,
-                    Arc::unwrap_or_clone(budget),
-                ))
-            })
-        }
-    }
-
-    pub(crate) fn build_submission(&self, result: ResultSpec) -> Submission {
-        Submission {
-            user_name: self.identity.user_name.clone(),
-            user_id: self.service.compute_user_id(&self.identity.user_name),
-            session_id: self.id,
-            user_priority: self.get_settings().get_priority(),
-            result,
-            sharing: self.get_settings().get_sharing_mode(),
-            recovery: self.get_settings().get_recovery_mode(),
-        }
-    }
-
     /// A query that the coordinator answers has no id and is not saved.
     async fn route_query(
         &self,
@@ -196,9 +149,6 @@ impl Session {
             Err(error) if error.kind == ErrorKind::LimitExceeded => return Ok(Route::Cluster(None)),
             plan => plan?,
         };
-        if has_recursion(&resolver.state) {
-            return Ok(Route::Cluster(None));
-        }
         let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         // Rows for which the session has no memory are computed again on the cluster, which saves them.
@@ -241,12 +191,12 @@ impl Execution<'_> {
                     Some(bound) => self.resolver.plan_query(*bound).await?,
                     None => self.plan_logically(query).await?,
                 };
-                let outcome = self.run_query(Some(query), &plan, self.build_client_spec()).await?;
                 // The values of a `numeric` decide its type in Arrow.
                 let rows = if self.session.omits_saved_rows && !has_numeric_column(plan.schema().as_arrow()) {
-                    RowStream::from_batches(outcome.manifest.schema.clone(), Vec::new())
+                    let manifest = self.run_plan(&plan, self.build_client_spec()).await?.manifest;
+                    RowStream::from_batches(manifest.schema.clone(), Vec::new())
                 } else {
-                    self.read_rows(outcome).await?
+                    self.fetch_rows(&plan).await?
                 };
                 Ok(build_response(command, rows.charge_account(&self.session.account)?))
             }
@@ -277,60 +227,49 @@ impl Execution<'_> {
     }
 
     pub async fn fetch_rows(&self, plan: &Arc<LogicalPlan>) -> Result<RowStream> {
-        self.read_rows(self.run_plan(plan, self.build_client_spec()).await?).await
-    }
-
-    async fn read_rows(&self, outcome: QueryOutcome) -> Result<RowStream> {
+        let manifest = self.run_plan(plan, self.build_client_spec()).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
-        RowStream::read_result(&self.session.service, outcome.manifest).await
+        RowStream::read_result(&self.session.service, manifest).await
     }
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
-        self.run_query(None, plan, spec).await
-    }
-
-    /// If `plan` is that of `query`, another coordinator may run it.
-    async fn run_query(
-        &self,
-        query: Option<&Query>,
-        plan: &Arc<LogicalPlan>,
-        spec: ResultSpec,
-    ) -> Result<QueryOutcome> {
-        let is_recursive = has_recursion(&self.resolver.state);
-        if is_recursive {
-            Box::pin(self.run_recursions(plan)).await?;
-        }
-        self.run_attempts(self.handle, query.filter(|_| !is_recursive), plan, spec).await
-    }
-
-    /// Runs `plan`, whose recursive CTEs have their rows, as the query of `handle`. `query` is that of [`Self::run_query`].
-    pub async fn run_attempts(
-        &self,
-        handle: &QueryHandle,
-        query: Option<&Query>,
-        plan: &Arc<LogicalPlan>,
-        spec: ResultSpec,
-    ) -> Result<QueryOutcome> {
-        let (session, state) = (self.session, &self.resolver.state);
+        let state = &self.resolver.state;
+        let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
+        let opened_snapshot_index = &AtomicU32::new(0);
+        let replan = |shape: ClusterShape, snapshot_index: u32| async move {
+            if snapshot_index != opened_snapshot_index.load(Ordering::Relaxed) {
+                reopen_tables(state, plan.clone()).await?;
+                opened_snapshot_index.store(snapshot_index, Ordering::Relaxed);
+            }
+            let planned_shape =
+                ClusterShape { worker_count: shape.worker_count.max(min_worker_count), ..shape };
+            let (mut planned, budget) =
+                (plan_query(state, plan.clone(), &planned_shape).await?, get_planning_budget(state));
+            if planned_shape != shape {
+                limit_plan_width(&mut planned.plan, shape.worker_count);
+                planned.cacheable = None;
+            }
+            Ok(build_executable_plan(
+                planned,
+                &self.session.service.memory.statements,
+                Arc::unwrap_or_clone(budget),
+            ))
+        };
         // The first plan fixes the query's files, but the scheduler asks for none until a worker is usable.
-        if !matches!(session.service.cluster.get_shape().now_or_never(), Some(Ok(_))) {
+        if !matches!(self.session.service.cluster.get_shape().now_or_never(), Some(Ok(_))) {
             freeze_query(state, plan.clone()).await?;
         }
-        let Session { service, identity, .. } = self.session;
-        let mut permit =
-            service.role_queue.enqueue_query(&service.store.get_cached_catalog(), &identity.user_name);
-        if let Some(permit) = permit.as_mut().filter(|permit| permit.admission.is_empty()) {
-            freeze_query(state, plan.clone()).await?;
-            self.handle.begin_span(SpanKind::Queueing);
-            _ = (&mut permit.admission).await;
-        }
-        let encode_statement = query.map(|query| || session.encode_statement(&query.sql, self.parameters));
-        let (replan, submission) = (session.build_planner(state, plan), session.build_submission(spec));
-        let outcome = service.cluster.run_query(handle, replan, submission, encode_statement).await;
-        outcome.map_err(|error| self.resolver.redact_error(error))
+        let submission = Submission {
+            user_name: self.session.identity.user_name.clone(),
+            session_id: self.session.id,
+            user_priority: self.session.get_settings().get_priority(),
+            result: spec,
+            sharing: self.session.get_settings().get_sharing_mode(),
+        };
+        self.session.service.cluster.run_query(self.handle, replan, submission).await
     }
 
-    pub fn build_client_spec(&self) -> ResultSpec {
+    fn build_client_spec(&self) -> ResultSpec {
         let quota_bytes = self.session.service.config.result_quota.as_u64();
         ResultSpec {
             target: ResultTarget::Client,
@@ -353,7 +292,7 @@ impl Execution<'_> {
             let format = move |_: &_, _: &_| Ok(format_plan(&planned.plan, 0, None));
             return run_planning_task(&self.resolver.state, format).await;
         }
-        let outcome = self.run_query(Some(query), &plan, self.build_client_spec()).await?;
+        let outcome = self.run_plan(&plan, self.build_client_spec()).await?;
         let Some(info) = cluster.find_query(self.handle.get_id()) else {
             bail!(Internal, "the query is not listed")
         };

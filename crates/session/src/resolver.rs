@@ -3,8 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -36,8 +34,6 @@ use plimsoll_store::{Definition, Dependency, Relation, RelationKey, SchemaId, Sp
 use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
-use crate::access::{Rights, TableOrigin};
-use crate::audit::AUDIT_TABLE;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::equality_deletes::plan_anti_join;
 use crate::iceberg_schemas::is_reserved_name;
@@ -59,30 +55,24 @@ pub enum Purpose {
 }
 
 pub struct Resolver<'a> {
-    pub session: &'a Session,
+    session: &'a Session,
     pub purpose: Purpose,
     pub state: Arc<SessionState>,
     namespace: OnceCell<Namespace>,
     schemas: Arc<MemoryCatalogProvider>,
     /// The relations that `system.columns` describes. The lock is held while a system table is built.
     described_relations: Mutex<Vec<RelationPattern>>,
-    /// Those of the statement's query.
-    audit_time_bounds: OnceCell<Vec<(String, bool)>>,
-    /// Whether the statement names anything that not every reader may read.
-    pub has_read_restricted: AtomicBool,
-    /// Whether a view reads a relation that the session's role may not read.
-    pub reads_with_owner_rights: AtomicBool,
-    /// Whether `schemas` may have relations that were opened with the rights of a view's owner.
-    has_stored_view: AtomicBool,
-    /// Whether it lists columns for the catalog, which shows them to everyone.
-    pub is_listing: bool,
 }
 
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
-        let (schemas, catalogs) = create_catalog(BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]))?;
+        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+        for name in BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]) {
+            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
+        }
+        catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
         let mut state = session.service.planner_state.clone();
-        state.register_catalog_list(catalogs);
+        state.register_catalog_list(Arc::new(catalogs));
         state.config_mut().options_mut().execution.time_zone =
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
@@ -90,7 +80,6 @@ impl<'a> Resolver<'a> {
         set_cache_mode(&mut state, session.get_settings().get_cache_mode());
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
-        state.config_mut().set_extension(Arc::new(plimsoll_planner::RecursionCount::default()));
         let statement_start = match purpose {
             Purpose::Describe => SystemTime::now(),
             Purpose::Run(_) => session.statement_start,
@@ -110,11 +99,6 @@ impl<'a> Resolver<'a> {
             namespace: OnceCell::new(),
             schemas,
             described_relations,
-            audit_time_bounds: OnceCell::new(),
-            has_read_restricted: false.into(),
-            reads_with_owner_rights: false.into(),
-            has_stored_view: false.into(),
-            is_listing: false,
         })
     }
 
@@ -159,7 +143,6 @@ impl<'a> Resolver<'a> {
     /// A resolver plans one query, since its system tables hold only the rows that this query needs.
     pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         self.described_relations.lock().await.clone_from(&query.described_relations);
-        _ = self.audit_time_bounds.set(query.audit_time_bounds.clone());
         let plan = self.plan_at_depth(&self.state, query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
@@ -262,7 +245,7 @@ impl<'a> Resolver<'a> {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
         };
         self.session.service.locations.check_data_table(url).await?;
-        self.open_table(TableOrigin::Data(name), url, Vec::new(), None, revision).await
+        self.open_table(url, Vec::new(), None, revision).await
     }
 
     async fn open_definition(
@@ -272,29 +255,21 @@ impl<'a> Resolver<'a> {
         revision: Revision,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        let (service, catalog) = (&self.session.service, &self.get_namespace().await?.catalog);
-        let get_owner_rights = || match self.is_listing {
-            true => Rights::build_unrestricted(),
-            false => service.get_owner_rights(catalog, &relation.owner),
-        };
+        let service = &self.session.service;
         match &relation.definition {
             Definition::External { location, columns, has_column_list } => {
-                self.open_external_table(location, columns, *has_column_list, revision, get_owner_rights())
-                    .await
+                self.open_external_table(location, columns, *has_column_list, revision).await
             }
             _ if revision != Revision::Latest => Err(build_version_error(name)),
             Definition::Managed { columns, variable_scales, .. } => {
-                let files = catalog.get_files(relation.id);
+                let files = self.get_namespace().await?.catalog.get_files(relation.id);
                 service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
             }
             Definition::View { sql, column_names, renamed_columns, dependencies, time_zone } => {
                 let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
                 let literal_zone =
                     literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
-                self.has_stored_view.store(true, Relaxed);
-                let view = self
-                    .open_view(sql, column_names, dependencies, depth, literal_zone, get_owner_rights())
-                    .await?;
+                let view = self.open_view(sql, column_names, dependencies, depth, literal_zone).await?;
                 self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
             }
         }
@@ -306,12 +281,11 @@ impl<'a> Resolver<'a> {
         columns: &[(String, String)],
         has_column_list: Option<bool>,
         revision: Revision,
-        rights: Rights,
     ) -> Result<Arc<dyn TableProvider>> {
         let fields =
             try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type))).await?;
-        let url = self.build_file_access(rights.clone()).await?.resolve_readable(location).await?;
-        self.open_table(TableOrigin::External(&rights), &url, fields, has_column_list, revision).await
+        let url = self.session.service.locations.resolve_readable(location).await?;
+        self.open_table(&url, fields, has_column_list, revision).await
     }
 
     async fn open_view(
@@ -321,17 +295,15 @@ impl<'a> Resolver<'a> {
         dependencies: &[Dependency],
         depth: usize,
         literal_zone: Option<Zone>,
-        owner: Rights,
     ) -> Result<Arc<dyn TableProvider>> {
         let (budget, dependencies) = (get_planning_budget(&self.state), Some(dependencies.to_vec()));
         let query = self.session.bind_sql(&budget, sql, &[], BindingMode::View, dependencies).await?;
-        let query = BoundQuery { view_owner: Some(owner), ..query };
         let planning =
             self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
         planning.await.map(build_view_table)
     }
 
-    pub fn plan_at_depth<'b>(
+    fn plan_at_depth<'b>(
         &'b self,
         state: &'b Arc<SessionState>,
         query: BoundQuery,
@@ -344,36 +316,12 @@ impl<'a> Resolver<'a> {
             let targets =
                 if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
             let (targets, mut state) = (HashMap::from_iter(targets.into_iter().flatten()), state.clone());
-            if self.has_stored_view.load(Relaxed) {
-                let opened =
-                    query.references.iter().map(|reference| targets.get(reference).unwrap_or(reference));
-                Arc::make_mut(&mut state)
-                    .register_catalog_list(self.select_relations(opened.collect()).await?);
-            }
             if !targets.is_empty() {
                 Arc::make_mut(&mut state).config_mut().set_extension(Arc::new(RelationTargets(targets)));
             }
             create_logical_plan(&state, query.statement, query.insertion_target).await
         }
         .boxed()
-    }
-
-    /// Returns a catalog of only `targets`, so that the planner can reach no relation that was opened with other rights.
-    async fn select_relations(
-        &self,
-        targets: Vec<&TableReference>,
-    ) -> Result<Arc<MemoryCatalogProviderList>> {
-        let (schemas, catalogs) = create_catalog(self.schemas.schema_names().iter().map(String::as_str))?;
-        for target in targets {
-            let (schema_name, name) = (target.schema().unwrap_or(USER_SCHEMA), target.table());
-            if let Some((opened, selected)) =
-                self.schemas.schema(schema_name).zip(schemas.schema(schema_name))
-                && let Some(provider) = opened.table(name).await.map_err(convert_error)?
-            {
-                _ = selected.register_table(name.into(), provider);
-            }
-        }
-        Ok(catalogs)
     }
 
     /// Returns an entry of [`RelationTargets`], if `reference` needs one.
@@ -389,9 +337,7 @@ impl<'a> Resolver<'a> {
         let may_be_function =
             target.is_none() && matches!(written.schema(), Some(USER_SCHEMA | "pg_catalog"));
         if !(may_be_function && self.is_table_function(reference.table(), &query.statement).await?) {
-            let target = target.as_ref().unwrap_or(reference);
-            self.authorize_read(target, query.view_owner.as_ref()).await?;
-            self.register_relation(target, depth).await?;
+            self.register_relation(target.as_ref().unwrap_or(reference), depth).await?;
         }
         Ok(target.map(|target| (reference.clone(), target)))
     }
@@ -454,9 +400,7 @@ impl<'a> Resolver<'a> {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
-            (Some(sql), ..) => {
-                self.open_view(sql, &[], &[], depth, None, Rights::build_unrestricted()).await?
-            }
+            (Some(sql), ..) => self.open_view(sql, &[], &[], depth, None).await?,
             _ if let Some(schema_id) = schema_id => {
                 self.open_relation(
                     &RelationKey { schema_id, name: remove_version(name).into() },
@@ -466,15 +410,13 @@ impl<'a> Resolver<'a> {
                 .await?
             }
             _ if may_be_iceberg => {
-                let opening =
-                    self.session.service.open_iceberg_table(schema_name, remove_version(name), revision);
-                let key = format!("{:?}", (schema_name, name));
-                self.build_provider(self.session.pin_table(key, opening).await?).await?
-            }
-            (_, SYSTEM_SCHEMA, purpose) if name == AUDIT_TABLE => {
-                let bounds = self.audit_time_bounds.get().map_or(&[][..], Vec::as_slice);
-                let period = Box::pin(self.session.compute_audit_period(bounds)).await;
-                Box::pin(self.session.open_audit_table(purpose, period)).await?
+                self.build_provider(
+                    self.session
+                        .service
+                        .open_iceberg_table(schema_name, remove_version(name), revision)
+                        .await?,
+                )
+                .await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
@@ -488,7 +430,7 @@ impl<'a> Resolver<'a> {
                     .ok_or_else(build_error)?
             }
             (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
-                self.open_view(&sql, &[], &[], depth, None, Rights::build_unrestricted()).await?
+                self.open_view(&sql, &[], &[], depth, None).await?
             }
             (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
             (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,
@@ -511,7 +453,6 @@ impl<'a> Resolver<'a> {
 
     async fn open_table(
         &self,
-        origin: TableOrigin<'_>,
         url: &str,
         columns: Vec<Field>,
         has_column_list: Option<bool>,
@@ -519,11 +460,10 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
         let declaration = Declaration { columns, has_column_list, time_zone };
-        let owner = if let TableOrigin::External(rights) = origin { Some(rights.get_role()) } else { None };
-        let storage = self.build_table_storage(origin, url).await?;
-        let opening = Table::open_revision(&storage, url, &declaration, revision);
-        let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision, owner));
-        self.build_provider(self.session.pin_table(key, opening).await?).await
+        self.build_provider(
+            Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?,
+        )
+        .await
     }
 
     async fn build_provider(&self, table: Arc<Table>) -> Result<Arc<dyn TableProvider>> {
@@ -543,18 +483,6 @@ impl<'a> Resolver<'a> {
         let plan = create_logical_plan(&self.state, query.statement, None).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
-}
-
-/// Returns a catalog of empty schemas, and the list that has only that catalog.
-fn create_catalog<'a>(
-    schema_names: impl Iterator<Item = &'a str>,
-) -> Result<(Arc<MemoryCatalogProvider>, Arc<MemoryCatalogProviderList>)> {
-    let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-    for name in schema_names {
-        schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
-    }
-    catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
-    Ok((schemas, catalogs.into()))
 }
 
 fn build_view_table(plan: Arc<LogicalPlan>) -> Arc<dyn TableProvider> {

@@ -13,7 +13,6 @@ use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Ident, SetExpr, TableAlias, TableFactor};
 use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use plimsoll_planner::convert_error;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -147,22 +146,11 @@ impl Session {
         rows: RowStream,
         reader: QueryId,
     ) -> Result<Arc<dyn TableProvider>> {
-        let footer_bytes = estimate_footer_bytes(&rows);
-        self.write_temporary_batches(rows.schema.clone(), rows.into_batches(), footer_bytes, reader).await
-    }
-
-    pub(crate) async fn write_temporary_batches(
-        &self,
-        schema: SchemaRef,
-        batches: BoxStream<'_, Result<RecordBatch>>,
-        footer_bytes: usize,
-        reader: QueryId,
-    ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.service;
-        check_parquet_types(&schema)?;
-        let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
+        check_parquet_types(&rows.schema)?;
+        let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
-        write_parquet(&mut table.upload, schema, batches, reservation).await?;
+        write_parquet(&mut table.upload, rows, reservation).await?;
         let files = Arc::new(vec![Arc::new(table.finish().await?)]);
         service.open_managed_files(None, "temporary copy", &[], &Default::default(), files).await
     }

@@ -12,7 +12,7 @@ const USER_PLACEHOLDER: &str = "$user";
 /// The schemas that one statement sees.
 #[derive(Clone, Default)]
 pub struct VisibleSchemas {
-    /// Those of `search_path` that exist and that the role may use, in its order.
+    /// Those of `search_path` that exist, in its order.
     pub search_path: Vec<String>,
     /// Those of `pg_namespace`.
     pub all: Vec<String>,
@@ -23,13 +23,10 @@ impl Session {
         let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
         all.extend(catalog.schemas.keys().cloned());
         all.extend(self.service.iceberg_schemas.list_cached_names(catalog));
-        let (rights, mut search_path) = (self.identity.get_rights(catalog), Vec::new());
+        let mut search_path = Vec::new();
         for name in parse_names(self.get_settings().get_search_path()).unwrap_or_default() {
-            let name =
-                if name == USER_PLACEHOLDER { self.identity.get_role_name(catalog).into() } else { name };
-            let is_usable =
-                BUILTIN_SCHEMAS.contains(&name.as_str()) || rights.require_usage(catalog, &name).is_ok();
-            if is_usable && all.contains(&name) && !search_path.contains(&name) {
+            let name = if name == USER_PLACEHOLDER { self.identity.user_name.clone() } else { name };
+            if all.contains(&name) && !search_path.contains(&name) {
                 search_path.push(name);
             }
         }

@@ -19,7 +19,6 @@ use plimsoll_store::{QueryRecord, RelationId, Retention, Store};
 use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 
-use crate::audit::AuditWriter;
 use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
@@ -28,7 +27,6 @@ use crate::maintenance::WrittenActivity;
 use crate::managed_files::FileGroupCache;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
-use crate::role_limits::RoleQueue;
 use crate::{Identity, RelationInfo, wait_for_storage};
 
 /// Longer than the interval at which a coordinator claims its live queries.
@@ -64,7 +62,7 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     pub result_quota: ByteSize,
 
-    /// Limit on the size of the files that one statement writes for a table
+    /// Limit on the size of the files that one CREATE TABLE AS, INSERT or COPY FROM writes
     #[arg(long, value_name = "SIZE", default_value = "256GiB")]
     pub table_quota: ByteSize,
 
@@ -76,21 +74,13 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     pub history_retention: humantime::Duration,
 
-    /// How long the store keeps the audit log's records
-    #[arg(long, value_name = "DURATION", default_value = "90days")]
-    pub audit_retention: humantime::Duration,
-
     /// How long files are kept once no table, result or responsive coordinator needs them
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
 
-    /// How long a table's files are kept after they are merged or rewritten. A backup must take less
+    /// How long a table's small files are kept after they are merged. A backup must take less
     #[arg(long, value_name = "DURATION", default_value = "24h")]
     pub merged_file_retention: humantime::Duration,
-
-    /// How long a deleted or updated row may stay in a table's current files
-    #[arg(long, value_name = "DURATION", default_value = "3days")]
-    pub deleted_row_retention: humantime::Duration,
 
     /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
     #[arg(long, value_name = "FILE")]
@@ -113,13 +103,11 @@ pub struct Service {
     pub(crate) store: Store,
     pub(crate) storage: MetadataStorage,
     pub(crate) file_groups: FileGroupCache,
-    /// The tables that this coordinator has changed since it last looked for files to merge.
-    pub(crate) changed_tables: Mutex<BTreeSet<RelationId>>,
+    /// The tables to which this coordinator has added files since it last looked for some to merge.
+    pub(crate) appended_tables: Mutex<BTreeSet<RelationId>>,
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: IcebergSchemas,
     pub(crate) memory: MemoryPools,
-    pub(crate) audit_writer: AuditWriter,
-    pub(crate) role_queue: RoleQueue,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
     /// Has no tables. Each query adds its own to a clone.
@@ -162,8 +150,6 @@ impl Service {
             ),
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
-            audit_writer: AuditWriter::new(store.clone()),
-            role_queue: RoleQueue::default(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
             history_write_lock: Default::default(),
@@ -174,7 +160,7 @@ impl Service {
             cluster,
             store,
             storage,
-            changed_tables: Mutex::default(),
+            appended_tables: Mutex::default(),
             file_groups: FileGroupCache::default(),
         });
         // A wrong --data fails the start, not the first query.
@@ -184,7 +170,6 @@ impl Service {
         // It comes last, so that a start with a wrong option does not migrate the store.
         wait_for_storage(|| service.store.load_catalog(&*service)).await?;
         wait_for_storage(|| service.start_maintenance()).await?;
-        service.serve_delegations();
         Ok(service)
     }
 

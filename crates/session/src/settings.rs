@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_coordinator::{RecoveryMode, SharingMode};
+use plimsoll_coordinator::SharingMode;
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::FieldOrder;
 use plimsoll_protocol::cache::plan::CacheMode;
@@ -47,9 +47,8 @@ const fn define(name: &'static str, default: &'static str, kind: Kind, is_report
     Definition { name, default, kind, is_reported }
 }
 
-pub(crate) const REPEATABLE_READ: &str = "repeatable read";
-const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted", REPEATABLE_READ];
-const ISOLATION: Kind = Kind::Choice(ISOLATION_LEVELS);
+/// Each statement lists its tables anew, which is `read committed`.
+const ISOLATION: Kind = Kind::Fixed(&["readcommitted", "readuncommitted"]);
 const MESSAGE_LEVELS: &[&str] = &["debug", "log", "info", "notice", "warning", "error"];
 const DEFINITIONS: &[Definition] = &[
     define("application_name", "", Kind::Text, true),
@@ -79,10 +78,6 @@ const DEFINITIONS: &[Definition] = &[
     define("max_index_keys", "32", Kind::ReadOnly, false),
     define("partition_cache", "on", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
-    // With "on", a fault costs a long query only the lost worker's share, so turn it on for statements of minutes. It is off
-    // because waves can prolong a quarantine, and so fail a query for another's crashes: see journal/recovery.md.
-    define("recovery", "off", Kind::Choice(&["on", "off", "force"]), false),
-    define("role", "none", Kind::Text, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
     define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
@@ -101,13 +96,11 @@ pub struct Settings {
     values: BTreeMap<&'static str, String>,
     /// The default and the upper bound of `priority`. It is refreshed before each statement.
     pub(crate) user_priority: UserPriority,
-    /// The same for `statement_timeout`.
-    role_timeout: Option<String>,
 }
 
 impl Settings {
     pub fn new(user_priority: UserPriority) -> Self {
-        Self { user_priority, ..Self::default() }
+        Self { values: BTreeMap::new(), user_priority }
     }
 
     /// Returns the setting's canonical name and its value.
@@ -173,21 +166,10 @@ impl Settings {
     }
 
     pub fn get_statement_timeout(&self) -> Option<Duration> {
-        self.get_timeout_text().and_then(parse_duration)
-    }
-
-    fn get_timeout_text(&self) -> Option<&str> {
-        let texts = self.values.get("statement_timeout").into_iter().chain(&self.role_timeout);
-        texts.map(String::as_str).filter(|text| *text != "0").min_by_key(|text| parse_duration(text))
-    }
-
-    pub(crate) fn set_role_timeout(&mut self, timeout: Option<Duration>) {
-        self.role_timeout = timeout.map(format_duration);
-    }
-
-    /// Returns the name that `SET ROLE` has given.
-    pub(crate) fn get_role(&self) -> Option<&str> {
-        self.values.get("role").map(String::as_str).filter(|name| *name != "none")
+        self.values
+            .get("statement_timeout")
+            .and_then(|value| parse_duration(value))
+            .filter(|timeout| !timeout.is_zero())
     }
 
     /// The user's priority may have been lowered since the session set its own.
@@ -201,14 +183,6 @@ impl Settings {
             _ if self.values.get("sharing").is_some_and(|value| value == "off") => SharingMode::Off,
             Some(member_count @ 1..) => SharingMode::Forced(member_count),
             _ => SharingMode::On,
-        }
-    }
-
-    pub fn get_recovery_mode(&self) -> RecoveryMode {
-        match self.get_entry("recovery") {
-            Ok((_, "off")) => RecoveryMode::Off,
-            Ok((_, "force")) => RecoveryMode::Force,
-            _ => RecoveryMode::On,
         }
     }
 
@@ -239,30 +213,15 @@ impl Settings {
         value.is_some_and(|value| value == "on")
     }
 
-    pub(crate) fn get_isolation(&self) -> &str {
-        let value =
-            self.values.get("transaction_isolation").or(self.values.get("default_transaction_isolation"));
-        value.map_or(ISOLATION_LEVELS[0], String::as_str)
-    }
-
-    pub(crate) fn get_transaction_modes(&self) -> (bool, String) {
-        (self.is_read_only(), self.get_isolation().into())
-    }
-
-    /// Makes the transaction's modes independent of their defaults.
-    pub(crate) fn set_transaction_modes(&mut self, (is_read_only, isolation): (bool, String)) {
-        self.values.insert("transaction_isolation", isolation);
+    /// Makes the transaction's mode independent of `default_transaction_read_only`.
+    pub(crate) fn set_read_only(&mut self, is_read_only: bool) {
         self.values.insert("transaction_read_only", format_boolean(is_read_only).into());
     }
 
     fn get_value(&self, definition: &Definition) -> &str {
         match definition.kind {
             Kind::Priority => self.get_priority().get_name(),
-            _ if definition.name == "statement_timeout" => {
-                self.get_timeout_text().unwrap_or(definition.default)
-            }
             _ if definition.name == "transaction_read_only" => format_boolean(self.is_read_only()),
-            _ if definition.name == "transaction_isolation" => self.get_isolation(),
             _ => self.values.get(definition.name).map_or(definition.default, String::as_str),
         }
     }
@@ -280,9 +239,6 @@ impl Definition {
             Kind::Fixed(spellings) if spellings.contains(&letters.as_str()) => Some(self.default.into()),
             Kind::Fixed(_) => {
                 bail!(Unsupported, "{name} \"{value}\" is not supported, only \"{}\"", self.default)
-            }
-            Kind::Choice(ISOLATION_LEVELS) if letters == "serializable" => {
-                bail!(Unsupported, "SERIALIZABLE is not supported; the strictest level is REPEATABLE READ")
             }
             Kind::Choice(choices) => {
                 Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))
@@ -323,7 +279,7 @@ const DURATION_UNITS: [(&str, u32); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
 /// A number without a unit is in milliseconds.
-pub(crate) fn parse_duration(value: &str) -> Option<Duration> {
+fn parse_duration(value: &str) -> Option<Duration> {
     let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
     let unit = if unit.is_empty() { "ms" } else { unit.trim() };
     let (_, unit_ms) = DURATION_UNITS.iter().find(|(name, _)| *name == unit)?;

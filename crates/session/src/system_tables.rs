@@ -14,8 +14,6 @@ use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, Definition};
 
-use crate::access::Object;
-use crate::access::tables::{self, AclInfo};
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
 use crate::saved_result::build_memory_table;
@@ -34,7 +32,7 @@ const MAX_LOCAL_COLUMN_COUNT: usize = 50_000;
 /// The peak heap of planning, for each row of `system.columns` that is inlined.
 const PLANNING_BYTES_PER_COLUMN: usize = 2 << 10;
 
-pub type Columns = Vec<(&'static str, ArrayRef)>;
+type Columns = Vec<(&'static str, ArrayRef)>;
 
 pub async fn build_table(
     session: &Session,
@@ -44,9 +42,7 @@ pub async fn build_table(
     described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let (relations, _permit) = match (purpose, name) {
-        (Purpose::Run(_), "relations" | "comments" | "defaults" | "grants") => {
-            session.describe_relations(&[]).await?
-        }
+        (Purpose::Run(_), "relations" | "comments" | "defaults") => session.describe_relations(&[]).await?,
         (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
         _ => Default::default(),
     };
@@ -63,13 +59,9 @@ pub async fn build_table(
         "partition_cache" if purpose == Purpose::Describe => list_segment_columns(&[]),
         "partition_cache" => list_segment_columns(&session.service.cluster.list_cached_segments()),
         "users" => list_user_columns(session),
-        "roles" => tables::list_role_columns(session),
-        "memberships" => tables::list_membership_columns(session),
-        "grants" => tables::list_grant_columns(session, &relations, purpose != Purpose::Describe).await?,
-        "default_privileges" => tables::list_default_columns(session),
         "settings" => list_setting_columns(session),
-        "schemas" if purpose == Purpose::Describe => list_schema_columns(session, &[]),
-        "schemas" => list_schema_columns(session, &session.list_schemas().await?),
+        "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),
+        "schemas" => list_schema_columns(&session.list_schemas().await?),
         "relations" => list_relation_columns(&relations),
         "columns" => list_field_columns(&relations),
         "comments" => list_text_columns(&relations, "comment", |info| info.comments.clone()),
@@ -131,7 +123,7 @@ async fn list_queries(
     Ok(list_visible())
 }
 
-pub fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
+fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
     Arc::new(rows.iter().map(|row| get_value(row).into().map(escape_zero_bytes)).collect::<StringViewArray>())
 }
 
@@ -151,7 +143,7 @@ fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> 
     Ok(Arc::new(builder.finish()))
 }
 
-pub fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
+fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| get_value(row) as i64)))
 }
 
@@ -179,12 +171,6 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
             "partition_cache_capacity_bytes",
             build_integers(workers, |worker| worker.partition_cache_capacity_bytes),
         ),
-        (
-            "partition_cache_speed",
-            Arc::new(Float64Array::from_iter_values(
-                workers.iter().map(|worker| worker.partition_cache_speed),
-            )),
-        ),
     ]
 }
 
@@ -197,7 +183,6 @@ fn list_segment_columns(segments: &[SegmentInfo]) -> Columns {
         ("row_count", build_integers(segments, |segment| segment.row_count)),
         ("hot_key_count", build_integers(segments, |segment| segment.hot_key_count)),
         ("complete_column_count", build_integers(segments, |segment| segment.complete_column_count)),
-        ("copy_count", build_integers(segments, |segment| segment.copy_count)),
         ("disk_bytes", build_integers(segments, |segment| segment.disk_bytes)),
     ]
 }
@@ -259,26 +244,16 @@ fn list_setting_columns(session: &Session) -> Columns {
     ]
 }
 
-pub fn build_booleans<T>(rows: &[T], get_value: impl Fn(&T) -> bool) -> ArrayRef {
-    Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(get_value(row)))))
-}
-
-pub fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
+fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
 }
 
-fn list_schema_columns(session: &Session, schemas: &[(String, String)]) -> Columns {
-    let catalog = session.get_cached_catalog();
-    let rights = session.identity.get_rights(&catalog);
-    let objects = schemas.iter().map(|(name, _)| Object::from_schema_name(&catalog, name));
-    let acls = Vec::from_iter(objects.map(|object| AclInfo::new(&catalog, &rights, &object)));
+fn list_schema_columns(schemas: &[(String, String)]) -> Columns {
     vec![
         ("schema_id", build_small_integers(schemas, |(name, _)| compute_schema_id(name))),
         ("name", build_text(schemas, |(name, _)| name.clone())),
         ("owner_id", build_small_integers(schemas, |(_, owner)| compute_owner_id(owner))),
         ("owner", build_text(schemas, |(_, owner)| owner.clone())),
-        ("acl", build_text(&acls, |acl| acl.text.clone())),
-        ("is_accessible", build_booleans(&acls, |acl| acl.is_accessible)),
     ]
 }
 
@@ -298,9 +273,7 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("definition", build_text(relations, |info| describe(info).2)),
         ("schema_id", build_small_integers(relations, |info| compute_schema_id(&info.schema_name))),
         ("schema_name", build_text(relations, |info| info.schema_name.clone())),
-        ("is_visible", build_booleans(relations, |info| info.is_visible)),
-        ("acl", build_text(relations, |info| info.acl.text.clone())),
-        ("is_accessible", build_booleans(relations, |info| info.acl.is_accessible)),
+        ("is_visible", Arc::new(BooleanArray::from_iter(relations.iter().map(|info| Some(info.is_visible))))),
     ]
 }
 
@@ -339,7 +312,6 @@ fn list_field_columns(relations: &[RelationInfo]) -> Columns {
     let fields: Vec<_> = fields.collect();
     let types = Vec::from_iter(fields.iter().map(|(.., field, column)| {
         match column.and_then(|column| column.max_length) {
-            Some(plimsoll_planner::UNLIMITED_LENGTH) => (Type::VARCHAR, -1),
             Some(max_length) => (Type::VARCHAR, get_varchar_modifier(max_length)),
             None => (get_postgres_type(field.data_type()), get_type_modifier(field.data_type())),
         }

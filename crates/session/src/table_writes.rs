@@ -7,12 +7,11 @@ use datafusion::logical_expr::LogicalPlan;
 use plimsoll_protocol::result::{ColumnConstraint, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Column, DataFiles, Definition, DeletionVectors, Manifest, PartStream, Privileges,
-    Relation, RelationKey, SpanKind,
+    Catalog, Change, Column, DataFiles, Definition, Manifest, Relation, RelationKey, SpanKind,
 };
 
 use crate::Identity;
-use crate::definition::get_permitted_relation;
+use crate::definition::get_owned_relation;
 use crate::namespace::RelationName;
 use crate::query::Execution;
 use crate::uploads::WriteTarget;
@@ -22,23 +21,19 @@ pub struct WrittenFiles {
     query_id: String,
     pub files: DataFiles,
     pub row_count: u64,
-    pub deletion_vectors: Arc<DeletionVectors>,
 }
 
 impl WrittenFiles {
     pub fn plan_end(&self, catalog: &Catalog, is_committed: bool) -> Result<Change> {
-        plan_write_end(catalog, self.query_id.clone(), is_committed)
+        let query_id = self.query_id.clone();
+        if !catalog.pending_query_ids.contains(&query_id) {
+            bail!(
+                SourceChanged,
+                "the files of query {query_id} were collected while the coordinator was unresponsive"
+            );
+        }
+        Ok(Change::EndWrite { query_id, is_committed })
     }
-}
-
-pub fn plan_write_end(catalog: &Catalog, query_id: String, is_committed: bool) -> Result<Change> {
-    if !catalog.pending_query_ids.contains(&query_id) {
-        bail!(
-            SourceChanged,
-            "the files of query {query_id} were collected while the coordinator was unresponsive"
-        );
-    }
-    Ok(Change::EndWrite { query_id, is_committed })
 }
 
 /// Fails unless the rows and columns of `relation` can be changed.
@@ -70,7 +65,7 @@ pub fn list_constraints(columns: &[Column]) -> Vec<ColumnConstraint> {
         column_index,
         column_name: column.name.clone(),
         is_not_null: column.is_not_null,
-        max_length: column.max_length.filter(|&length| length != plimsoll_planner::UNLIMITED_LENGTH),
+        max_length: column.max_length,
     });
     constraints.filter(|constraint| constraint.is_not_null || constraint.max_length.is_some()).collect()
 }
@@ -98,12 +93,10 @@ impl Execution<'_> {
 
     pub async fn verify_files(&self, manifest: &Manifest) -> Result<WrittenFiles> {
         self.handle.begin_span(SpanKind::Verification);
-        let manifest = &manifest.select_stream(PartStream::Rows);
         Ok(WrittenFiles {
             query_id: self.handle.get_id().to_string(),
             files: self.session.service.store.verify_table(manifest).await?,
             row_count: manifest.get_row_count(),
-            deletion_vectors: Arc::default(),
         })
     }
 
@@ -117,19 +110,17 @@ impl Execution<'_> {
     pub async fn append_files(&self, target: &WriteTarget, written: WrittenFiles) -> Result<u64> {
         let (key, relation_id, columns) = (target.key.clone(), target.relation_id, target.columns.clone());
         let (has_inferred_scale, row_count) = (target.has_inferred_scale(), written.row_count);
-        let privileges = target.privileges;
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             let name = &key.name;
             if catalog.get_relation(&key).is_none_or(|relation| relation.id != relation_id) {
                 bail!(
                     SourceChanged,
-                    "table \"{name}\" was dropped, replaced or renamed while it was being written"
+                    "table \"{name}\" was dropped, replaced or renamed while rows were added to it"
                 );
             }
             // Stored names never change, so the files fit the table after any other change of its columns.
-            let current_columns =
-                get_writable_columns(name, get_permitted_relation(catalog, identity, &key, privileges)?)?;
-            if row_count > 0 && !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
+            let current_columns = get_writable_columns(name, get_owned_relation(catalog, identity, &key)?)?;
+            if !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
                 bail!(
                     SourceChanged,
                     "table \"{name}\" got a constraint or a column with a default while rows were added to it"
@@ -139,9 +130,6 @@ impl Execution<'_> {
             if row_count > 0 {
                 changes.extend(has_inferred_scale.then(|| Change::RemoveInferredScales { key: key.clone() }));
                 changes.push(Change::AddFiles { relation_id, files: written.files.clone() });
-            }
-            if !written.deletion_vectors.is_empty() {
-                changes.push(Change::DeleteRows { relation_id, vectors: written.deletion_vectors.clone() });
             }
             Ok(changes)
         };
@@ -155,7 +143,7 @@ impl Execution<'_> {
         }
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             let plan_change = |key: &RelationKey| {
-                let relation = get_permitted_relation(catalog, identity, key, Privileges::TRUNCATE)?;
+                let relation = get_owned_relation(catalog, identity, key)?;
                 get_writable_columns(&key.name, relation)
                     .map(|_| Change::RemoveAllFiles { relation_id: relation.id })
             };

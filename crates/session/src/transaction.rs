@@ -1,18 +1,14 @@
 //! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
-use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::{Catalog, CatalogTransaction, Change};
-use plimsoll_table::{Table, TableSource};
+use plimsoll_store::{Catalog, Change};
 
 use crate::command::{Command, Statement, TransactionCommand};
-use crate::compaction::list_changed_tables;
+use crate::compaction::list_appended_tables;
 use crate::definition::plan_removals;
-use crate::settings::REPEATABLE_READ;
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -61,13 +57,6 @@ pub(crate) struct Transaction {
     start_time: Option<SystemTime>,
     /// Whether a statement has read or written data.
     has_queried: bool,
-    /// Under `REPEATABLE READ`, the tables outside the store that it has read.
-    pinned_sources: Mutex<HashMap<String, Arc<dyn TableSource>>>,
-}
-
-/// Returns whether `command` counts as a transaction's first query, which fixes its modes and its snapshot.
-fn is_query(command: &Command) -> bool {
-    !matches!(command, Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_))
 }
 
 impl Session {
@@ -104,9 +93,8 @@ impl Session {
             statement_count: 0,
             start_time: None,
             has_queried: false,
-            pinned_sources: Mutex::default(),
         });
-        self.settings.current.set_transaction_modes(self.settings.current.get_transaction_modes());
+        self.settings.current.set_read_only(self.settings.current.is_read_only());
     }
 
     /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
@@ -132,7 +120,7 @@ impl Session {
         match (&self.transaction, &statement.command) {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
-                Command::CreateTable { .. } | Command::Insert(_) | Command::ChangeRows(_),
+                Command::CreateTable { .. } | Command::Insert(_),
             ) if !statement.has_returning_clause() => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
@@ -143,41 +131,13 @@ impl Session {
             Some(transaction) => {
                 transaction.statement_count += 1;
                 transaction.start_time.get_or_insert(self.statement_start);
-                transaction.has_queried |= is_query(command);
+                transaction.has_queried |= !matches!(
+                    command,
+                    Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_)
+                );
             }
             None => self.discard_changes(),
         }
-    }
-
-    fn is_repeatable_read(&self) -> bool {
-        self.transaction.is_some() && self.get_settings().get_isolation() == REPEATABLE_READ
-    }
-
-    pub(crate) async fn fix_snapshot(&self, command: &Command) -> Result<()> {
-        if self.is_repeatable_read() && is_query(command) {
-            self.interrupt
-                .run(CatalogTransaction::fix_snapshot(&self.catalog_transaction, &self.service.store))
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// Returns the table of `opening`, or under `REPEATABLE READ` that of the transaction's first call with this `key`.
-    pub(crate) async fn pin_table(
-        &self,
-        key: String,
-        opening: impl Future<Output = Result<Arc<Table>>>,
-    ) -> Result<Arc<Table>> {
-        let Some(Transaction { pinned_sources, .. }) =
-            self.transaction.as_ref().filter(|_| self.is_repeatable_read())
-        else {
-            return opening.await;
-        };
-        if !pinned_sources.lock().contains_key(&key) {
-            let source = opening.await?.pin_source().await?;
-            pinned_sources.lock().entry(key.clone()).or_insert(source);
-        }
-        Ok(Table::from_source(pinned_sources.lock()[&key].clone(), None))
     }
 
     /// Adds a statement's changes to the open transaction, or commits them if there is none.
@@ -192,12 +152,11 @@ impl Session {
                 "at most {MAX_CHANGING_STATEMENT_COUNT} statements of a transaction may change the catalog"
             );
         }
-        let (_, catalog) =
-            CatalogTransaction::read_catalog(&self.catalog_transaction, &self.service.store).await?;
+        self.service.store.read_catalog().await?;
         let (service, identity) = (self.service.clone(), self.identity.clone());
         let plan_changes =
             move |catalog: &Catalog| plan_changes(catalog, &service.refresh_identity(&identity)?);
-        self.catalog_transaction.lock().add_step(&self.service.store, &catalog, plan_changes)?;
+        self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
         match self.transaction {
             Some(_) => Ok(self.identity.clone()),
             None => self.commit_changes().await,
@@ -212,8 +171,7 @@ impl Session {
         }
         if !changes.transient_ids.is_empty() {
             let (relation_ids, identity) = (changes.transient_ids.clone(), self.identity.clone());
-            let catalog = changes.overlay_changes(self.service.store.get_cached_catalog());
-            changes.add_step(&self.service.store, &catalog, move |catalog| {
+            changes.add_step(&self.service.store, move |catalog| {
                 let tables = catalog.list_relations().filter(|(_, table)| relation_ids.contains(&table.id));
                 plan_removals(catalog, &identity, tables.map(|(key, _)| key).collect(), true)
             })?;
@@ -221,20 +179,18 @@ impl Session {
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
-        let (changes, planned) = (&Mutex::new(changes), &Mutex::default());
+        let planned = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.
-        let plan_commit = |catalog: Arc<Catalog>| async move {
-            CatalogTransaction::rebase_deletions(changes, &self.service.store, &catalog).await?;
+        let plan_commit = |catalog: &Catalog| {
             self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
-            let (durable_changes, relations) = changes.lock().plan_commit(&catalog, is_single_statement)?;
-            *planned.lock() = (relations, list_changed_tables(&catalog, &durable_changes));
+            let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
+            *planned.lock() = (relations, list_appended_tables(catalog, &durable_changes));
             Ok(durable_changes)
         };
-        let catalog =
-            self.interrupt.run(self.service.store.update_catalog_asynchronously(plan_commit)).await?;
-        let (temporary_relations, changed_tables) = std::mem::take(&mut *planned.lock());
-        self.service.changed_tables.lock().extend(changed_tables);
+        let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
+        let (temporary_relations, appended_tables) = planned.into_inner();
+        self.service.appended_tables.lock().extend(appended_tables);
         self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
@@ -248,9 +204,7 @@ impl Session {
     /// If the commit fails, the transaction is rolled back.
     async fn commit_transaction(&mut self) -> Result<()> {
         self.write_buffered_rows().await.inspect_err(|_| self.abort_transaction())?;
-        let outcome = self.commit_changes().await;
-        self.record_commit(outcome.as_ref().err());
-        self.identity = outcome.inspect_err(|_| self.abort_transaction())?;
+        self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
         self.settings.current = self.settings.committed.clone();
         self.transaction = None;
         Ok(())
@@ -290,10 +244,10 @@ impl Session {
 
     /// Restores the settings with which the session started. An open transaction keeps its mode.
     pub fn reset_settings(&mut self) {
-        let (defaults, modes) = (&self.default_settings, self.settings.current.get_transaction_modes());
+        let (defaults, is_read_only) = (&self.default_settings, self.settings.current.is_read_only());
         self.settings = ScopedSettings { current: defaults.clone(), committed: defaults.clone() };
         if self.transaction.is_some() {
-            self.settings.current.set_transaction_modes(modes);
+            self.settings.current.set_read_only(is_read_only);
         }
     }
 
@@ -309,9 +263,6 @@ impl Session {
                 Some(value) => settings.current.set_value(name, value)?,
                 None => settings.current.copy_value(name, &self.default_settings)?,
             }
-            if name.eq_ignore_ascii_case("role") {
-                self.identity.check_role_setting(&self.get_cached_catalog(), &settings.current)?;
-            }
             if !is_local && !name.to_ascii_lowercase().starts_with("transaction_") {
                 settings.committed.copy_value(name, &settings.current)?;
             }
@@ -326,13 +277,7 @@ impl Session {
                     "READ WRITE must be set before any query or savepoint of a transaction"
                 );
             }
-            if is_mode_final && self.settings.current.get_isolation() != settings.current.get_isolation() {
-                bail!(
-                    ActiveTransaction,
-                    "ISOLATION LEVEL must be set before any query or savepoint of a transaction"
-                );
-            }
-            settings.current.set_transaction_modes(settings.current.get_transaction_modes());
+            settings.current.set_read_only(is_read_only);
         } else {
             settings.current = settings.committed.clone();
         }
@@ -415,7 +360,6 @@ impl Session {
         // Its rows are from after the last savepoint.
         self.insert_buffer = Default::default();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
-        self.record_rollback(savepoint.step_count);
         if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));
         }

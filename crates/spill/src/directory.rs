@@ -256,11 +256,6 @@ impl SpillSpace {
         Self { open_file: Arc::default(), ..self.create_sibling() }
     }
 
-    /// Counts the `bytes` that the query's earlier executions still have on disk toward this space's quota.
-    pub fn charge_quota(&self, bytes: u64) {
-        self.query.used_bytes.fetch_add(bytes, Relaxed);
-    }
-
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)
     }

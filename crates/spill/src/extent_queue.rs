@@ -3,7 +3,6 @@
 //! The queue is a sequence of trees. Whenever its last [`FAN_OUT`] trees have equal height, their roots are written
 //! as one extent, which becomes their parent.
 
-use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -71,7 +70,7 @@ impl<const N: usize> Node<N> {
 }
 
 /// Each extent has `N` values of the caller's.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct ExtentQueue<const N: usize> {
     roots: VecDeque<Node<N>>,
 }
@@ -86,29 +85,6 @@ impl<const N: usize> ExtentQueue<N> {
             self.roots.truncate(start + 1);
         }
         Ok(())
-    }
-
-    /// Leaves at most one extent's location in memory. Nothing may have been popped.
-    pub fn merge_roots(&mut self, space: &SpillSpace) -> Result<()> {
-        while self.roots.len() > 1 {
-            let height = self.roots[self.roots.len() - 1].height;
-            let start =
-                self.roots.iter().rposition(|root| root.height != height).map_or(0, |index| index + 1);
-            self.roots[start] = Node::write_parent(space, &Vec::from_iter(self.roots.range(start..)))?;
-            self.roots.truncate(start + 1);
-        }
-        Ok(())
-    }
-
-    /// Returns a queue that starts with the extents for which `compare` is `Equal`. It must ascend with the extents.
-    pub fn select_range(&self, compare: impl Fn([usize; N]) -> Ordering) -> Result<Self> {
-        let mut roots = self.roots.clone();
-        loop {
-            roots.retain(|root| compare(root.values).is_ge());
-            roots.truncate(roots.partition_point(|root| compare(root.values).is_eq()) + 1);
-            let Some(parent) = roots.pop_front_if(|root| root.height > 0) else { return Ok(Self { roots }) };
-            parent.read_children()?.into_iter().rev().for_each(|child| roots.push_front(child));
-        }
     }
 
     pub fn pop_front(&mut self) -> Result<Option<(Extent, [usize; N])>> {

@@ -7,7 +7,6 @@ pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
 mod credentials;
-pub mod deletion_vector;
 mod errors;
 mod fetcher;
 mod file_system;

@@ -22,7 +22,6 @@ mod lake;
 mod managed;
 mod nested;
 mod partition;
-mod pinned;
 mod record;
 mod row_sample;
 mod selector;

@@ -3,7 +3,7 @@
 //! The catalog has each file's size, but not the version that the storage gives it, which a restore changes. That
 //! version is cached with the footer. If it turns out to be stale, the table is reopened, which examines its files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ use crate::file::{Origin, load_footers};
 use crate::partition::Partition;
 use crate::snapshot::{FileGroup, TableSnapshot};
 use crate::source::{SnapshotRequest, TableSource};
-use crate::{Deletion, FileRecord, MetadataStorage, Table};
+use crate::{MetadataStorage, Table};
 
 const SAMPLED_FILE_LIMIT: usize = 256;
 const CONCURRENT_LISTINGS: usize = 64;
@@ -44,23 +44,17 @@ struct ManagedSource {
 }
 
 impl FileGroup {
-    /// `files` are the name, the size and the deletions of each file in the directory `url`.
+    /// `files` are the name and the size of each file in the directory `url`.
     pub fn from_managed_files<'a>(
         storage: &MetadataStorage,
         url: &str,
-        files: impl Iterator<Item = (&'a str, u64, Arc<[Deletion]>)>,
+        files: impl Iterator<Item = (&'a str, u64)>,
         has_checksums: bool,
     ) -> Result<Arc<Self>> {
-        let describe_file = |(name, bytes, deletions): (&str, _, _)| {
-            let entry = FileEntry { name: name.into(), bytes, version: Arc::default() };
-            (entry, FileRecord { deletions, ..FileRecord::default() })
-        };
-        let (files, mut records): (_, Vec<_>) = files.map(describe_file).unzip();
-        if records.iter().all(|record| record.deletions.is_empty()) {
-            records.clear();
-        }
+        let files =
+            files.map(|(name, bytes)| FileEntry { name: name.into(), bytes, version: Arc::default() });
         let origin = Origin::Managed { has_checksums };
-        Ok(Self::new(&normalize_url(url)?, Partition::default(), origin, files, records).share_group(storage))
+        Ok(Self::create_shared(storage, &normalize_url(url)?, Partition::default(), origin, files.collect()))
     }
 }
 
@@ -99,15 +93,6 @@ impl ManagedSource {
         Ok(infer_file_columns(&sample).into_iter().map(convert_column).collect())
     }
 
-    fn list_vector_urls(&self) -> BTreeSet<Arc<str>> {
-        let records = self.table.groups.iter().flat_map(|group| &group.records);
-        let urls = records.flat_map(|record| &*record.deletions).filter_map(|deletion| match deletion {
-            Deletion::Vector { url, .. } => Some(url.clone()),
-            _ => None,
-        });
-        urls.collect()
-    }
-
     /// Fails if a file is missing or has another size.
     async fn check_files(&self) -> Result<()> {
         let describe_damage = |group: Arc<FileGroup>| async move {
@@ -118,13 +103,8 @@ impl ManagedSource {
             let damage = describe_damaged_files(&entries.files, &sizes).next();
             Result::<_>::Ok(damage.map(|damage| format!("{damage} in {}", group.url)))
         };
-        let describe_loss = |url: Arc<str>| async move {
-            Ok(self.storage.describe_file(&url).await?.is_none().then(|| format!("{url} is missing")))
-        };
-        let mut outcomes = (stream::iter(self.table.groups.clone())
-            .map(describe_damage)
-            .buffered(CONCURRENT_LISTINGS))
-        .chain(stream::iter(self.list_vector_urls()).map(describe_loss).buffered(CONCURRENT_LISTINGS));
+        let mut outcomes =
+            stream::iter(self.table.groups.clone()).map(describe_damage).buffered(CONCURRENT_LISTINGS);
         while let Some(outcome) = outcomes.try_next().await? {
             let (Some(damage), name) = (outcome, &self.table.name) else { continue };
             if (self.table.has_removed_file)().await? {

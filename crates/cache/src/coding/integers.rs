@@ -6,7 +6,6 @@
 //!
 //! The codes have lanes of 32 bits if `span_width` allows.
 
-use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{
@@ -15,8 +14,8 @@ use plimsoll_page::{
 };
 
 use super::bits::{
-    Code, RowSet, compute_max_width, encode_row_set, estimate_row_set_bits, get_bit_width, pack_codes,
-    read_array, unpack_codes,
+    Code, compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width,
+    pack_codes, read_array, unpack_codes,
 };
 
 /// A code is the value's *quotient*: its offset from the minimum, divided by the divisor.
@@ -27,10 +26,9 @@ const DELTA_TAG: u8 = 1;
 const HASH_DELTA_TAG: u8 = 2;
 
 const SAMPLE_ROW_COUNT: usize = 128;
-/// What decoding the sample's rows with differences must save.
+/// What decoding the sample's rows with differences, or with outliers, must save.
 const DELTA_COST_BITS: usize = SAMPLE_ROW_COUNT;
-/// Decoding one outlier takes as much CPU time as reading this many bits from disk.
-const OUTLIER_COST_BITS: usize = 16;
+const OUTLIER_COST_BITS: usize = SAMPLE_ROW_COUNT / 2;
 
 /// Returns the bits of a sample of the codes at the best width of their low part, and that width.
 #[inline(always)]
@@ -48,9 +46,9 @@ fn minimize_bits(counts: &[usize; 65]) -> (usize, u32) {
     let (mut best, mut outlier_count) = ((max_width * SAMPLE_ROW_COUNT, max_width as u32), 0);
     for width in (0..max_width).rev() {
         outlier_count += counts[width + 1];
-        let outlier_bits = outlier_count * (max_width - width + OUTLIER_COST_BITS)
-            + estimate_row_set_bits(outlier_count, SAMPLE_ROW_COUNT);
-        best = best.min((width * SAMPLE_ROW_COUNT + outlier_bits, width as u32));
+        let outlier_bits =
+            outlier_count * (max_width - width) + estimate_row_set_bits(outlier_count, SAMPLE_ROW_COUNT);
+        best = best.min((width * SAMPLE_ROW_COUNT + outlier_bits + OUTLIER_COST_BITS, width as u32));
     }
     best
 }
@@ -135,23 +133,23 @@ fn decode_codes<C: Code>(input: &mut &[u8], data_type: &DataType, row_count: usi
     let (base, divisor) = (u64::from_le_bytes(read_array(input)?), u64::from_le_bytes(read_array(input)?));
     let width = u32::from(*input.first()?);
     let mut codes = unpack_codes::<C>(input, row_count)?;
-    let outliers = RowSet::decode(input, row_count)?.into_list();
-    add_high_parts(&mut codes, &outliers, &unpack_codes(input, outliers.len())?, width);
+    let outliers = list_set_bits(&decode_row_set(input, row_count)?);
+    let (high_parts, codes) = (unpack_codes::<C>(input, outliers.len())?, &mut codes[..]);
+    for (&row, &high_part) in outliers.iter().zip(&high_parts) {
+        codes[row as usize] = codes[row as usize] | high_part << width;
+    }
     if transform != QUOTIENT_TAG {
-        compute_prefix_sums(&mut codes);
+        codes.iter_mut().fold(0, |sum: u64, code| {
+            let sum = sum.wrapping_add((*code).into());
+            *code = C::truncate_word(sum);
+            sum
+        });
     }
     let (mut offset, mut factor, mask) = (base, divisor, C::truncate_word(get_bit_mask(span_width.into())));
     if transform == HASH_DELTA_TAG && C::BITS == u64::BITS {
         let get_word = move |code: C| C::truncate_word(unmix(undo_remix(base.wrapping_add(code.into()))));
         vectorize!(codes.iter_mut().for_each(move |code| *code = get_word(*code)));
         (offset, factor) = (0, 1);
-    }
-    if C::BITS == u32::BITS && data_type.primitive_width() == Some(size_of::<u32>()) {
-        let get_value = move |code: C| {
-            ((code & mask).into() as u32).wrapping_mul(factor as u32).wrapping_add(offset as u32)
-        };
-        vectorize!(codes.iter_mut().for_each(move |code| *code = C::truncate_word(get_value(*code).into())));
-        return Some(Values::I32(Buffer::from_vec(codes).into()));
     }
     let words =
         codes.iter().map(move |&code| factor.wrapping_mul((code & mask).into()).wrapping_add(offset) as i64);
@@ -163,24 +161,4 @@ fn decode_codes<C: Code>(input: &mut &[u8], data_type: &DataType, row_count: usi
         },
         _ => None,
     )
-}
-
-#[inline(never)]
-fn add_high_parts<C: Code>(codes: &mut [C], rows: &[u32], high_parts: &[C], width: u32) {
-    for (&row, &high_part) in rows.iter().zip(high_parts) {
-        codes[row as usize] = codes[row as usize] | high_part << width;
-    }
-}
-
-/// Replaces each code with the wrapping sum of all up to it.
-#[inline(never)]
-fn compute_prefix_sums<C: Code>(codes: &mut [C]) {
-    let add_code = |sum: u64, code: &mut C| {
-        let sum = sum.wrapping_add((*code).into());
-        *code = C::truncate_word(sum);
-        sum
-    };
-    let (groups, tail) = codes.as_chunks_mut::<16>();
-    let sum = groups.iter_mut().fold(0, |sum, group| group.iter_mut().fold(sum, add_code));
-    tail.iter_mut().fold(sum, add_code);
 }

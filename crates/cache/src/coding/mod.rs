@@ -13,15 +13,16 @@ mod integers;
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
 use arrow::datatypes::DataType;
 use plimsoll_page::{
     Batch, Column, Dictionary, Integer, RowFilter, ValueRange, decode_batch, encode_batch, find_run_starts,
-    match_values, repeat_rows, vectorize,
+    list_run_indexes, match_values, vectorize,
 };
 use plimsoll_protocol::Result;
 
 pub use self::bits::get_bit_width;
-use self::bits::{RowSet, encode_row_set};
+use self::bits::{decode_row_set, encode_row_set};
 use self::integers::{decode_integers, encode_integers};
 use crate::cache_error;
 
@@ -44,7 +45,7 @@ pub fn encode_chunk(array: &ArrayRef, output: &mut Vec<u8>) -> Result<ValueRange
     }
     output.push(RUNS_TAG);
     encode_row_set(&run_starts, output);
-    let values = RowFilter::new(&BooleanArray::new(run_starts, None)).filter_array(array)?;
+    let values = RowFilter::new(&BooleanArray::new(run_starts, None), 1).filter_array(array)?;
     Ok(encode_values(&values, &Column::from_array(&values), output))
 }
 
@@ -90,14 +91,14 @@ pub fn decode_chunk(mut input: &[u8], data_type: &DataType, row_count: usize) ->
 fn decode_array(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<ArrayRef> {
     match *input.split_off_first()? {
         RUNS_TAG => {
-            let run_starts = RowSet::decode(input, row_count)?.into_bitmap(row_count)?;
+            let run_starts = decode_row_set(input, row_count)?;
             let values = decode_array(input, data_type, run_starts.count_set_bits())?;
-            Some(repeat_rows(&values, &run_starts))
+            take(&values, &list_run_indexes(&run_starts), None).ok()
         }
         INTEGERS_TAG => {
-            let null_rows = RowSet::decode(input, row_count)?.into_bitmap(row_count);
+            let null_rows = decode_row_set(input, row_count)?;
             let values = decode_integers(input, data_type, row_count)?;
-            let nulls = null_rows.map(|rows| NullBuffer::new(!&rows));
+            let nulls = (!null_rows.is_empty()).then(|| NullBuffer::new(!&null_rows));
             Some(Column { values, nulls }.into_array(data_type))
         }
         PAGES_TAG => decode_batch(std::slice::from_ref(data_type), input).ok()?.columns.pop(),

@@ -172,9 +172,6 @@ impl RangeReader {
             }
             if cover.is_pruned || batch.row_count == 0 {
                 output.yield_cpu()?;
-            } else if step.cursors.len() == 1 {
-                // A block has the size of a batch.
-                output.emit(batch)?;
             } else {
                 batch.split_to_limits().into_iter().try_for_each(|batch| output.emit(batch))?;
             }

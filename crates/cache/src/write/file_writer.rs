@@ -17,11 +17,13 @@ use super::FillSpec;
 use crate::disk::PendingAccess;
 use crate::file::{CacheFile, compute_buffer_cost};
 use crate::format::{
-    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_INDEX_BYTES, MAX_STRIPE_BYTES, Stripe,
+    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_STRIPE_BYTES, Stripe, TRAILER_BYTES,
     encode_metadata,
 };
 use crate::{PartitionCache, cache_error, coding};
 
+/// The most memory of one decoded index. It suffices for about 100 million narrow rows, or 4 GB of wide ones.
+const MAX_INDEX_BYTES: usize = 1 << 20;
 const MAX_PENDING_WRITE_COUNT: usize = 3;
 
 /// The blocks of one lane that have not been written yet.
@@ -86,7 +88,7 @@ impl FileWriter {
         if builder.byte_count + list_bytes + byte_count > MAX_STRIPE_BYTES {
             self.write_stripe(std::mem::take(builder))?;
         }
-        builder.blocks.push(Block { sections, row_count: batch.row_count as u16, is_clipped: false });
+        builder.blocks.push(Block { sections, row_count: batch.row_count as u16 });
         builder.chunks.push(chunks);
         builder.byte_count += byte_count;
         Ok(())
@@ -96,7 +98,7 @@ impl FileWriter {
         if blocks.is_empty() {
             return Ok(());
         }
-        let mut buffer = self.cache.allocate_buffer(&self.file, byte_count, None)?;
+        let mut buffer = self.cache.allocate_buffer(&self.file, byte_count)?;
         let mut stripe = Stripe { offset: buffer.get_end(), blocks, chunk_offsets: vec![0] };
         for column in 0..chunks[0].len() {
             let (start, mut summary) = (buffer.get_end(), ColumnSummary::EMPTY);
@@ -154,21 +156,26 @@ impl FileWriter {
             })?;
         }
         self.context.check_revocations()?;
-        let header = Header {
+        let locate_record =
+            |start: u64, content: &[u8]| start..start + (content.len() + CHECKSUM_BYTES) as u64;
+        let manifest = locate_record(self.file.get_length(), &spec.manifest.0);
+        let header = encode_metadata(&Header {
             segment_id: spec.manifest.compute_segment_id(),
             columns: spec.columns[..].into(),
             summaries: self.summaries.lock().clone(),
             buckets: spec.buckets.clone(),
-            is_second_copy: false,
-            filled_at: SystemTime::now(),
             row_count: self.get_row_count(),
             max_row_bytes,
-            manifest: 0..0,
-            index: 0..0,
+            index: locate_record(manifest.end, &index),
+            manifest,
             index_bytes: self.index_bytes.load(Relaxed),
-        };
-        let file = self.file.clone();
-        let (buffer, header) = self.cache.build_footer(&file, &spec.manifest.0, &index, header, None)?;
+        });
+        let records = [&spec.manifest.0[..], &index, &header];
+        let length =
+            records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + TRAILER_BYTES;
+        let (file, mut buffer) = (self.file.clone(), self.cache.allocate_buffer(&self.file, length)?);
+        let [.., range] = records.map(|content| buffer.append_record(content));
+        buffer.append_trailer([range.start, range.end].map(u64::to_le_bytes).as_flattened());
         self.cache.directory.disk.run_access(move || file.write_buffer(buffer))?;
         self.cache.publish_holding(&self.file, &header, SystemTime::now())
     }

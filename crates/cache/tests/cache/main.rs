@@ -5,4 +5,3 @@ mod faults;
 mod harness;
 mod limits;
 mod round_trips;
-mod transfers;

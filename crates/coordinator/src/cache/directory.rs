@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::cache::piece::{
-    BucketSet, CacheCommand, CacheReport, ColumnId, Holding, HoldingId, Layout, SegmentId, find_held_buckets,
+    BucketSet, CacheCommand, CacheReport, ColumnId, Holding, HoldingId, Layout, SegmentId,
 };
-use plimsoll_protocol::cache::plan::CachedInput;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, LEASE_DURATION};
 use rand::seq::IndexedRandom;
 
 use super::coverage::Segment;
-use super::holders::Holders;
 use crate::scheduler::{Effect, Ownership};
 
 /// The directory ignores holdings and manifests past this many holdings or files. Each takes about 80 bytes.
@@ -48,19 +46,16 @@ impl HeldBuckets {
 
 /// Most holdings of a worker have the same one.
 #[derive(PartialEq, Eq, Hash)]
-pub struct Extent {
+struct Extent {
     connection: ConnectionId,
-    pub columns: Arc<[ColumnId]>,
-    pub buckets: BucketSet,
-    is_second_copy: bool,
+    columns: Arc<[ColumnId]>,
+    buckets: BucketSet,
 }
 
-pub struct HoldingEntry {
-    pub id: HoldingId,
-    /// That of `extent`, for searches.
-    connection: ConnectionId,
-    pub extent: Arc<Extent>,
-    pub disk_bytes: u64,
+struct HoldingEntry {
+    id: HoldingId,
+    extent: Arc<Extent>,
+    disk_bytes: u64,
 }
 
 #[derive(Default)]
@@ -68,78 +63,17 @@ pub struct SegmentEntry {
     /// `None` until a worker has sent the manifest.
     pub segment: Option<Arc<Segment>>,
     pub disk_bytes: u64,
-    /// The part of `disk_bytes` that fills may evict at any time.
-    pub second_copy_bytes: u64,
-    /// That of the directory when its holdings last changed.
-    pub version: u64,
-    pub last_addition_time: Duration,
-    /// Those that its holdings have had, the longest first.
-    pub column_lists: Vec<Arc<[ColumnId]>>,
     /// When this coordinator last planned to read it, or heard of a fill.
     pub last_use_time: Duration,
     /// Whether segments that are preferred have all its files and columns.
     pub is_superseded: bool,
-    /// In the order of their connections.
     holdings: Vec<HoldingEntry>,
-    /// The last argument and result of [`Self::count_copies`].
-    copy_count: Option<(Vec<ColumnId>, u64)>,
     held_buckets: Option<(Weak<Ownership>, Arc<HeldBuckets>)>,
     next_request_time: Duration,
 }
 
-impl SegmentEntry {
-    pub fn list_holdings(&self, connection: ConnectionId) -> &[HoldingEntry] {
-        let holdings =
-            &self.holdings[self.holdings.partition_point(|holding| holding.connection < connection)..];
-        &holdings[..holdings.iter().take_while(|holding| holding.connection == connection).count()]
-    }
-
-    /// Returns the buckets in which one worker has all of `columns`.
-    pub fn find_held_buckets(&self, connection: ConnectionId, columns: &[ColumnId]) -> BucketSet {
-        let extents = self.list_holdings(connection).iter().map(|holding| &holding.extent);
-        find_held_buckets(extents.map(|extent| (&*extent.columns, &extent.buckets)), columns)
-    }
-
-    /// Returns the fewest workers that have all of `columns` in one bucket.
-    pub fn count_copies(&mut self, columns: Vec<ColumnId>) -> u64 {
-        if let Some((_, count)) = self.copy_count.as_ref().filter(|(known, _)| *known == columns) {
-            return *count;
-        }
-        let mut counts = vec![0; BUCKET_COUNT];
-        for holdings in self.holdings.chunk_by(|left, right| left.connection == right.connection) {
-            let buckets = self.find_held_buckets(holdings[0].connection, &columns);
-            buckets.iterate_buckets().for_each(|bucket| counts[usize::from(bucket)] += 1);
-        }
-        self.copy_count.insert((columns, counts.into_iter().min().unwrap_or(0))).1
-    }
-
-    /// Records that `holding`, which is not listed now, is added (`sign` 1) or removed (-1).
-    fn record_change(&mut self, holding: &HoldingEntry, sign: i32, holders: &mut Holders, version: &mut u64) {
-        let Extent { connection, ref columns, ref buckets, is_second_copy } = *holding.extent;
-        let list_changed_buckets =
-            |column: &ColumnId| buckets.compute_difference(&self.find_held_buckets(connection, &[*column]));
-        for sets in Vec::from_iter(columns.iter().map(list_changed_buckets)).chunk_by(BucketSet::eq) {
-            holders.add_pieces(connection, &sets[0], sign * sets.len() as i32);
-        }
-        let bytes = i64::from(sign) * holding.disk_bytes as i64;
-        self.disk_bytes = self.disk_bytes.strict_add_signed(bytes);
-        self.second_copy_bytes = self.second_copy_bytes.strict_add_signed(i64::from(is_second_copy) * bytes);
-        self.held_buckets.take_if(|(ownership, _)| {
-            let Some(ownership) = ownership.upgrade() else { return true };
-            let owner = ownership.owners.get(&connection);
-            owner
-                .is_some_and(|owner| buckets.get_runs().iter().any(|run| owner.buckets.intersects_range(run)))
-        });
-        *version += 1;
-        (self.version, self.copy_count) = (*version, None);
-    }
-}
-
 #[derive(Default)]
 pub struct Directory {
-    pub holders: Holders,
-    /// It rises with each change of a holding.
-    pub version: u64,
     entries: HashMap<SegmentId, SegmentEntry>,
     layouts: HashMap<Layout, Vec<Arc<Segment>>>,
     workers: HashMap<ConnectionId, HashMap<HoldingId, SegmentId>>,
@@ -190,42 +124,6 @@ impl Directory {
         held.clone()
     }
 
-    /// Returns for each worker of `ownership` the buckets of which it has every piece that `inputs` read.
-    pub fn list_readable_buckets(&self, inputs: &[CachedInput], ownership: &Ownership) -> Vec<BucketSet> {
-        let all_buckets = BucketSet::create_full();
-        let owners = ownership.owners.values();
-        let mut sets = Vec::from_iter(
-            owners.map(|owner| if owner.has_cache { all_buckets.clone() } else { BucketSet::default() }),
-        );
-        for CachedInput { coverage, .. } in inputs {
-            // By worker. Its holdings of most segments have the same extents.
-            let mut previous_holdings: Vec<Option<&[HoldingEntry]>> = vec![None; sets.len()];
-            for read in &coverage.segments {
-                let Some(entry) = self.entries.get(&read.segment) else {
-                    return vec![BucketSet::default(); sets.len()];
-                };
-                for ((&connection, set), previous) in
-                    ownership.owners.keys().zip(&mut sets).zip(&mut previous_holdings)
-                {
-                    let holdings = entry.list_holdings(connection);
-                    let is_repeated = |other: &HoldingEntry| {
-                        holdings.iter().any(|holding| Arc::ptr_eq(&holding.extent, &other.extent))
-                    };
-                    if !previous.is_some_and(|previous| previous.iter().all(is_repeated)) {
-                        *set =
-                            entry.find_held_buckets(connection, &coverage.columns).compute_intersection(set);
-                        *previous = Some(holdings);
-                    }
-                }
-            }
-        }
-        sets
-    }
-
-    pub fn has_worker(&self, connection: ConnectionId) -> bool {
-        self.workers.contains_key(&connection)
-    }
-
     pub fn add_segment(&mut self, segment: Arc<Segment>) {
         self.entries.entry(segment.id).or_default().segment.get_or_insert_with(|| {
             self.file_count += segment.manifest.files.len();
@@ -258,7 +156,6 @@ impl Directory {
                     }
                 }
             }
-            CacheReport::TransfersEnded(_) => {}
             CacheReport::Manifest(segment_id, encoded) => {
                 let segment = encoded.and_then(|encoded| encoded.decode_manifest().ok()).map(Segment::new);
                 if let Some(segment) =
@@ -271,35 +168,31 @@ impl Directory {
     }
 
     fn add_holding(&mut self, connection: ConnectionId, holding: Holding, now: Duration) {
-        let Holding { id, segment_id, columns, buckets, is_second_copy, disk_bytes } = holding;
+        let Holding { id, segment_id, columns, buckets, disk_bytes, .. } = holding;
         let worker = self.workers.get_mut(&connection).filter(|_| self.holding_count < MAX_ITEM_COUNT);
         if worker.is_none_or(|worker| worker.insert(id, segment_id).is_some()) {
             return;
         }
-        let extent = Extent { connection, columns, buckets, is_second_copy };
+        let extent = Extent { connection, columns, buckets };
         let extent = self.extents.take(&extent).unwrap_or_else(|| Arc::new(extent));
         self.extents.insert(extent.clone());
         self.holding_count += 1;
         let entry = self.entries.entry(segment_id).or_default();
-        if !entry.column_lists.contains(&extent.columns) {
-            let index = entry.column_lists.partition_point(|other| other.len() > extent.columns.len());
-            entry.column_lists.insert(index, extent.columns.clone());
-        }
-        let holding = HoldingEntry { id, connection, extent, disk_bytes };
-        entry.record_change(&holding, 1, &mut self.holders, &mut self.version);
-        entry
-            .holdings
-            .insert(entry.holdings.partition_point(|other| other.connection <= connection), holding);
-        (entry.last_addition_time, entry.last_use_time) = (now, now);
+        entry.holdings.push(HoldingEntry { id, extent, disk_bytes });
+        entry.disk_bytes += disk_bytes;
+        (entry.held_buckets, entry.last_use_time) = (None, now);
         self.effects.extend(request_manifest(segment_id, entry, now));
     }
 
     fn remove_holding(&mut self, connection: ConnectionId, holding_id: HoldingId, segment_id: SegmentId) {
         let entry = self.entries.get_mut(&segment_id).expect("a segment outlives its holdings");
-        let start = entry.holdings.partition_point(|holding| holding.connection < connection);
-        let offset = entry.list_holdings(connection).iter().position(|holding| holding.id == holding_id);
-        let holding = entry.holdings.remove(start + offset.expect("a segment lists its holdings"));
-        entry.record_change(&holding, -1, &mut self.holders, &mut self.version);
+        let index = entry
+            .holdings
+            .iter()
+            .position(|holding| holding.id == holding_id && holding.extent.connection == connection);
+        entry.disk_bytes -=
+            entry.holdings.swap_remove(index.expect("a segment lists its holdings")).disk_bytes;
+        entry.held_buckets = None;
         self.holding_count -= 1;
     }
 
@@ -309,8 +202,7 @@ impl Directory {
             self.entries.iter_mut().filter(|(_, entry)| !entry.holdings.is_empty() && is_dropped(entry));
         let mut segment_ids = Vec::new();
         for (segment_id, entry) in dropped {
-            while let Some(holding) = entry.holdings.pop() {
-                entry.record_change(&holding, -1, &mut self.holders, &mut self.version);
+            for holding in entry.holdings.drain(..) {
                 self.workers
                     .entry(holding.extent.connection)
                     .and_modify(|worker| _ = worker.remove(&holding.id));

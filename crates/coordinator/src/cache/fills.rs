@@ -138,7 +138,7 @@ impl State {
 /// An error of kind [`ErrorKind::Cancelled`] makes the waiters look at the cache again.
 fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<ExecutablePlan> {
     let found = shared.update_state(|state, _| {
-        let ownership = state.find_cache_access(Some(fill_id), shape)?.ownership;
+        let ownership = state.scheduler.find_cache_access(Some(fill_id), shape)?.ownership;
         let fill = state.cache.fills.get(&fill_id)?.clone();
         let held = state.cache.directory.get_held_buckets(fill.source.segment.id, &ownership);
         let buckets =
@@ -164,7 +164,6 @@ fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<E
     };
     Ok(ExecutablePlan {
         plan: Arc::new((fill.planner)(spec, &shape)?),
-        tables: Vec::new(),
         schema: Arc::new(Schema::empty()),
         list_splits: Arc::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
         format_plan: |_, _, _| String::new(),

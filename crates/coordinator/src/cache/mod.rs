@@ -8,22 +8,19 @@
 //!
 //! [`coverage`], [`directory`] and [`policy`] do no I/O. [`planning`] connects them for one plan, and [`consultation`] for
 //! one [`scan`]. [`formation`] makes new segments, and [`fills`] runs their fills under the scheduler.
-//! [`replication`] has workers copy pieces, and [`holders`] chooses among those that have them.
 
 mod consultation;
 mod coverage;
 mod directory;
 mod fills;
 mod formation;
-mod holders;
 mod planning;
 mod policy;
-mod replication;
 mod scan;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,17 +29,14 @@ use fills::PendingFill;
 pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
 pub(crate) use planning::{MAX_CONSULTED_FILE_COUNT, Requester, apply_cache, apply_cached_rows};
-use plimsoll_protocol::cache::piece::{CacheCommand, CacheReport, Layout, SegmentId};
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION};
+use plimsoll_protocol::cache::piece::{Layout, SegmentId};
+use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::execution::QueryId;
 
 use policy::Policy;
-use replication::Replicator;
 use serde::Serialize;
 
 use crate::Cluster;
-use crate::cluster::State;
-use crate::scheduler::{CacheAccess, Effect, Scheduler};
 
 /// One segment of which some worker holds pieces.
 #[derive(Clone, Debug, Serialize)]
@@ -55,8 +49,6 @@ pub struct SegmentInfo {
     pub hot_key_count: u64,
     /// The columns that a query can read without a fill.
     pub complete_column_count: u64,
-    /// The fewest workers that have those columns of one bucket.
-    pub copy_count: u64,
     pub disk_bytes: u64,
 }
 
@@ -66,15 +58,12 @@ pub struct FillTotals {
     pub finished_count: u64,
     pub failed_count: u64,
     pub shuffled_bytes: u64,
-    /// What workers have copied from each other on its orders.
-    pub copied_bytes: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct PartitionCache {
     pub directory: Directory,
     policy: Policy,
-    replicator: Replicator,
     fills: BTreeMap<QueryId, PendingFill>,
     /// A query holds one from choosing its fills until it has submitted them, so that others do not choose the same.
     layout_locks: HashMap<Layout, Arc<tokio::sync::Mutex<()>>>,
@@ -82,24 +71,8 @@ pub(crate) struct PartitionCache {
 }
 
 impl PartitionCache {
-    pub fn handle_report(&mut self, connection: ConnectionId, report: CacheReport, now: Duration) {
-        if let CacheReport::TransfersEnded(outcome) = report {
-            self.totals.copied_bytes += outcome.byte_count;
-            self.replicator.end_order(connection, outcome, now);
-        }
-        self.directory.handle_report(connection, report, now);
-    }
-
-    fn handle_tick(&mut self, scheduler: &Scheduler, now: Duration) {
+    pub fn handle_tick(&mut self, now: Duration) {
         self.directory.advance_tick(&self.fills.values().map(|fill| fill.source.segment.id).collect(), now);
-        self.replicator.advance_tick(
-            &mut self.directory,
-            &scheduler.buckets.map,
-            &scheduler.list_caching_workers(),
-            // Copies would take links and disks from the fills that queries wait for.
-            self.fills.values().any(|fill| !fill.requester_ids.is_empty()),
-            now,
-        );
         self.layout_locks.retain(|_, lock| Arc::strong_count(lock) > 1);
     }
 
@@ -108,56 +81,17 @@ impl PartitionCache {
         let entries = self.directory.iterate_entries();
         let protected = entries.filter(|(id, entry)| own_ids.contains(id) || entry.last_use_time >= use_time);
         protected
-            .map(|(_, entry)| entry.disk_bytes - entry.second_copy_bytes)
+            .map(|(_, entry)| entry.disk_bytes)
             .chain(self.fills.values().map(|fill| fill.disk_bytes))
             .sum()
-    }
-}
-
-impl State {
-    pub fn handle_cache_tick(&mut self, now: Duration) {
-        let mut draining = self.scheduler.list_draining_workers();
-        if !draining.is_empty() {
-            let sources = self.list_awaited_sources(now);
-            draining.retain(|connection| !sources.contains(connection));
-            self.cache
-                .directory
-                .effects
-                .push(Effect::Send(draining, CoordinatorMessage::Cache(CacheCommand::AllowExit)));
-        }
-        self.cache.handle_tick(&self.scheduler, now);
-    }
-
-    /// Returns the unusable workers whose pieces no usable one has yet, but will soon.
-    fn list_awaited_sources(&mut self, now: Duration) -> BTreeSet<ConnectionId> {
-        if self.find_current_access().is_none() {
-            return BTreeSet::new();
-        }
-        self.cache.replicator.list_awaited_sources(
-            &self.cache.directory.holders.handovers,
-            &self.scheduler,
-            now,
-        )
-    }
-
-    fn find_current_access(&mut self) -> Option<CacheAccess> {
-        self.find_cache_access(None, self.scheduler.get_shape(Duration::ZERO).ok()??)
-    }
-
-    /// Like [`Scheduler::find_cache_access`], with each bucket at its [best holder](holders).
-    fn find_cache_access(&mut self, query_id: Option<QueryId>, shape: ClusterShape) -> Option<CacheAccess> {
-        let access = self.scheduler.find_cache_access(query_id, shape)?;
-        Some(CacheAccess {
-            ownership: self.cache.directory.holders.choose_best_holders(access.ownership),
-            ..access
-        })
     }
 }
 
 impl Cluster {
     pub fn list_cached_segments(&self) -> Vec<SegmentInfo> {
         let mut infos: Vec<_> = self.shared.update_state(|state, _| {
-            let access = state.find_current_access();
+            let shape = state.scheduler.get_shape(Duration::ZERO).ok().flatten();
+            let access = shape.and_then(|shape| state.scheduler.find_cache_access(None, shape));
             let directory = &mut state.cache.directory;
             let entries = directory.iterate_entries().filter(|(_, entry)| entry.disk_bytes > 0);
             let segments = Vec::from_iter(
@@ -167,8 +101,6 @@ impl Cluster {
                 let held =
                     access.as_ref().map(|access| directory.get_held_buckets(segment.id, &access.ownership));
                 let held = held.unwrap_or_default();
-                let columns =
-                    Vec::from_iter(held.iterate_columns().filter(|column| held.is_column_complete(column)));
                 SegmentInfo {
                     segment_id: format!("{:?}", segment.id.0),
                     table_name: segment.manifest.table_name.clone(),
@@ -176,10 +108,10 @@ impl Cluster {
                     file_count: segment.manifest.files.len() as u64,
                     row_count: segment.row_count,
                     hot_key_count: segment.manifest.hot_keys.len() as u64,
-                    complete_column_count: columns.len() as u64,
-                    copy_count: directory
-                        .find_entry(segment.id)
-                        .map_or(0, |entry| entry.count_copies(columns)),
+                    complete_column_count: held
+                        .iterate_columns()
+                        .filter(|column| held.is_column_complete(column))
+                        .count() as u64,
                     disk_bytes,
                 }
             };

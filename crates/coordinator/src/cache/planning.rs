@@ -17,13 +17,11 @@ use super::scan::{Scan, compute_saving};
 use crate::ExecutablePlan;
 use crate::cluster::Shared;
 use crate::execution::PlanningOutcome;
-use crate::scheduler::CacheAccess;
 
 /// The CPU nanoseconds that an execution costs each of its workers, however few rows it has.
 const EXECUTION_COST: f64 = 2e6;
 /// A plan that would save less than this, beyond the cost of running on all workers, does not consult the cache.
 const MIN_SAVING: f64 = 100e6;
-const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The files of all plans that consult the cache at once. Each takes about 80 bytes.
 pub const MAX_CONSULTED_FILE_COUNT: usize = 1 << 21;
 
@@ -42,14 +40,6 @@ pub struct CacheablePlan {
     /// Its coverages are by candidate.
     pub plan_with_cache: PlanWithCache,
     pub plan_fill: FillPlanner,
-}
-
-impl CacheablePlan {
-    /// Whether the cache is worth consulting.
-    pub(crate) fn saves_enough(&self, shape: ClusterShape) -> bool {
-        let saving: f64 = self.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
-        saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
-    }
 }
 
 /// What a plan is for.
@@ -93,9 +83,13 @@ pub async fn apply_cache(
     shape: ClusterShape,
     mut cold_plan: ExecutablePlan,
 ) -> PlanningOutcome {
-    let cacheable = cold_plan.cacheable.take().filter(|plan| plan.is_forced || plan.saves_enough(shape));
-    let Some(cacheable) = cacheable else { return PlanningOutcome::Plan(cold_plan) };
-    let Some(access) = wait_for_access(shared, requester).await else {
+    let cacheable = cold_plan.cacheable.take().filter(|plan| {
+        let saving: f64 = plan.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
+        plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
+    });
+    let query_id = requester.get_waiter_id();
+    let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_id, shape));
+    let Some((cacheable, access)) = cacheable.and_then(|cacheable| Some((cacheable, find_access()?))) else {
         return PlanningOutcome::Plan(cold_plan);
     };
     let CacheablePlan { candidates, is_forced, plan_with_cache, plan_fill } = cacheable;
@@ -142,34 +136,10 @@ pub async fn apply_cache(
             }
         }
     });
-    chosen.cache_usage.ownership = chosen.plan.uses_partition_cache().then(|| {
-        let CacheAccess { ownership, speeds, .. } = &consultation.access;
-        let readable_buckets = shared.update_state(|state, _| {
-            state.cache.directory.list_readable_buckets(&chosen.plan.cached_inputs, ownership)
-        });
-        Arc::new(ownership.balance_buckets(&readable_buckets, speeds))
-    });
+    chosen.cache_usage.ownership =
+        chosen.plan.uses_partition_cache().then_some(consultation.access.ownership);
     chosen.cache_usage.uncached_layouts = uncached_layouts;
     PlanningOutcome::Plan(chosen)
-}
-
-/// First waits for the pieces that only unusable workers have, so that no passing state causes a scan. If the workers have
-/// changed since planning began, the cached plan suits none and is replaced, whereas a cold one might run once they return.
-async fn wait_for_access(shared: &Shared, requester: Requester) -> Option<CacheAccess> {
-    loop {
-        let (access, is_ready) = shared.update_state(|state, now| {
-            let shape = state.scheduler.get_shape(Duration::ZERO).ok()??;
-            let access = state.find_cache_access(requester.get_waiter_id(), shape)?;
-            Some((
-                access,
-                matches!(requester, Requester::Explain) || state.list_awaited_sources(now).is_empty(),
-            ))
-        })?;
-        if is_ready {
-            return Some(access);
-        }
-        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
-    }
 }
 
 /// Waits until the other plans that consult the cache have few enough files. A plan of few files does not wait.

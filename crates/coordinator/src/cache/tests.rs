@@ -135,8 +135,8 @@ fn appended_files_leave_few_segments_and_are_shuffled_a_few_times() {
 fn build_ownership(map: &mut BucketMap, node_ids: impl Iterator<Item = u64> + Clone) -> Arc<Ownership> {
     map.rebalance_buckets(&node_ids.clone().map(|id| (NodeId(id), FULL_WEIGHT)).collect());
     Arc::new(Ownership::new(
-        map,
-        &Vec::from_iter(node_ids.map(|id| (ConnectionId(id), (NodeId(id), FULL_WEIGHT), true))),
+        map.clone().into(),
+        node_ids.map(|id| (ConnectionId(id), (NodeId(id), FULL_WEIGHT))).collect(),
     ))
 }
 
@@ -150,7 +150,7 @@ fn report_fill(
     for (&connection, owner) in &ownership.owners {
         let (segment_id, columns, buckets) = (segment.id, columns.into(), owner.buckets.clone());
         let holding =
-            Holding { id: HoldingId(id), segment_id, columns, buckets, is_second_copy: false, disk_bytes: 1 };
+            Holding { id: HoldingId(id), segment_id, columns, buckets, row_count: 0, disk_bytes: 1 };
         directory.handle_report(connection, CacheReport::Added(vec![holding]), Duration::ZERO);
     }
 }

@@ -1,7 +1,6 @@
 //! Gives a planned query its class, and decides when it leaves the [fair queue](super::queue) to ask for its slots.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_protocol::Result;
@@ -46,7 +45,6 @@ impl Admission {
             SharingMode::Forced(_) => PriorityState::new_long(cpu_time, thread_count, user_priority),
             _ => PriorityState::new(cpu_time, thread_count, user_priority, is_interactive),
         };
-        let state = if plan.cache.ownership.is_some() { state.limit_cached_class() } else { state };
         self.queue.push(
             user_name,
             state.class,
@@ -83,15 +81,9 @@ impl Admission {
         now: Duration,
     ) -> Option<(QueryId, Duration)> {
         let requests = LazyCell::new(|| list_requests(class, workload, now));
-        let submissions = workload.queries.values().map(|query| &query.submission);
-        let user_ids = LazyCell::new(|| {
-            BTreeMap::from_iter(
-                submissions.map(|submission| (submission.user_name.as_str(), submission.user_id)),
-            )
-        });
         let (query_id, origin) = self.queue.pop(class, now, |user_name, deadline| {
             let priority = Priority { class, deadline: clock.convert_time(deadline).as_micros() as u64 };
-            let user_id = (class == QueryClass::Short).then(|| user_ids.get(user_name).copied()).flatten();
+            let user_id = (class == QueryClass::Short).then(|| UserId::from_name(user_name));
             let earlier = requests
                 .iter()
                 .filter(|(other_id, other)| *other <= priority && user_id.is_none_or(|id| id == *other_id));
@@ -105,8 +97,8 @@ impl Admission {
         self.queue.list_takeable(class, is_eligible)
     }
 
-    /// Admits a queued query out of turn, for a merge or a restart. Returns false if its user is at the limit.
-    pub fn admit_query(&mut self, query_id: QueryId, query: &Query, now: Duration) -> bool {
+    /// Admits a queued query out of turn. Returns false if its user is at the limit.
+    pub fn admit_for_merge(&mut self, query_id: QueryId, query: &Query, now: Duration) -> bool {
         self.queue.take_query(&query.submission.user_name, query_id, now)
     }
 
@@ -138,8 +130,9 @@ fn list_requests(class: QueryClass, workload: &Workload, now: Duration) -> Vec<(
             && !execution.requirements.may_wait_long()
             && (class != QueryClass::Short || now < execution.requested_at + TICK_INTERVAL)
     });
-    let queries =
-        queries.filter_map(|query| query.get_priority().map(|priority| (query.submission.user_id, priority)));
+    let queries = queries.filter_map(|query| {
+        query.get_priority().map(|priority| (UserId::from_name(&query.submission.user_name), priority))
+    });
     let executions = executions.map(|execution| (execution.unit.user_id, execution.unit.get_priority()));
     queries.chain(executions).filter(|(_, priority)| priority.class == class).collect()
 }

@@ -109,11 +109,6 @@ impl UnassignedSplits {
         self.length
     }
 
-    pub fn clear_splits(&mut self) {
-        self.queues.iter_mut().for_each(|queue| queue.splits.clear());
-        (self.shared_queue, self.length) = (VecDeque::new(), 0);
-    }
-
     pub fn push(&mut self, split: Split, now: Duration) {
         self.length += 1;
         let url = split.row_groups.first().map(|row_group| &row_group.url);

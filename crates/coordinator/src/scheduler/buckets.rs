@@ -3,18 +3,15 @@
 //! The map follows the registered workers, and weights that have lasted. A worker that is briefly slow, paused or left out
 //! stays in it, and only the executions that start meanwhile give its buckets to others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use plimsoll_protocol::bucket_map::{BucketMap, NodeClaim, NodeId, NodeWeights};
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT};
-use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, RoutingTable, Weight};
 use plimsoll_protocol::plan::{Distribution, Output, QueryPlan};
-
-use super::Scheduler;
-use super::balance::{Reader, balance_buckets};
 
 /// A node's weight in the map is its highest in the current period of this many ticks, and in the one before.
 const WEIGHT_PERIOD_TICK_COUNT: u64 = 600;
@@ -26,91 +23,48 @@ pub struct NodeProcess {
     pub worker_id: WorkerId,
     pub connection: ConnectionId,
     pub weight: Weight,
-    pub has_cache: bool,
 }
 
-/// A worker that has a cache.
-pub struct CachingWorker {
-    pub node_id: NodeId,
-    pub peer: Peer,
-    /// Whether it is not silent, draining or left out for a fault.
-    pub is_reliable: bool,
-    pub is_silent: bool,
-}
-
-/// The buckets of each of a set of workers. A plan that uses the partition cache keeps them from its planning to its end.
-#[derive(PartialEq)]
+/// The buckets of each of a set of workers, by the map's own weights. A plan that uses the partition cache keeps them
+/// from its planning to its end.
 pub struct Ownership {
     pub owners: BTreeMap<ConnectionId, Owner>,
+    map: Arc<BucketMap>,
 }
 
-#[derive(PartialEq)]
 pub struct Owner {
     node: (NodeId, Weight),
-    /// If not, it gets no buckets.
-    pub has_cache: bool,
     pub buckets: BucketSet,
 }
 
 impl Ownership {
-    /// Follows `map`. The ids of `nodes` are distinct. Each comes with whether it has a cache, and at least one has.
-    pub fn new(map: &BucketMap, nodes: &[(ConnectionId, (NodeId, Weight), bool)]) -> Self {
-        let weights = NodeWeights::from_iter(
-            nodes.iter().filter(|(.., has_cache)| *has_cache).map(|(_, node, _)| *node),
-        );
-        let mut lists = vec![Vec::new(); weights.len()];
-        map.list_owners(&weights)
-            .into_iter()
-            .zip(0..)
-            .for_each(|(rank, bucket)| lists[usize::from(rank)].push(bucket));
-        let mut sets =
-            BTreeMap::from_iter(weights.into_keys().zip(lists.into_iter().map(BucketSet::from_iter)));
-        let owners = nodes.iter().map(|&(connection, node, has_cache)| {
-            (connection, Owner { node, has_cache, buckets: sets.remove(&node.0).unwrap_or_default() })
+    /// The ids of `nodes` are distinct.
+    pub fn new(map: Arc<BucketMap>, mut nodes: Vec<(ConnectionId, (NodeId, Weight))>) -> Self {
+        nodes.sort_unstable_by_key(|(_, node)| *node);
+        let mut buckets = vec![Vec::new(); nodes.len()];
+        let ranks = map.list_owners(&nodes.iter().map(|(_, node)| *node).collect());
+        ranks.into_iter().zip(0..).for_each(|(rank, bucket)| buckets[usize::from(rank)].push(bucket));
+        let owners = nodes.into_iter().zip(buckets).map(|((connection, node), buckets)| {
+            (connection, Owner { node, buckets: BucketSet::from_iter(buckets) })
         });
-        Self { owners: owners.collect() }
-    }
-
-    /// Returns the same workers with `buckets`, which is in their order.
-    pub fn replace_buckets(&self, buckets: Vec<BucketSet>) -> Self {
-        let owners = self.owners.iter().zip(buckets);
-        Self {
-            owners: owners
-                .map(|((connection, owner), buckets)| (*connection, Owner { buckets, ..*owner }))
-                .collect(),
-        }
-    }
-
-    /// Divides the buckets in proportion to `speeds`, as far as `readable_buckets` allow. Both are in the workers' order.
-    pub fn balance_buckets(&self, readable_buckets: &[BucketSet], speeds: &[f64]) -> Self {
-        let readers =
-            self.owners.values().zip(readable_buckets).zip(speeds).map(|((owner, readable), &speed)| {
-                Reader {
-                    preferred_buckets: owner.buckets.clone(),
-                    readable_buckets: owner.buckets.compute_union(readable),
-                    speed,
-                }
-            });
-        self.replace_buckets(balance_buckets(&Vec::from_iter(readers)))
+        Self { owners: owners.collect(), map }
     }
 
     /// `connections` lists the owners by partition.
     pub fn build_routing_table(&self, connections: &[ConnectionId]) -> RoutingTable {
-        let owners = connections.iter().map(|connection| &self.owners[connection]);
-        let (nodes, buckets): (Vec<_>, Vec<_>) =
-            owners.map(|owner| (owner.node, owner.buckets.clone())).unzip();
-        RoutingTable::from_buckets(&nodes, &buckets)
+        RoutingTable::new(
+            &Vec::from_iter(connections.iter().map(|connection| self.owners[connection].node)),
+            Some(&self.map),
+        )
     }
 }
 
 #[derive(Default)]
 pub struct BucketTracker {
     pub map: Arc<BucketMap>,
-    last_ownership: Option<(Arc<BucketMap>, Arc<Ownership>)>,
+    last_ownership: Option<Arc<Ownership>>,
     /// By registered node, for the previous period and the current one.
     max_weights: BTreeMap<NodeId, [Weight; 2]>,
-    /// The registered nodes that have a cache.
-    caching_ids: BTreeSet<NodeId>,
     /// For how many ticks each of these workers has had the node id of an earlier one.
     duplicate_tick_counts: BTreeMap<ConnectionId, u32>,
     tick: u64,
@@ -124,11 +78,6 @@ impl BucketTracker {
         processes.sort_unstable();
         let (max_weights, tick_counts) =
             (std::mem::take(&mut self.max_weights), std::mem::take(&mut self.duplicate_tick_counts));
-        self.caching_ids = processes
-            .iter()
-            .filter(|process| process.has_cache)
-            .map(|process| process.claim.node_id)
-            .collect();
         let mut duplicates = Vec::new();
         for claimants in processes.chunk_by(|left, right| left.claim.node_id == right.claim.node_id) {
             let NodeProcess { claim: NodeClaim { node_id, .. }, weight, .. } = claimants[0];
@@ -147,40 +96,31 @@ impl BucketTracker {
         duplicates
     }
 
-    /// Returns the nodes that the map should have: those with a cache, or all if none has one.
+    /// Returns the nodes that the map should have.
     pub fn list_weights(&self) -> NodeWeights {
         self.max_weights
             .iter()
-            .filter(|(node_id, _)| self.caching_ids.is_empty() || self.caching_ids.contains(node_id))
             .map(|(node_id, [previous, current])| (*node_id, *previous.max(current)))
             .collect()
     }
 
-    /// Returns the same value as the last call, unless the nodes or the map have changed. `processes` is by connection,
-    /// and one has a cache.
+    /// Returns the same value as the last call, unless the nodes or the map have changed. `processes` is by connection.
     pub fn get_ownership(&mut self, processes: &[NodeProcess]) -> Arc<Ownership> {
         let weights = self.map.list_weights();
         let nodes =
             Vec::from_iter(processes.iter().zip(list_node_ids(processes)).map(|(process, node_id)| {
-                (
-                    process.connection,
-                    (node_id, weights.get(&node_id).copied().unwrap_or(FULL_WEIGHT)),
-                    process.has_cache,
-                )
+                (process.connection, (node_id, weights.get(&node_id).copied().unwrap_or(FULL_WEIGHT)))
             }));
-        self.last_ownership.take_if(|(last_map, last)| {
-            let last_nodes =
-                last.owners.iter().map(|(connection, owner)| (*connection, owner.node, owner.has_cache));
-            *last_map != self.map || !last_nodes.eq(nodes.iter().copied())
+        self.last_ownership.take_if(|last| {
+            let last_nodes = last.owners.iter().map(|(connection, owner)| (*connection, owner.node));
+            last.map != self.map || !last_nodes.eq(nodes.iter().copied())
         });
-        self.last_ownership
-            .get_or_insert_with(|| (self.map.clone(), Arc::new(Ownership::new(&self.map, &nodes))))
-            .1
-            .clone()
+        self.last_ownership.get_or_insert_with(|| Arc::new(Ownership::new(self.map.clone(), nodes))).clone()
     }
 
     /// `processes` is by partition. Only an execution on most of the nodes follows the map.
     pub fn build_routing_table(&self, plan: &QueryPlan, processes: &[NodeProcess]) -> RoutingTable {
+        let nodes = list_node_ids(processes).into_iter().zip(processes.iter().map(|process| process.weight));
         let has_wide_hash_exchange = plan.stages.iter().any(|stage| {
             matches!(
                 stage.output,
@@ -189,33 +129,8 @@ impl BucketTracker {
             )
         });
         let follows_map = has_wide_hash_exchange && processes.len() > (self.max_weights.len() / 2).max(1);
-        RoutingTable::new(&list_nodes(processes), follows_map.then_some(&self.map))
+        RoutingTable::new(&Vec::from_iter(nodes), follows_map.then_some(&self.map))
     }
-}
-
-impl Scheduler {
-    pub fn list_draining_workers(&self) -> Vec<ConnectionId> {
-        let draining =
-            self.membership.iterate_members().filter(|(_, member)| member.registration.status.is_draining);
-        draining.map(|(connection, _)| connection).collect()
-    }
-
-    pub fn list_caching_workers(&self) -> BTreeMap<ConnectionId, CachingWorker> {
-        let processes = self.membership.list_processes(&self.membership.list_connections());
-        let reliable = self.health.list_reliable(&self.membership, |_| true);
-        let workers = processes.iter().zip(list_node_ids(&processes)).filter_map(|(process, node_id)| {
-            let (connection, member) = (process.connection, &self.membership[process.connection]);
-            let (peer, is_reliable) =
-                (member.registration.peer.clone(), reliable.binary_search(&connection).is_ok());
-            let is_silent = member.heartbeats.is_silent();
-            process.has_cache.then_some((connection, CachingWorker { node_id, peer, is_reliable, is_silent }))
-        });
-        workers.collect()
-    }
-}
-
-pub fn list_nodes(processes: &[NodeProcess]) -> Vec<(NodeId, Weight)> {
-    list_node_ids(processes).into_iter().zip(processes.iter().map(|process| process.weight)).collect()
 }
 
 /// Of the `processes` that claim one node id, all but the first get an id of their own.
@@ -238,13 +153,7 @@ mod tests {
 
     fn create_process(node_id: u64, claimed_at: u64, weight: Weight) -> NodeProcess {
         let claim = NodeClaim { node_id: NodeId(node_id), claimed_at };
-        NodeProcess {
-            claim,
-            worker_id: WorkerId(claimed_at),
-            connection: ConnectionId(claimed_at),
-            weight,
-            has_cache: true,
-        }
+        NodeProcess { claim, worker_id: WorkerId(claimed_at), connection: ConnectionId(claimed_at), weight }
     }
 
     #[test]

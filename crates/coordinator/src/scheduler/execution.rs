@@ -20,7 +20,6 @@ use super::priority::PriorityState;
 use super::retry::Attempt;
 use super::stages::{StageAction, StageDriver};
 use super::straggler::StragglerMonitor;
-use super::waves::Wave;
 use super::{Directive, Effect};
 
 /// Names the owner of a plan, which lists its splits.
@@ -82,10 +81,6 @@ pub struct Run {
     pub last_active_time: Duration,
     pub stragglers: StragglerMonitor,
     pub link_failure: Option<LinkFailure>,
-    /// That of the query's finished waves.
-    pub earlier_cpu_time: Duration,
-    /// How long it would take to compute one worker's retained outputs again.
-    pub recomputation_duration: Duration,
 }
 
 impl Run {
@@ -97,8 +92,6 @@ impl Run {
             last_active_time: now,
             stragglers: StragglerMonitor::default(),
             link_failure: None,
-            earlier_cpu_time: Duration::ZERO,
-            recomputation_duration: Duration::ZERO,
         }
     }
 
@@ -108,7 +101,7 @@ impl Run {
 
     /// Returns how long it would take to redo what a fault of the given `age` destroys. That age is known to a tick.
     pub fn compute_work_at_risk(&self, age: Duration, now: Duration) -> Duration {
-        self.get_duration(now).saturating_sub(age + TICK_INTERVAL) + self.recomputation_duration
+        self.get_duration(now).saturating_sub(age + TICK_INTERVAL)
     }
 
     /// Whether it has used a CPU within the time for which a responsive worker's metrics may be late.
@@ -160,8 +153,6 @@ impl Run {
 pub struct Execution {
     pub id: ExecutionId,
     pub unit: Unit,
-    /// `Some` if it runs only a part of the unit's plan.
-    pub wave: Option<Box<Wave>>,
     /// These two are what the workers have been told.
     pub requirements: Requirements,
     pub precedence: Precedence,
@@ -189,7 +180,6 @@ impl Execution {
         Self {
             id,
             unit,
-            wave: None,
             requirements,
             precedence,
             requested_at: now,
@@ -207,22 +197,16 @@ impl Execution {
         Effect::Send(self.connections.clone(), message)
     }
 
-    /// Returns the plan that the workers run.
-    pub fn get_plan(&self) -> &Arc<Plan> {
-        self.wave.as_ref().map_or(&self.unit.plan, |wave| &wave.plan)
-    }
-
-    pub fn build_request(&self, is_exempt_from_quarantine: bool) -> SlotRequest {
+    pub fn build_request(&self) -> SlotRequest {
         SlotRequest {
             execution_id: self.id,
             priority: self.unit.get_priority(),
             user_id: self.unit.user_id,
-            minimum_bytes: self.get_plan().compute_minimum_bytes(),
+            minimum_bytes: self.unit.plan.compute_minimum_bytes(),
             scratch_bytes: self.requirements.scratch.task_bytes,
             spill_index_share: self.requirements.scratch.spill_index_share,
             estimated_memory_bytes: self.unit.plan.decoded.estimated_memory_bytes,
             quarantine_cpu_time: self.requirements.quarantine_cpu_time,
-            is_exempt_from_quarantine,
             precedence: self.precedence,
         }
     }

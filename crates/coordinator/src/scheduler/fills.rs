@@ -24,8 +24,6 @@ use super::retry::{Attempt, FAULT_TIMEOUT, Interruption};
 const MAX_ACTIVE_FILL_COUNT: usize = 3;
 /// How often the cache may cause a query to be planned again between two interruptions.
 const MAX_REPLAN_COUNT: usize = 4;
-/// A query that has waited for fills this long in all does not wait for further ones.
-const MAX_PREVIOUS_WAIT: Duration = Duration::from_secs(30);
 const WAITING_PHASE: Phase = Phase::Blocked(Obstacle::CacheFill);
 
 /// One query's dealings with the cache.
@@ -39,15 +37,11 @@ pub struct CacheState {
     awaited_fill_ids: Vec<QueryId>,
     /// The time since one of those last used a CPU.
     stall_duration: Duration,
-    /// The time of all its waits for fills.
-    wait_duration: Duration,
 }
 
 /// How a plan that is being made may use the cache.
 pub struct CacheAccess {
     pub ownership: Arc<Ownership>,
-    /// Of each owner on cached rows, in their order.
-    pub speeds: Vec<f64>,
     /// What the owners hold together once the first of them is full.
     pub capacity_bytes: u64,
     pub may_wait: bool,
@@ -71,22 +65,14 @@ impl Scheduler {
                 return None;
             }
             may_wait = query.cache.replan_count < MAX_REPLAN_COUNT
-                && query.cache.wait_duration < MAX_PREVIOUS_WAIT
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
         }
-        let processes = self.membership.list_processes(&usable.connections);
-        let caching = processes.iter().filter(|process| process.has_cache).map(|process| process.connection);
-        let caching = Vec::from_iter(caching);
         let min_bytes =
-            self.membership.find_minimum(&caching, |worker| worker.status.cache.capacity_bytes)?;
-        let members = usable.connections.iter().map(|connection| &self.membership[*connection]);
-        (usable.shape == Some(shape)).then(|| CacheAccess {
-            ownership: self.buckets.get_ownership(&processes),
-            speeds: members
-                .map(|member| member.get_cache_speed() * f64::from(member.registration.thread_count))
-                .collect(),
-            capacity_bytes: min_bytes.saturating_mul(caching.len() as u64),
+            self.membership.find_minimum(&usable.connections, |worker| worker.status.cache.capacity_bytes)?;
+        (usable.shape == Some(shape) && min_bytes > 0).then(|| CacheAccess {
+            ownership: self.buckets.get_ownership(&self.membership.list_processes(&usable.connections)),
+            capacity_bytes: min_bytes.saturating_mul(shape.worker_count.into()),
             may_wait,
         })
     }
@@ -156,9 +142,6 @@ impl Scheduler {
 
     /// Plans a live query or fill again. Returns false, and does nothing, if it has run for too long to be stopped.
     pub fn replan_query(&mut self, query_id: QueryId, now: Duration) -> bool {
-        if self.workload.queries[&query_id].has_substantial_work() {
-            return false;
-        }
         if let Phase::Assigned { execution_id, .. } = self.workload.queries[&query_id].phase {
             let execution = &self.workload.executions[&execution_id];
             if execution.run.is_some() {
@@ -169,7 +152,6 @@ impl Scheduler {
             }
             self.workload.set_phase(query_id, Phase::Unplaced);
         }
-        self.workload.discard_waves(query_id);
         self.workload.get_query_mut(query_id).cache.is_plan_stale = true;
         true
     }
@@ -263,7 +245,6 @@ impl Scheduler {
             let is_computing =
                 fills.filter_map(|fill| self.workload.find_run(fill)).any(|(run, _)| run.is_computing(now));
             let waiter = self.workload.get_query_mut(waiter_id);
-            waiter.cache.wait_duration += TICK_INTERVAL;
             waiter.cache.stall_duration =
                 if is_computing { Duration::ZERO } else { waiter.cache.stall_duration + TICK_INTERVAL };
             if waiter.cache.stall_duration >= FAULT_TIMEOUT

@@ -16,15 +16,10 @@ use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
 use serde::Serialize;
 
 use super::buckets::NodeProcess;
-use super::cache_speed::CacheSpeed;
 use super::faults::FAULT_RETENTION;
 use super::heartbeat::Heartbeats;
 use super::placement::{Capacity, Requirements};
 use super::speed::SpeedMonitor;
-
-/// A cache is unused if it is this many times smaller than the median, and smaller than this multiple of its worker's cap.
-/// It would otherwise limit what the whole cluster caches.
-const SMALL_CACHE_FACTOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -61,8 +56,6 @@ pub struct WorkerInfo {
     pub spill_bytes: u64,
     pub partition_cache_bytes: u64,
     pub partition_cache_capacity_bytes: u64,
-    /// That of one thread on cached rows, beside the median worker's.
-    pub partition_cache_speed: f64,
     pub node_id: NodeId,
     /// Those of its node in the bucket map, or 0 if the worker is lost.
     pub bucket_count: u64,
@@ -75,7 +68,6 @@ pub struct Member {
     pub started_at: Duration,
     pub heartbeats: Heartbeats,
     pub speed: SpeedMonitor,
-    pub cache_speed: CacheSpeed,
     /// The consecutive early crashes of the processes that this one replaces.
     pub predecessor_crash_count: usize,
     /// The time since it was last healthy.
@@ -92,15 +84,6 @@ impl Member {
     pub fn get_capacity(&self) -> Capacity {
         let Registration { pool_bytes, thread_count, ref status, .. } = self.registration;
         Capacity { pool_bytes, thread_count, spill_quota_bytes: status.query_spill_quota_bytes }
-    }
-
-    /// Returns the speed of one thread on cached rows, beside the median worker's. A lowered weight limits it, since that also
-    /// shows a slow link or spill disk, and changes before a stage has finished.
-    pub fn get_cache_speed(&self) -> f64 {
-        match self.speed.weight {
-            FULL_WEIGHT => self.cache_speed.get_ratio(),
-            weight => self.cache_speed.get_ratio().min(f64::from(weight) / f64::from(FULL_WEIGHT)),
-        }
     }
 
     pub fn has_outage(&self, resource: Resource) -> bool {
@@ -123,14 +106,12 @@ impl Member {
     pub fn record_status(&mut self, status: WorkerStatus) -> bool {
         let previous = std::mem::replace(&mut self.registration.status, status);
         let status = &self.registration.status;
-        self.cache_speed.record_status(&previous, status);
         (previous.is_draining, previous.is_occupied, &previous.outages)
             != (status.is_draining, status.is_occupied, &status.outages)
     }
 
     fn advance_tick(&mut self) {
         self.heartbeats.advance_tick();
-        self.cache_speed.advance_tick();
         self.unhealthy_duration =
             if self.is_healthy() { Duration::ZERO } else { self.unhealthy_duration + TICK_INTERVAL };
         let advance = |resource| {
@@ -157,7 +138,6 @@ impl Member {
             spill_bytes: status.spill_bytes,
             partition_cache_bytes: status.cache.used_bytes,
             partition_cache_capacity_bytes: status.cache.capacity_bytes,
-            partition_cache_speed: self.get_cache_speed(),
             node_id: status.node.node_id,
             bucket_count: 0,
             cpu_times: status.cpu_times,
@@ -215,20 +195,13 @@ impl Membership {
     }
 
     pub fn list_processes(&self, connections: &[ConnectionId]) -> Vec<NodeProcess> {
-        let members = connections.iter().map(|connection| &self[*connection]);
-        let mut capacities =
-            Vec::from_iter(members.map(|member| member.registration.status.cache.capacity_bytes));
-        capacities.sort_unstable();
         let build_process = |&connection: &ConnectionId| {
-            let Registration { peer, status, memory_cap_bytes, .. } = &self[connection].registration;
-            let max_unused_bytes = (capacities[capacities.len() / 2] / SMALL_CACHE_FACTOR)
-                .min(memory_cap_bytes * SMALL_CACHE_FACTOR);
+            let Registration { peer, status, .. } = &self[connection].registration;
             NodeProcess {
                 claim: status.node,
                 worker_id: peer.worker_id,
                 connection,
                 weight: self.get_weight(connection),
-                has_cache: status.cache.capacity_bytes > max_unused_bytes,
             }
         };
         connections.iter().map(build_process).collect()
@@ -264,7 +237,6 @@ impl Membership {
             registration,
             heartbeats: Heartbeats::default(),
             speed,
-            cache_speed: CacheSpeed::default(),
             predecessor_crash_count,
             unhealthy_duration: Duration::ZERO,
             outage_durations: BTreeMap::new(),

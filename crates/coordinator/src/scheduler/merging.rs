@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{ClusterShape, Precedence, TICK_INTERVAL};
-use plimsoll_protocol::execution::{ExecutionId, QueryClass, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, QueryClass, QueryId, UserId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::sharing::MergeOptions;
 
@@ -369,7 +369,7 @@ fn take_unit(
     let UnitId::Query(query_id) = unit_id else { return None };
     let query =
         workload.queries.get_mut(&query_id).filter(|query| matches!(query.phase, Phase::Queued(_)))?;
-    admission.admit_query(query_id, query, now).then(|| {
+    admission.admit_for_merge(query_id, query, now).then(|| {
         query.reset_origin(clock.convert_time(query.submitted_at));
         query.build_unit(query_id)
     })
@@ -405,7 +405,7 @@ fn build_group(
             submission.user_priority,
         ),
         plan: Arc::new(Plan { cache, ..plan }),
-        user_id: submission.user_id,
+        user_id: UserId::from_name(&submission.user_name),
         merging: MergeState::default(),
     };
     if units.clone().all(|unit| unit.priority_state.class == QueryClass::Medium) {
@@ -414,12 +414,6 @@ fn build_group(
     group.priority_state.reset_origin(clock.convert_time(now));
     for unit in units {
         group.priority_state.limit_deadline(unit.get_priority().deadline);
-        // Overtaking a running shuffle would make its join spill.
-        let member_count = group.members.len() as u32;
-        let deadline = group.priority_state.compute_member_deadline(unit.priority_state.origin, member_count);
-        if let Some(deadline) = deadline.filter(|_| group.plan.cache.ownership.is_some()) {
-            group.priority_state.limit_deadline(deadline);
-        }
         let (Some(execution), merging) = (workload.find_unit(unit.id), &mut group.merging) else { continue };
         merging.lost_duration = merging.lost_duration.max(compute_lost_duration(execution, now));
         merging.examined_arrival_count =

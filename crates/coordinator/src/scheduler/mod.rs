@@ -22,17 +22,14 @@
 //! | [`Merger`] | | Which queries run together |
 //! | [`fills`] | | When the partition cache is filled, and who waits for that |
 //! | [`retry`] | Each query's history | Whether, when and where it runs again |
-//! | [`waves`] | A long query's retained outputs | Which part of it runs next |
 //! | [`Workload`] | Queries and executions | |
 //!
 //! Only the messages of an execution that has members count, and only from the connections on which it was requested.
 
 mod admission;
 mod affinity;
-mod balance;
 mod buckets;
 mod cache_reads;
-mod cache_speed;
 mod execution;
 mod faults;
 mod fills;
@@ -52,20 +49,17 @@ mod retry;
 mod roots;
 mod scan_bounds;
 mod speed;
-mod split_selection;
 mod splits;
 mod stages;
 mod straggler;
 mod timeline;
-mod waves;
 mod workload;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-pub use buckets::{CachingWorker, Ownership};
+pub use buckets::Ownership;
 pub use execution::UnitId;
 pub use fills::CacheAccess;
 use health::WorkerHealth;
@@ -76,11 +70,8 @@ pub use merging::{GroupId, MergeChoice, MergeRequest, SharingMode};
 use placement::{Placer, Requirements};
 pub use plan::{CacheUsage, Plan, limit_plan_width};
 use plimsoll_protocol::cache::piece::SegmentId;
-use plimsoll_protocol::cache::plan::CachedInput;
 use plimsoll_protocol::clock::ClusterClock;
-use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, CoordinatorAddress, CoordinatorMessage, TICK_INTERVAL, WorkerMessage,
-};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, WorkerMessage};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::failure::{Cause, Resource};
@@ -90,14 +81,12 @@ use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 pub use plimsoll_store::QueryStatistics;
 use plimsoll_store::StageSpan;
-pub(crate) use priority::MEDIUM_DURATION;
 pub use query::{Completion, Submission};
 use query::{Phase, Query};
 pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
 use stages::StageDriver;
 pub use timeline::TimelineEvent;
-pub use waves::RecoveryMode;
 use workload::Workload;
 
 #[derive(Debug)]
@@ -133,7 +122,6 @@ pub enum Directive {
 pub struct Scheduler {
     membership: Membership,
     pub(crate) buckets: buckets::BucketTracker,
-    stage_samples: cache_speed::StageSamples,
     health: WorkerHealth,
     placer: Placer,
     admission: Admission,
@@ -141,9 +129,6 @@ pub struct Scheduler {
     workload: Workload,
     split_reassignments: affinity::SplitReassignments,
     clock: ClusterClock,
-    coordinators: Vec<CoordinatorAddress>,
-    /// See [`Self::with_id_seed`].
-    id_seed: u32,
     /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
     is_placement_stale: bool,
     /// An idle coordinator sends heartbeats only at every second tick.
@@ -155,7 +140,6 @@ impl Scheduler {
         Self {
             membership: Membership::default(),
             buckets: Default::default(),
-            stage_samples: Default::default(),
             health: WorkerHealth::default(),
             placer: Placer::default(),
             admission: Admission::new(limits),
@@ -163,18 +147,9 @@ impl Scheduler {
             workload: Workload::default(),
             split_reassignments: Default::default(),
             clock: ClusterClock::default(),
-            coordinators: Vec::new(),
-            id_seed: 0,
             is_placement_stale: false,
             has_skipped_heartbeat: false,
         }
-    }
-
-    /// Makes its ids of executions and retained outputs differ from those of a scheduler with another `seed` that runs the same query.
-    pub fn with_id_seed(mut self, seed: u32) -> Self {
-        self.id_seed = seed;
-        self.workload.request_number = u64::from(seed) << 31;
-        self
     }
 
     pub fn take_effects(&mut self, now: Duration) -> Vec<Effect> {
@@ -220,11 +195,6 @@ impl Scheduler {
             run.add_share(&mut statistics);
             statistics.progress = run.driver.get_progress(member_index);
         }
-        if let Some(driver) = &query.waves {
-            statistics.progress = driver.estimate_progress(self.workload.find_wave(query));
-            let is_wait_short = now < driver.statistics.last_finish_time + 2 * TICK_INTERVAL;
-            statistics.wait_reason.take_if(|_| query.is_running_waves() && is_wait_short);
-        }
         Some(statistics)
     }
 
@@ -236,11 +206,8 @@ impl Scheduler {
 
     /// Returns the started stages of a running query, with times since the start of its execution.
     pub fn list_stages(&self, query_id: QueryId) -> Option<Vec<StageSpan>> {
-        let query = self.workload.queries.get(&query_id)?;
-        match query.waves.as_ref().zip(self.workload.find_wave(query)) {
-            Some((driver, (wave, run))) => Some(driver.list_stages(wave, run)),
-            None => self.workload.find_run(query).map(|(run, member_index)| run.list_stages(member_index)),
-        }
+        let (run, member_index) = self.workload.find_run(self.workload.queries.get(&query_id)?)?;
+        Some(run.list_stages(member_index))
     }
 
     /// Returns where the last `stage` of a running query saves its parts.
@@ -258,39 +225,6 @@ impl Scheduler {
 
     pub fn submit_query(&mut self, query_id: QueryId, submission: Submission, now: Duration) {
         self.workload.add_query(query_id, Query::new(submission, now));
-    }
-
-    /// Continues a query that has just been submitted, but that arrived `age` ago and may have run elsewhere. Its
-    /// attempts get numbers above `start_count`.
-    pub fn resume_query(
-        &mut self,
-        query_id: QueryId,
-        age: Duration,
-        statistics: QueryStatistics,
-        start_count: u32,
-    ) {
-        let query = self.workload.get_query_mut(query_id);
-        query.submitted_at -= age;
-        (query.statistics, query.start_count) = (statistics, start_count);
-    }
-
-    /// Returns the coordinators that most workers were connected to at the last tick, oldest first.
-    pub fn get_coordinators(&self) -> &[CoordinatorAddress] {
-        &self.coordinators
-    }
-
-    fn update_coordinators(&mut self) {
-        let (members, mut counts) = (self.membership.iterate_members(), BTreeMap::new());
-        for coordinator in members.clone().flat_map(|(_, member)| &member.registration.status.coordinators) {
-            counts.entry(coordinator.id).or_insert((*coordinator, 0)).1 += 1;
-        }
-        let worker_count = members.count();
-        let connected = counts.into_values().filter(|(_, count)| count * 2 > worker_count);
-        let previous_id = self.coordinators.first().map(|leader| leader.id);
-        self.coordinators = connected.map(|(coordinator, _)| coordinator).collect();
-        if let Some(leader) = self.coordinators.first().filter(|leader| Some(leader.id) != previous_id) {
-            tracing::info!(leader = %leader.address, "the leader has changed");
-        }
     }
 
     pub fn has_query(&self, query_id: QueryId) -> bool {
@@ -311,17 +245,11 @@ impl Scheduler {
 
     /// Answers [`Directive::Plan`].
     ///
-    /// Returns false if the plan is no longer awaited, or retained outputs remain usable. The query then keeps its previous one.
+    /// Returns false if the plan is no longer awaited. The query then keeps its previous one.
     pub fn submit_plan(&mut self, query_id: QueryId, plan: Plan, now: Duration) -> bool {
         let shape = plan.shape;
         let query = self.workload.queries.get_mut(&query_id);
         let Some(query) = query.filter(|query| query.phase == Phase::Planning(shape)) else { return false };
-        if query.waves.as_mut().is_some_and(|driver| driver.adopt_ownership(&plan)) {
-            self.workload.set_phase(query_id, Phase::Unplaced);
-            return false;
-        }
-        self.workload.discard_waves(query_id);
-        let query = self.workload.get_query_mut(query_id);
         let plan = query.plan.insert(Arc::new(plan)).clone();
 
         self.merger.record_arrival();
@@ -330,15 +258,7 @@ impl Scheduler {
             None => self
                 .admission
                 .enqueue_query(query_id, query, &plan, shape.worker_count * shape.thread_count)
-                .map(|wait| {
-                    // A fault has interrupted the query's wait for fills. Its user's limit ends its deadline.
-                    if query.restart.is_some() && self.admission.admit_query(query_id, query, now) {
-                        query.reset_origin(self.clock.convert_time(query.submitted_at));
-                        return Phase::Unplaced;
-                    }
-                    query.restart = None;
-                    Phase::Queued(wait)
-                }),
+                .map(Phase::Queued),
         };
         match phase {
             Ok(phase) => self.workload.set_phase(query_id, phase),
@@ -371,13 +291,19 @@ impl Scheduler {
         splits: Result<Vec<Split>>,
         now: Duration,
     ) {
-        let mut failure = None;
-        self.drive_stages(execution_id, now, |driver| {
-            let error = splits.and_then(|splits| driver.add_splits(scan, splits)).err();
-            failure = error.map(|error| (driver.get_scan_stage(scan), error));
-        });
-        if let Some((stage, error)) = failure {
-            self.handle_failure(execution_id, None, stage, error, now);
+        match splits {
+            Ok(splits) => self.drive_stages(execution_id, now, |driver| driver.add_splits(scan, splits)),
+            Err(error) => {
+                let run =
+                    self.workload.executions.get(&execution_id).and_then(|execution| execution.run.as_ref());
+                self.handle_failure(
+                    execution_id,
+                    None,
+                    run.map(|run| run.driver.get_scan_stage(scan)),
+                    error,
+                    now,
+                );
+            }
         }
     }
 
@@ -400,8 +326,7 @@ impl Scheduler {
             }
             WorkerMessage::Status(status) => self.is_placement_stale |= member.record_status(status),
             WorkerMessage::Speeds(speeds) => {
-                let is_filling = self.workload.queries.values().any(|query| query.cache.is_fill);
-                if let Some(outlier) = self.health.record_speeds(member, speeds, is_filling, now) {
+                if let Some(outlier) = self.health.record_speeds(member, speeds, now) {
                     self.handle_outlier(connection, outlier, now);
                 }
             }
@@ -420,7 +345,6 @@ impl Scheduler {
     pub fn handle_tick(&mut self, now: Duration) {
         self.is_placement_stale = true;
         self.detect_faults(now);
-        self.update_coordinators();
         self.send_heartbeats(now);
         for duplicate in
             self.buckets.advance_tick(self.membership.list_processes(&self.membership.list_connections()))
@@ -428,12 +352,9 @@ impl Scheduler {
             let message = CoordinatorMessage::RenewNodeId(duplicate.claim.node_id);
             self.workload.effects.push(Effect::Send(vec![duplicate.connection], message));
         }
-        self.stage_samples
-            .update_speeds(&mut self.membership, |id| !self.workload.executions.contains_key(&id));
         self.admission.advance_tick(&self.workload);
         for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
             self.drive_stages(execution_id, now, StageDriver::handle_tick);
-            self.switch_to_waves(execution_id, now);
         }
         for execution in self.workload.executions.values_mut() {
             execution.unit.merging.expire_request(now);
@@ -478,18 +399,9 @@ impl Scheduler {
         event: StageEvent,
         now: Duration,
     ) {
-        let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
-        execution.wave.iter_mut().for_each(|wave| wave.record_event(partition, &event));
-        if let StageEvent::Finished { stage, nodes, .. } = &event {
-            self.stage_samples.record_partition((execution_id, *stage), from, nodes);
-        }
+        let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { return };
         match event {
             StageEvent::Failed { error, stage } => {
-                if error.get_failure().is_some_and(|failure| failure.resource == Resource::Cache)
-                    && let Some(member) = self.membership.find_member(from)
-                {
-                    member.cache_speed.record_failure();
-                }
                 self.handle_failure(execution_id, Some(from), stage, error, now)
             }
             event => self.drive_stages(execution_id, now, |driver| driver.handle_event(partition, event)),
@@ -506,7 +418,7 @@ impl Scheduler {
         let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
         let Some(run) = &mut execution.run else { return };
         run.record_metrics(partition, metrics, now);
-        if execution.unit.priority_state.demote_on_overrun(run.earlier_cpu_time + run.cpu_time).is_some() {
+        if execution.unit.priority_state.demote_on_overrun(run.cpu_time).is_some() {
             let update = execution.build_priority_update();
             self.workload.effects.push(update);
         }
@@ -525,60 +437,31 @@ impl Scheduler {
         let was_reading = driver.is_reading();
         update(driver);
         self.workload.has_changed |= was_reading && !driver.is_reading();
-        let mut completions = Vec::from_iter(std::iter::from_fn(|| {
+        let completions = Vec::from_iter(std::iter::from_fn(|| {
             let (member_index, parts) = driver.take_complete_member()?;
             let query_id =
                 execution.unit.members[member_index].expect("a member that has left does not complete");
             Some(Completion {
                 attempt_id: AttemptId { query_id, attempt: self.workload.queries[&query_id].start_count },
                 parts,
-                has_other_parts: false,
                 plan: execution.unit.plan.decoded.clone(),
                 member_index,
                 node_metrics: driver.list_node_metrics(),
             })
         }));
-        if let Some(completion) = completions.pop_if(|_| execution.wave.is_some()) {
-            return self.finish_wave(execution_id, completion, now);
-        }
         let Some(Completion { plan, node_metrics, .. }) = completions.first() else {
             return execution.apply_stage_actions(&mut self.workload.effects);
         };
         if let Some(input) = cache_reads::find_miscounted_input(plan, node_metrics) {
-            return self.handle_miscounted_input(execution_id, &plan.cached_inputs[input], now);
+            let segments = plan.cached_inputs[input].coverage.segments.iter();
+            self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
+            let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
+            let error = error.with_failure(Resource::Cache, Cause::Corrupted);
+            return self.handle_failure(execution_id, None, None, error, now);
         }
-        // A pass may store the same rows in more bytes, so a member must run alone before its publication refuses them.
-        let oversized = Vec::from_iter(completions.extract_if(.., |completion| {
-            let result = &self.workload.queries[&completion.attempt_id.query_id].submission.result;
-            execution.unit.is_shared()
-                && completion.parts.iter().map(|part| part.byte_count).sum::<u64>() > result.quota_bytes
-        }));
         for completion in completions {
             self.end_query(completion.attempt_id.query_id, Ok(completion), now);
         }
-        for Completion { plan, member_index, .. } in oversized {
-            let error = error!(QuotaExceeded, "the result exceeds the quota in a shared pass");
-            self.handle_failure(
-                execution_id,
-                None,
-                Some(plan.list_result_stages()[member_index]),
-                error,
-                now,
-            );
-        }
-    }
-
-    fn handle_miscounted_input(&mut self, execution_id: ExecutionId, input: &CachedInput, now: Duration) {
-        let segments = input.coverage.segments.iter();
-        self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
-        let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
-        self.handle_failure(
-            execution_id,
-            None,
-            None,
-            error.with_failure(Resource::Cache, Cause::Corrupted),
-            now,
-        );
     }
 
     /// Does nothing if the query has ended.

@@ -57,11 +57,6 @@ impl Plan {
         Duration::from_millis(self.decoded.estimated_cpu_ms.min(u32::MAX.into()))
     }
 
-    /// Returns the estimated CPU time of each thread of the cluster.
-    pub fn estimate_duration(&self) -> Duration {
-        self.get_estimated_cpu_time() / (self.shape.worker_count * self.shape.thread_count)
-    }
-
     /// Whether the plan fits on `candidates`, and a new one would not use more of them.
     pub fn suits_workers(&self, candidates: &Candidates) -> bool {
         let Some(shape @ ClusterShape { worker_count, thread_count, .. }) = candidates.shape else {
@@ -79,7 +74,7 @@ impl Plan {
     }
 
     /// Whether the plan's bounds on memory hold for each worker of `shape`.
-    pub fn fits_workers(&self, shape: ClusterShape) -> bool {
+    fn fits_workers(&self, shape: ClusterShape) -> bool {
         shape.pool_bytes >= self.shape.pool_bytes
             && shape.max_thread_count <= self.shape.max_thread_count
             && shape.max_pool_bytes <= self.shape.max_pool_bytes

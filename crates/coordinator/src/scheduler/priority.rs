@@ -13,10 +13,7 @@ use plimsoll_protocol::plan::QueryPlan;
 use super::Submission;
 
 const SHORT_DURATION: Duration = Duration::from_millis(40);
-pub const MEDIUM_DURATION: Duration = Duration::from_secs(1);
-/// The limit for a plan that reads the partition cache. Its estimate is near its real cost, and that of any other is up
-/// to three times that.
-const CACHED_MEDIUM_DURATION: Duration = Duration::from_millis(333);
+const MEDIUM_DURATION: Duration = Duration::from_secs(1);
 /// A medium query becomes long once it has used this much.
 const MAX_MEDIUM_DURATION: Duration = Duration::from_secs(2);
 /// A query is ranked again when it has used this multiple of its estimate...
@@ -85,24 +82,6 @@ impl PriorityState {
             duration,
             duration_limit,
         }
-    }
-
-    /// Applies the limit of the medium class to a query that reads the partition cache.
-    pub fn limit_cached_class(self) -> Self {
-        let is_long = self.class == QueryClass::Medium
-            && self.duration >= CACHED_MEDIUM_DURATION
-            && self.user_priority != UserPriority::High;
-        if is_long {
-            Self::new_long(self.duration * self.thread_count, self.thread_count, self.user_priority)
-        } else {
-            self
-        }
-    }
-
-    /// Returns the deadline of a member with `origin`, which is charged an equal share of this group's cost. Running
-    /// the least cost per member first minimizes the sum of all waits.
-    pub fn compute_member_deadline(&self, origin: Option<Duration>, member_count: u32) -> Option<u64> {
-        Some(Self { origin, duration: self.duration / member_count, ..self.clone() }.get_priority()?.deadline)
     }
 
     /// Makes a group medium, for as long as its `member_count` members would be one after another.

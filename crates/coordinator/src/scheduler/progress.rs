@@ -6,7 +6,6 @@
 //! revised forecast changes only its rate.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use plimsoll_protocol::cache::plan::{CacheRead, CachedRows};
 use plimsoll_protocol::metrics::{NodeMetrics, NodeProgress};
@@ -16,7 +15,7 @@ use plimsoll_protocol::sharing::MemberSet;
 /// Once a node has done this fraction of its work, its measurements replace the plan's estimates completely.
 const CALIBRATION_FRACTION: f64 = 0.05;
 /// A fraction of 1 means that the execution has ended.
-pub const MAX_FRACTION: f64 = 0.99;
+const MAX_FRACTION: f64 = 0.99;
 
 /// Bounds on the fraction of a scan that has been read.
 #[derive(Clone, Copy)]
@@ -39,7 +38,6 @@ struct StageProgress {
 struct MemberProgress {
     fraction: f64,
     cpu_microseconds: f64,
-    remaining_cpu_time: Duration,
 }
 
 pub struct ProgressEstimator {
@@ -59,10 +57,6 @@ impl ProgressEstimator {
 
     pub fn get_fraction(&self, member_index: usize) -> f64 {
         self.members[member_index].fraction
-    }
-
-    pub fn get_remaining_cpu_time(&self, member_index: usize) -> Duration {
-        self.members[member_index].remaining_cpu_time
     }
 
     pub fn record_progress(&mut self, stage: StageId, partition: u32, nodes: Vec<NodeProgress>) {
@@ -95,7 +89,6 @@ impl ProgressEstimator {
             let used: f64 = nodes.clone().map(|work| work.cpu_microseconds).sum();
             let row_cost = used / nodes.clone().map(|work| work.rows.current).sum::<f64>().max(1.0);
             let remaining: f64 = nodes.map(|work| work.estimate_remaining_microseconds(row_cost)).sum();
-            member.remaining_cpu_time = Duration::from_micros(remaining as u64);
             let increase = used - std::mem::replace(&mut member.cpu_microseconds, used);
             // An execution that is still running is expected to need at least another half of this interval.
             let share = increase / (increase + remaining.max(increase / 2.0)).max(1.0);

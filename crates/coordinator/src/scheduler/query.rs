@@ -18,18 +18,15 @@ use super::placement::Requirements;
 use super::plan::Plan;
 use super::priority::PriorityState;
 use super::retry::{History, Restart};
-use super::waves::{Forecast, RecoveryMode, WaveDriver};
 
 /// What a session asks the scheduler to run.
 #[derive(Clone)]
 pub struct Submission {
     pub user_name: String,
-    pub user_id: UserId,
     pub session_id: u64,
     pub user_priority: UserPriority,
     pub result: ResultSpec,
     pub sharing: SharingMode,
-    pub recovery: RecoveryMode,
 }
 
 /// The output of the attempt that completed.
@@ -37,8 +34,6 @@ pub struct Submission {
 pub struct Completion {
     pub attempt_id: AttemptId,
     pub parts: Vec<ResultPart>,
-    /// Whether an interrupted wave may have left parts beside those.
-    pub has_other_parts: bool,
     /// The plan that ran, and the query's index among its members.
     pub plan: Arc<QueryPlan>,
     pub member_index: usize,
@@ -94,10 +89,6 @@ pub struct Query {
     /// Those of the executions that it has left.
     pub statistics: QueryStatistics,
     pub cache: CacheState,
-    /// `Some` if it runs `plan` in waves.
-    pub waves: Option<Box<WaveDriver>>,
-    /// What the first seconds of a long execution have shown.
-    pub forecast: Option<Forecast>,
     history: History,
     requirements: Requirements,
 }
@@ -115,25 +106,9 @@ impl Query {
             restart: None,
             statistics: QueryStatistics::default(),
             cache: CacheState::default(),
-            waves: None,
-            forecast: None,
             history: History::default(),
             requirements: Requirements::default(),
         }
-    }
-
-    /// Whether a wave of it is running, or has finished and is followed by another.
-    pub fn is_running_waves(&self) -> bool {
-        self.waves.as_ref().is_some_and(|driver| driver.statistics.attempt_start_time.is_some())
-    }
-
-    /// Whether it keeps its plan on any number of workers.
-    pub fn has_started_waves(&self) -> bool {
-        self.waves.as_ref().is_some_and(|driver| driver.started_wave_count > 0)
-    }
-
-    pub fn has_substantial_work(&self) -> bool {
-        self.waves.as_ref().is_some_and(|driver| driver.has_substantial_work())
     }
 
     pub fn get_history(&self) -> &History {
@@ -169,7 +144,7 @@ impl Query {
             members: vec![Some(query_id)],
             plan,
             priority_state,
-            user_id: self.submission.user_id,
+            user_id: UserId::from_name(&self.submission.user_name),
             merging: MergeState::default(),
         }
     }

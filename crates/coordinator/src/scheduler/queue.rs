@@ -157,7 +157,7 @@ impl FairQueue {
         takeable.into_iter().map(|(_, entry)| entry.query_id).collect()
     }
 
-    /// Like [`Self::pop`], for a query that leaves out of turn. Returns false if its user is at the limit.
+    /// Like [`Self::pop`], for a query that joins a group out of turn. Returns false if its user is at the limit.
     pub fn take_query(&mut self, user_name: &str, id: QueryId, now: Duration) -> bool {
         let is_allowed = self.find_reached_limit(user_name).is_none();
         if is_allowed {

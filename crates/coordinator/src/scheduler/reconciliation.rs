@@ -7,15 +7,12 @@ use std::time::Duration;
 use plimsoll_protocol::control::{CoordinatorMessage, ExecutionStart, Precedence};
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, Peer, QueryClass, QueryId, StageCommand};
-use plimsoll_protocol::partition_map::RoutingTable;
 
-use super::buckets::list_nodes;
 use super::execution::{Execution, Run, Unit, UnitId};
 use super::placement::{Candidates, Requirements};
 use super::query::{Obstacle, Phase, Query};
-use super::stages::{ScanInputs, StageDriver};
+use super::stages::StageDriver;
 use super::timeline::StageRecorder;
-use super::waves::Placement;
 use super::{Directive, Effect, Scheduler};
 
 impl Scheduler {
@@ -68,14 +65,8 @@ impl Scheduler {
         let requirements = self.workload.get_requirements(&execution.unit);
         if execution.run.is_none() {
             let candidates = self.list_candidates(&requirements);
-            let is_placed = match &execution.wave {
-                Some(wave) => self.is_wave_placed(wave, &candidates),
-                None => {
-                    execution.unit.plan.suits_workers(&candidates)
-                        && candidates.contains_all(&execution.connections)
-                }
-            };
-            if !is_placed
+            if !execution.unit.plan.suits_workers(&candidates)
+                || !candidates.contains_all(&execution.connections)
                 || execution.precedence != self.workload.get_precedence(&execution.unit)
                 || execution.requirements.quarantine_cpu_time != requirements.quarantine_cpu_time
             {
@@ -146,10 +137,7 @@ impl Scheduler {
         {
             self.workload.set_phase(query_id, Phase::Blocked(obstacle));
         } else if !query.cache.is_plan_stale
-            && query
-                .plan
-                .as_ref()
-                .is_some_and(|plan| plan.suits_workers(&candidates) || query.has_started_waves())
+            && query.plan.as_ref().is_some_and(|plan| plan.suits_workers(&candidates))
         {
             let mut unit = query.build_unit(query_id);
             unit.merging.is_excluded = candidates != *self.placer.get_usable();
@@ -165,26 +153,18 @@ impl Scheduler {
     }
 
     /// Asks for the unit's slots. If its plan does not suit the workers, its members are placed one by one instead.
-    pub(super) fn place_unit(&mut self, mut unit: Unit, now: Duration) {
+    pub(super) fn place_unit(&mut self, unit: Unit, now: Duration) {
         let candidates = self.list_candidates(&self.workload.get_requirements(&unit));
-        let (connections, wave) = match self.choose_placement(&unit, &candidates) {
-            Placement::Deferred => {
-                return unit
-                    .iterate_members()
-                    .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
-            }
-            Placement::WholePlan => {
-                (self.placer.choose_workers(&self.membership, &candidates, unit.plan.width), None)
-            }
-            Placement::Wave(wave) => (wave.connections.clone(), Some(wave)),
-        };
-        let has_substantial_work = self.workload.iterate_members(&unit).any(Query::has_substantial_work);
-        unit.merging.is_excluded |= has_substantial_work;
-        let plan = wave.as_ref().map_or(&unit.plan, |wave| &wave.plan);
+        if !unit.plan.suits_workers(&candidates) {
+            return unit
+                .iterate_members()
+                .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
+        }
+        let connections = self.placer.choose_workers(&self.membership, &candidates, unit.plan.width);
         let registrations = connections.iter().map(|connection| &self.membership[*connection].registration);
         let smallest =
             registrations.min_by_key(|worker| worker.admission_bytes).expect("a plan has a worker");
-        let (minimum_bytes, limit_bytes) = (plan.compute_minimum_bytes(), smallest.admission_bytes);
+        let (minimum_bytes, limit_bytes) = (unit.plan.compute_minimum_bytes(), smallest.admission_bytes);
         if minimum_bytes > limit_bytes {
             let error = error!(
                 InsufficientResources,
@@ -193,10 +173,7 @@ impl Scheduler {
             );
             return self.handle_refusal(&unit, smallest.pool_bytes, error, now);
         }
-        let has_no_crash = |query: &Query| query.get_history().list_crashed_workers().next().is_none();
-        let is_exempt_from_quarantine =
-            candidates.connections.len() == 1 && self.workload.iterate_members(&unit).all(has_no_crash);
-        self.workload.request_slots(unit, wave, connections, is_exempt_from_quarantine, now);
+        self.workload.request_slots(unit, connections, now);
     }
 
     fn start_ready_executions(&mut self, now: Duration) {
@@ -209,57 +186,33 @@ impl Scheduler {
     }
 
     fn start_execution(&mut self, execution_id: ExecutionId, now: Duration) {
-        let execution @ Execution { wave, connections, .. } = &self.workload.executions[&execution_id];
+        let Execution { unit, connections, .. } = &self.workload.executions[&execution_id];
         let peers: Arc<[Peer]> =
             connections.iter().map(|connection| self.membership.get_peer(*connection).clone()).collect();
-        let (plan, processes) = (execution.get_plan(), self.membership.list_processes(connections));
-        let routing =
-            match (&plan.cache.ownership, wave.as_ref().and_then(|wave| wave.owned_buckets.as_ref())) {
-                (Some(ownership), _) => ownership.build_routing_table(connections),
-                (None, Some(buckets)) => RoutingTable::from_buckets(&list_nodes(&processes), buckets),
-                (None, None) => self.buckets.build_routing_table(&plan.decoded, &processes),
-            };
-        let (mut scan_inputs, mut earlier_work) = (ScanInputs::default(), Default::default());
-        if let Some(wave) = wave {
-            let query_id = execution.unit.iterate_members().next().expect("a wave has one member");
-            let query = self.workload.queries.get_mut(&query_id);
-            let driver = query.and_then(|query| query.waves.as_mut()).expect("a wave's query has a driver");
-            scan_inputs = driver.start_wave(wave, &mut self.workload.effects);
-            earlier_work =
-                (driver.statistics.cpu_time, driver.statistics.work_duration / connections.len() as u32);
-        }
+        let routing = match &unit.plan.cache.ownership {
+            Some(ownership) => ownership.build_routing_table(connections),
+            None => self
+                .buckets
+                .build_routing_table(&unit.plan.decoded, &self.membership.list_processes(connections)),
+        };
         let has_caches =
             connections.iter().all(|connection| self.membership[*connection].registration.has_input_cache);
         let caching_workers = Vec::from_iter(peers.iter().filter(|_| has_caches).map(|peer| peer.worker_id));
-        let (plan, recorder) = (execution.get_plan().decoded.clone(), StageRecorder::new(&peers, now));
+        let (plan, recorder) = (unit.plan.decoded.clone(), StageRecorder::new(&peers, now));
         let driver = StageDriver::start(
             plan,
             routing.weights.clone(),
             &caching_workers,
             &self.split_reassignments,
             recorder,
-            scan_inputs,
         );
-        let mut run = Run::new(driver, peers.len(), now);
-        (run.earlier_cpu_time, run.recomputation_duration) = earlier_work;
-        let results = self.workload.begin_run(execution_id, run, now);
+        let results = self.workload.begin_run(execution_id, Run::new(driver, peers.len(), now), now);
 
         let execution @ Execution { unit, .. } = &self.workload.executions[&execution_id];
-        let (plan, priority, user_id) =
-            (execution.get_plan().encoded.clone(), unit.get_priority(), unit.user_id);
+        let (plan, priority, user_id) = (unit.plan.encoded.clone(), unit.get_priority(), unit.user_id);
         let user_priority = unit.priority_state.user_priority;
-        let wave = execution.wave.as_ref().map(|wave| wave.spec.clone());
-        let start = ExecutionStart {
-            execution_id,
-            plan,
-            peers,
-            routing,
-            priority,
-            user_id,
-            user_priority,
-            results,
-            wave,
-        };
+        let start =
+            ExecutionStart { execution_id, plan, peers, routing, priority, user_id, user_priority, results };
         self.workload.effects.push(execution.build_broadcast(CoordinatorMessage::Start(start)));
         if let bytes @ 1.. = execution.requirements.scratch.condition_bytes {
             let command = CoordinatorMessage::Command(execution_id, StageCommand::SetConditionScratch(bytes));

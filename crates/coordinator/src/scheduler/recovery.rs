@@ -390,8 +390,7 @@ impl Scheduler {
         let execution = &self.workload.executions[&execution_id];
         let query_ids = execution.unit.select_members(selection);
         let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
-        let connections = execution.connections.as_slice().into();
-        self.interrupt_queries(query_ids, Interruption { attempt, connections, ..interruption });
+        self.interrupt_queries(query_ids, Interruption { attempt, ..interruption });
     }
 
     /// Applies the retry policy to each query.
@@ -407,9 +406,6 @@ impl Scheduler {
         }
         let Interruption { symptom, ref error, noticed_at: now, .. } = interruption;
         for query_id in query_ids {
-            if self.interrupt_waves(query_id, &interruption) {
-                continue;
-            }
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
             query.cache.replan_count = 0;
@@ -434,7 +430,6 @@ impl Scheduler {
                 Decision::RefreshSnapshot => {
                     query.update_history(History::begin_snapshot);
                     query.plan = None;
-                    self.workload.discard_waves(query_id);
                     self.is_placement_stale |= self.health.faults.resolve_reports(query_id, false);
                     (None, false)
                 }
@@ -476,11 +471,10 @@ impl Scheduler {
                 }
                 // The last metrics before a crash may be as old as a responsive worker's can be.
                 if run.get_duration(now) > 2 * MIN_SILENCE_TIMEOUT
-                    && query.waves.as_ref().is_none_or(|driver| !driver.lacks_net_progress())
                     && query
                         .get_history()
                         .get_clearing_cpu_time()
-                        .is_some_and(|cpu_time| run.earlier_cpu_time + run.cpu_time > cpu_time)
+                        .is_some_and(|cpu_time| run.cpu_time > cpu_time)
                 {
                     self.workload
                         .get_query_mut(query_id)
@@ -488,28 +482,8 @@ impl Scheduler {
                 }
             } else if let Some(error) = self.find_timeout_error(query, now) {
                 self.end_query(query_id, Err(error), now);
-            } else if let Some(restart) = self.find_late_restart(query, now) {
-                self.workload.get_query_mut(query_id).restart = Some(restart);
             }
         }
-    }
-
-    /// A preemption, or any other interruption that only requeues a query, may end an attempt that an unnoticed fault
-    /// has already hit. So the query becomes a restart if a worker of that attempt turns out to be unusable.
-    fn find_late_restart(&self, query: &Query, now: Duration) -> Option<Restart> {
-        let requeue = query.get_history().find_recent_requeue(now).filter(|_| query.restart.is_none())?;
-        let candidates = self.list_candidates(query.get_requirements());
-        let is_faulty = |&connection: &ConnectionId| {
-            !candidates.contains_all(&[connection])
-                && self
-                    .health
-                    .list_reliable(&self.membership, |member| {
-                        member.meets_requirements(query.get_requirements())
-                    })
-                    .binary_search(&connection)
-                    .is_err()
-        };
-        requeue.connections.iter().any(is_faulty).then(|| Restart::new(requeue.clone(), Duration::ZERO, true))
     }
 
     /// Whether a query that has waited for `wait_duration` gives up on a worker that meets `requirements`. It waits for at least

@@ -7,7 +7,6 @@ use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::{Node, NodeKind, QueryPlan, ScanId};
 use plimsoll_protocol::runtime_filter::{ComparisonTarget, FilterId, FilterStep, ValueSummary};
 
-#[derive(Clone)]
 struct Filter {
     summary: ValueSummary,
     data_type: DataType,
@@ -16,7 +15,6 @@ struct Filter {
     targets: Vec<ComparisonTarget>,
 }
 
-#[derive(Default)]
 pub struct ScanBounds(BTreeMap<FilterId, Filter>);
 
 /// What every needed row of a scan satisfies.
@@ -27,19 +25,10 @@ pub struct ScanPredicates {
 }
 
 impl ScanBounds {
-    /// Awaits the summaries of `plan`, except those that it has already.
-    pub fn add_plan(&mut self, plan: &QueryPlan) {
-        plan.stages.iter().for_each(|stage| self.add_node(&stage.root));
-    }
-
-    /// Adds the summaries that another execution has taken of other rows, for the filters that are `is_selected`.
-    pub fn merge_summaries(&mut self, other: &Self, is_selected: impl Fn(FilterId) -> bool) {
-        for (id, filter) in other.0.iter().filter(|(id, _)| is_selected(**id)) {
-            let empty = Filter { summary: ValueSummary::EMPTY, missing_shard_count: 0, ..filter.clone() };
-            let summary =
-                if filter.missing_shard_count == 0 { filter.summary.clone() } else { ValueSummary::Unknown };
-            self.0.entry(*id).or_insert(empty).summary.merge(summary);
-        }
+    pub fn new(plan: &QueryPlan) -> Self {
+        let mut bounds = Self(BTreeMap::new());
+        plan.stages.iter().for_each(|stage| bounds.add_node(&stage.root));
+        bounds
     }
 
     fn add_node(&mut self, node: &Node) {
@@ -52,7 +41,7 @@ impl ScanBounds {
                 missing_shard_count: *shard_count,
                 targets: targets.clone(),
             };
-            self.0.entry(*filter).or_insert(state);
+            self.0.insert(*filter, state);
         }
         node.get_inputs().into_iter().for_each(|input| self.add_node(input));
     }

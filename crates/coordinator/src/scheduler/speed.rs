@@ -14,10 +14,6 @@ use super::retry::{FAULT_TIMEOUT, MAX_DETECTION_DURATION};
 /// Smaller differences are noise, or are evened out by the splits that workers pull.
 const SLOW_RATIO: f64 = 0.6;
 const OUTLIER_RATIO: f64 = 0.3;
-/// Leaving out a worker of the partition cache takes a copy of its buckets away, and replaces every waiting plan. Among hundreds
-/// of machines, noisy neighbours keep several below [`OUTLIER_RATIO`] at all times.
-const CACHING_OUTLIER_RATIO: f64 = 0.125;
-const CPU_INDEX: usize = 0;
 /// A worker is slow if most of this many last samples were. A pause affects only one.
 const SAMPLE_COUNT: usize = 5;
 /// The least median of a resource that only one of several workers has used. Beside it, a spill disk is an outlier if
@@ -37,15 +33,6 @@ pub struct Outlier {
 }
 
 impl Outlier {
-    fn justifies_leaving_cache(self, now: Duration) -> bool {
-        let is_extreme = self.ratio < CACHING_OUTLIER_RATIO;
-        match self.resource_index {
-            CPU_INDEX => is_extreme && now >= self.started_at + self.compute_timeout(Duration::ZERO),
-            SPILL_DISK_INDEX => true,
-            _ => is_extreme,
-        }
-    }
-
     /// Returns how long the slowness must last before an execution gives up `work_duration` to avoid it. The milder
     /// it is, the longer that takes, so that passing noise restarts nothing.
     pub fn compute_timeout(self, work_duration: Duration) -> Duration {
@@ -76,15 +63,8 @@ impl Default for SpeedMonitor {
 }
 
 impl SpeedMonitor {
-    /// Updates the weight. While the worker is an outlier, every few samples return that. It `is_caching` if it has
-    /// cached pieces, or is about to get some.
-    pub fn record_speeds(
-        &mut self,
-        speeds: Speeds,
-        medians: Rates,
-        is_caching: bool,
-        now: Duration,
-    ) -> Option<Outlier> {
+    /// Updates the weight. While the worker is an outlier, every few samples return that.
+    pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<Outlier> {
         // A worker that was idle, for example while it was excluded, may have been fast meanwhile.
         if self.rates.iter().flatten().all(|(_, time)| now > *time + LEASE_DURATION) {
             self.slowness_start_time = None;
@@ -112,14 +92,13 @@ impl SpeedMonitor {
         let convert_ratio = |ratio: f64| ((ratio * f64::from(FULL_WEIGHT)) as Weight).max(1);
         match slow_samples.get(SAMPLE_COUNT / 2) {
             Some(&(ratio, resource_index)) if ratio < OUTLIER_RATIO => {
-                let outlier =
-                    self.slowness_start_time.map(|started_at| Outlier { resource_index, ratio, started_at });
-                if !is_caching || outlier.is_some_and(|outlier| outlier.justifies_leaving_cache(now)) {
-                    self.samples.clear();
-                    self.weight = 1;
-                    return outlier;
-                }
-                self.weight = convert_ratio(ratio);
+                self.samples.clear();
+                self.weight = 1;
+                return self.slowness_start_time.map(|started_at| Outlier {
+                    resource_index,
+                    ratio,
+                    started_at,
+                });
             }
             Some(&(ratio, _)) => self.weight = convert_ratio(ratio),
             None if lowest_ratio >= SLOW_RATIO => self.weight = (self.weight * 2).min(FULL_WEIGHT),
@@ -156,9 +135,7 @@ mod tests {
         let mut monitor = SpeedMonitor::default();
         let record = |&rate| {
             let speeds = [None, Some(Speed { rate, is_saturated }), None];
-            monitor
-                .record_speeds(speeds, [0.0, 1.0, 0.0], false, Duration::ZERO)
-                .map_or(monitor.weight, |_| 0)
+            monitor.record_speeds(speeds, [0.0, 1.0, 0.0], Duration::ZERO).map_or(monitor.weight, |_| 0)
         };
         rates.iter().map(record).collect()
     }
@@ -181,7 +158,7 @@ mod tests {
                 let medians = compute_median_rates(monitors.iter(), Duration::ZERO);
                 for monitor in &mut monitors[..spilling_count] {
                     outlier_count +=
-                        usize::from(monitor.record_speeds(speeds, medians, false, Duration::ZERO).is_some());
+                        usize::from(monitor.record_speeds(speeds, medians, Duration::ZERO).is_some());
                 }
             }
             assert_eq!(
@@ -189,20 +166,6 @@ mod tests {
                 is_expected,
                 "{spilling_count} of {worker_count} workers at {rate}"
             );
-        }
-    }
-
-    #[test]
-    fn a_caching_worker_is_an_outlier_only_if_it_stays_extremely_slow() {
-        for (rate, expected_seconds, expected_weight) in
-            [(0.2, None, 3), (0.1, Some(14), 1), (0.025, Some(4), 1)]
-        {
-            let (mut monitor, speeds) =
-                (SpeedMonitor::default(), [Some(Speed { rate, is_saturated: true }), None, None]);
-            let seconds = (0..600).find(|&seconds| {
-                monitor.record_speeds(speeds, [1.0, 0.0, 0.0], true, Duration::from_secs(seconds)).is_some()
-            });
-            assert_eq!((seconds, monitor.weight), (expected_seconds, expected_weight));
         }
     }
 

@@ -9,13 +9,11 @@
 
 use std::time::Duration;
 
-use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
 
 use super::affinity::{SplitReassignments, UnassignedSplits};
 use super::progress::SplitProgress;
-use super::split_selection::SplitSelection;
 
 pub const SPLIT_TIMER_INTERVAL: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
@@ -45,8 +43,6 @@ pub struct SplitQueue {
     round_length: usize,
     is_spreading: bool,
     is_timer_running: bool,
-    /// `None` if the execution reads all splits.
-    pub selection: Option<SplitSelection>,
 }
 
 impl SplitQueue {
@@ -66,7 +62,6 @@ impl SplitQueue {
             round_length: 0,
             is_spreading: width > 1,
             is_timer_running: false,
-            selection: None,
         }
     }
 
@@ -114,44 +109,22 @@ impl SplitQueue {
     }
 
     /// An empty batch ends the list.
-    pub fn add_splits(&mut self, mut splits: Vec<Split>, now: Duration) -> Result<()> {
-        if self.listing == Listing::Complete {
-            return Ok(());
-        }
+    pub fn add_splits(&mut self, mut splits: Vec<Split>, now: Duration) {
         self.listing = if splits.is_empty() { Listing::Complete } else { Listing::Idle };
-        match &mut self.selection {
-            Some(selection) => selection.select_splits(&mut splits)?,
-            None => splits
-                .iter_mut()
-                .zip(self.listed_count..)
-                .for_each(|(split, index)| split.position = index as i32),
-        }
+        splits.iter_mut().zip(self.listed_count..).for_each(|(split, index)| split.position = index as i32);
         self.listed_count += splits.len();
         splits.into_iter().for_each(|split| self.unassigned.push(split, now));
         if self.listing == Listing::Complete {
             self.unassigned.balance_queues(now);
         }
-        Ok(())
     }
 
     /// Passes each request that can be answered now to `answer`. `None` means that no split remains.
     /// Time alone can make a request answerable.
     pub fn answer_requests(&mut self, now: Duration, mut answer: impl FnMut(u32, Option<Split>)) {
-        if let Some(selection) = &mut self.selection
-            && selection.cut_if_due(self.unassigned.get_length(), now)
-        {
-            self.unassigned.clear_splits();
-            self.listing = Listing::Complete;
-        }
         let share = self.listed_count.div_ceil(self.assigned_counts.len());
         // Listing has paused, so a partition that waited for a split of its own would wait for the slowest.
         let is_urgent = self.listing == Listing::Idle && !self.is_listing_needed();
-        let mut assign_split = |partition, split| {
-            self.selection
-                .iter_mut()
-                .for_each(|selection| selection.record_assignment(partition, &split, now));
-            answer(partition, Some(split));
-        };
         let (mut may_steal, mut served_partitions) = (true, Vec::new());
         self.requests.retain(|&(partition, is_answered)| {
             let (index, unassigned) = (partition as usize, &mut self.unassigned);
@@ -168,7 +141,7 @@ impl SplitQueue {
                     return true;
                 };
                 self.assigned_counts[index] += 1;
-                assign_split(partition, split);
+                answer(partition, Some(split));
             }
             served_partitions.push(partition);
             false
@@ -184,7 +157,7 @@ impl SplitQueue {
                 && let Some(split) = self.unassigned.pop(index, now)
             {
                 self.assigned_counts[index] += 1;
-                assign_split(partition, split);
+                answer(partition, Some(split));
             }
         }
         if self.is_exhausted() {
@@ -226,8 +199,8 @@ mod tests {
 
     fn create_queue(width: usize, split_count: usize) -> SplitQueue {
         let mut queue = SplitQueue::new(width, &[], SplitReassignments::default());
-        queue.add_splits(vec![Split::default(); split_count], Duration::ZERO).unwrap();
-        queue.add_splits(Vec::new(), Duration::ZERO).unwrap();
+        queue.add_splits(vec![Split::default(); split_count], Duration::ZERO);
+        queue.add_splits(Vec::new(), Duration::ZERO);
         queue
     }
 
@@ -268,8 +241,8 @@ mod tests {
             }
         };
         let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, reassignments.clone());
-        queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO).unwrap();
-        queue.add_splits(Vec::new(), Duration::ZERO).unwrap();
+        queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO);
+        queue.add_splits(Vec::new(), Duration::ZERO);
         queue.handle_timer();
         queue
     }
@@ -391,7 +364,7 @@ mod tests {
         assert!(queue.begin_listing() && !queue.begin_listing());
         queue.add_request(0, 1, Duration::ZERO);
         assert_eq!(request_splits(&mut queue, &[]), []);
-        queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH], Duration::ZERO).unwrap();
+        queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH], Duration::ZERO);
         assert!(!queue.begin_listing());
         assert_eq!(request_splits(&mut queue, &[]), [(0, true); 2]);
         assert!(queue.begin_listing());

@@ -17,7 +17,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::partition_map::Weight;
@@ -30,7 +29,6 @@ use super::affinity::SplitReassignments;
 use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
-use super::split_selection::SplitSelection;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
 
@@ -87,21 +85,14 @@ impl StageState {
     }
 }
 
-/// What the scans of a [wave](super::waves) take from earlier waves.
-#[derive(Default)]
-pub struct ScanInputs {
-    pub bounds: ScanBounds,
-    pub selection: Option<(ScanId, SplitSelection)>,
-}
-
 pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
-    pub bounds: ScanBounds,
+    bounds: ScanBounds,
     progress: ProgressEstimator,
-    /// By scan. A wave reads only some scans.
-    scan_stages: Vec<Option<StageId>>,
+    /// By scan.
+    scan_stages: Vec<StageId>,
     /// By partition.
     weights: Vec<Weight>,
     is_reading: bool,
@@ -123,16 +114,15 @@ impl StageDriver {
         caching_workers: &[WorkerId],
         reassignments: &SplitReassignments,
         recorder: StageRecorder,
-        ScanInputs { mut bounds, selection }: ScanInputs,
     ) -> Self {
         let mut stages = Vec::new();
-        let mut scan_stages = vec![None; plan.scans.len()];
+        let mut scan_stages = vec![StageId(0); plan.scans.len()];
         for ((stage_id, stage), members) in
             StageId::iterate_ids().zip(&plan.stages).zip(plan.list_stage_members())
         {
             let consumer_width = match stage.output {
                 Output::Exchange { consumer, .. } => plan.stages[consumer].width as usize,
-                _ => 0,
+                Output::Spool | Output::FanOut | Output::Result | Output::Cache(_) => 0,
             };
             let mut state = StageState {
                 members,
@@ -142,20 +132,16 @@ impl StageDriver {
                 ..StageState::default()
             };
             state.add_node(&stage.root);
-            state.scans.iter().for_each(|&scan| scan_stages[scan] = Some(stage_id));
+            state.scans.iter().for_each(|&scan| scan_stages[scan] = stage_id);
             stages.push(state);
         }
-        let mut scans: Vec<_> = scan_stages
+        let scans = scan_stages
             .iter()
-            .map(|stage| stage.map_or(0, |stage| plan.stages[stage].width as usize))
+            .map(|&stage| plan.stages[stage].width as usize)
             .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
-        if let Some((scan, selection)) = selection {
-            scans[scan].selection = Some(selection);
-        }
-        bounds.add_plan(&plan);
         let mut driver = Self {
-            bounds,
+            bounds: ScanBounds::new(&plan),
             progress: ProgressEstimator::new(&plan),
             roots: RootQueue::new(&plan),
             live_members: stages.iter().fold(0, |members, stage| members | stage.members),
@@ -197,11 +183,7 @@ impl StageDriver {
         self.is_reading
     }
 
-    pub fn get_split_selection(&self) -> Option<&SplitSelection> {
-        self.scans.iter().find_map(|queue| queue.selection.as_ref())
-    }
-
-    pub fn get_scan_stage(&self, scan: ScanId) -> Option<StageId> {
+    pub fn get_scan_stage(&self, scan: ScanId) -> StageId {
         self.scan_stages[scan]
     }
 
@@ -255,11 +237,6 @@ impl StageDriver {
         self.progress.get_fraction(member_index)
     }
 
-    /// Returns the estimate of the last tick.
-    pub fn get_remaining_cpu_time(&self, member_index: usize) -> Duration {
-        self.progress.get_remaining_cpu_time(member_index)
-    }
-
     /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
@@ -288,8 +265,9 @@ impl StageDriver {
         }
     }
 
-    pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) -> Result<()> {
-        self.scans[scan].add_splits(splits, self.now).map(|()| self.assign_splits(scan))
+    pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) {
+        self.scans[scan].add_splits(splits, self.now);
+        self.assign_splits(scan);
     }
 
     pub fn handle_split_timer(&mut self, scan: ScanId) {
@@ -298,11 +276,13 @@ impl StageDriver {
     }
 
     fn assign_splits(&mut self, scan: ScanId) {
-        let Some(stage) = self.scan_stages[scan].filter(|stage| !self.is_dropped(*stage)) else { return };
+        if self.is_dropped(self.scan_stages[scan]) {
+            return;
+        }
         let queue = &mut self.scans[scan];
         queue.answer_requests(self.now, |partition, split| {
             if split.is_some() {
-                self.recorder.record_split(stage, self.now);
+                self.recorder.record_split(self.scan_stages[scan], self.now);
             }
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
@@ -311,12 +291,9 @@ impl StageDriver {
             self.actions.push(StageAction::StartSplitTimer(scan));
         }
         if !self.bounds.is_summary_missing(scan) && queue.begin_listing() {
-            let mut predicates = self.bounds.take_predicates(scan);
-            if let Some(selection) = &mut queue.selection {
-                predicates.for_listing = selection.fix_predicate(predicates.for_listing);
-            }
+            let predicates = self.bounds.take_predicates(scan);
             if let Some(predicate) = predicates.for_workers {
-                self.send_to_stage(stage, StageCommand::RestrictScan { scan, predicate });
+                self.send_to_stage(self.scan_stages[scan], StageCommand::RestrictScan { scan, predicate });
             }
             self.actions.push(StageAction::ListSplits(scan, predicates.for_listing));
         }
@@ -324,11 +301,7 @@ impl StageDriver {
     }
 
     fn detect_end_of_reading(&mut self) {
-        let mut scans = self
-            .scans
-            .iter()
-            .zip(&self.scan_stages)
-            .filter_map(|(queue, stage)| Some((queue, stage.as_ref()?)));
+        let mut scans = self.scans.iter().zip(&self.scan_stages);
         let has_read_cache = |stage: StageId| {
             self.stages[stage].cached_scans.is_empty()
                 || self.stages[stage].unfinished_count < self.plan.stages[stage].width
@@ -450,7 +423,7 @@ impl StageDriver {
                 self.actions.push(StageAction::Send(destination..destination + 1, command));
             }
         }
-        if self.plan.stages[stage].output.is_final() {
+        if matches!(self.plan.stages[stage].output, Output::Result | Output::Cache(_)) {
             self.finished_results.push(stage);
         }
         self.roots.remove_stage(stage);

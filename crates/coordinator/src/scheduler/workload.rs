@@ -17,7 +17,6 @@ use super::execution::{Execution, Run, Unit, UnitId};
 use super::placement::Requirements;
 use super::query::{Completion, Obstacle, Phase, Query, QueueWait};
 use super::timeline::TimelineEvent;
-use super::waves::Wave;
 use super::{Directive, Effect};
 
 #[derive(Default)]
@@ -26,8 +25,7 @@ pub struct Workload {
     pub executions: BTreeMap<ExecutionId, Execution>,
     /// Ended executions, whose slots no other query may take while their former members are planned again.
     retained: Vec<Execution>,
-    /// Rises with each request.
-    pub request_number: u64,
+    request_count: u64,
     pub effects: Vec<Effect>,
     /// Whether a waiting query may have become able to move on since the last reconciliation.
     pub has_changed: bool,
@@ -80,20 +78,7 @@ impl Workload {
     }
 
     pub fn is_running(&self, query: &Query) -> bool {
-        self.find_run(query).is_some() || query.is_running_waves()
-    }
-
-    /// Returns the running wave of `query`.
-    pub fn find_wave(&self, query: &Query) -> Option<(&Wave, &Run)> {
-        let Phase::Assigned { execution_id, .. } = query.phase else { return None };
-        let execution = &self.executions[&execution_id];
-        execution.wave.as_deref().zip(execution.run.as_deref())
-    }
-
-    /// Deletes the query's retained outputs, if it has any. Its next execution starts from the beginning.
-    pub fn discard_waves(&mut self, query_id: QueryId) {
-        let driver = self.get_query_mut(query_id).waves.take();
-        self.effects.extend(driver.map(|driver| driver.release_outputs()));
+        self.find_run(query).is_some()
     }
 
     pub fn iterate_members<'a>(&'a self, unit: &'a Unit) -> impl Iterator<Item = &'a Query> {
@@ -146,12 +131,8 @@ impl Workload {
     /// The query first leaves its execution, if it has one.
     pub fn set_phase(&mut self, query_id: QueryId, phase: Phase) {
         self.leave_execution(query_id, true);
-        let query = self.get_query_mut(query_id);
-        query.phase = phase;
-        if let Some(driver) = query.waves.as_mut().filter(|_| !matches!(phase, Phase::Assigned { .. })) {
-            driver.statistics.end_attempt();
-        }
-        if phase != Phase::Unplaced && !query.is_running_waves() {
+        self.get_query_mut(query_id).phase = phase;
+        if phase != Phase::Unplaced {
             self.record_span(query_id);
         }
     }
@@ -173,7 +154,6 @@ impl Workload {
         now: Duration,
     ) -> QueryStatistics {
         self.leave_execution(query_id, false);
-        self.discard_waves(query_id);
         let mut statistics = self.queries.remove(&query_id).expect("a query ends once").build_statistics(now);
         if outcome.is_ok() {
             statistics.progress = 1.0;
@@ -196,13 +176,10 @@ impl Workload {
         let is_last = execution.unit.iterate_members().next().is_none();
         if let Some(run) = &mut execution.run {
             run.add_share(&mut query.statistics);
-            let stages;
-            (query.statistics.progress, stages) = match query.waves.as_mut().zip(execution.wave.as_ref()) {
-                Some((driver, wave)) => (driver.estimate_progress(None), driver.record_stages(wave, run)),
-                None if is_placed_again => (0.0, run.list_stages(member_index)),
-                None => (run.driver.get_progress(member_index), run.list_stages(member_index)),
-            };
-            self.effects.push(Effect::Record(query_id, TimelineEvent::AttemptEnded(stages)));
+            query.statistics.progress =
+                if is_placed_again { 0.0 } else { run.driver.get_progress(member_index) };
+            self.effects
+                .push(Effect::Record(query_id, TimelineEvent::AttemptEnded(run.list_stages(member_index))));
             if !is_last || !execution.former_members.is_empty() {
                 run.driver.remove_members(1 << member_index);
                 execution.apply_stage_actions(&mut self.effects);
@@ -219,27 +196,15 @@ impl Workload {
     }
 
     /// Asks `connections` for the slots of a new execution, to which the unit's members move.
-    pub fn request_slots(
-        &mut self,
-        unit: Unit,
-        wave: Option<Box<Wave>>,
-        connections: Vec<ConnectionId>,
-        is_exempt_from_quarantine: bool,
-        now: Duration,
-    ) {
-        self.request_number += 1;
+    pub fn request_slots(&mut self, unit: Unit, connections: Vec<ConnectionId>, now: Duration) {
+        self.request_count += 1;
         // Query ids are random.
         let first_id = unit.iterate_members().next().expect("a unit has a member");
-        let execution_id = ExecutionId((first_id.0 as u64).wrapping_add(self.request_number));
+        let execution_id = ExecutionId((first_id.0 as u64).wrapping_add(self.request_count));
         let (members, requirements, precedence) =
             (unit.members.clone(), self.get_requirements(&unit), self.get_precedence(&unit));
-        if wave.is_none() {
-            unit.iterate_members().for_each(|query_id| self.discard_waves(query_id));
-        }
-        let mut execution = Execution::new(execution_id, unit, requirements, precedence, connections, now);
-        execution.wave = wave;
-        let request = execution.build_request(is_exempt_from_quarantine);
-        self.effects.push(execution.build_broadcast(CoordinatorMessage::Request(request)));
+        let execution = Execution::new(execution_id, unit, requirements, precedence, connections, now);
+        self.effects.push(execution.build_broadcast(CoordinatorMessage::Request(execution.build_request())));
         self.executions.insert(execution_id, execution);
         for (member_index, query_id) in members.into_iter().enumerate() {
             query_id.into_iter().for_each(|query_id| {
@@ -248,7 +213,7 @@ impl Workload {
         }
     }
 
-    /// Counts an attempt for each member, unless it is a further wave of one, and returns where its result goes.
+    /// Counts an attempt for each member, and returns where its result goes.
     pub fn begin_run(
         &mut self,
         execution_id: ExecutionId,
@@ -259,21 +224,13 @@ impl Workload {
         execution.run = Some(Box::new(run));
         let (members, member_count) =
             (execution.unit.members.clone(), execution.unit.iterate_members().count());
-        let begins_result = execution.wave.as_ref().is_none_or(|wave| wave.begins_result);
         let mut begin_attempt = |query_id| {
-            let is_new_attempt = !self.queries[&query_id].is_running_waves();
-            if is_new_attempt {
-                self.record_span(query_id);
-            }
+            self.record_span(query_id);
             let query = self.get_query_mut(query_id);
             query.statistics = query.build_statistics(now);
-            query.statistics.attempt_count += u32::from(is_new_attempt);
+            query.statistics.attempt_count += 1;
             query.statistics.shared_with_count = member_count as u32 - 1;
-            query.start_count += u32::from(begins_result);
-            query
-                .waves
-                .iter_mut()
-                .for_each(|driver| _ = driver.statistics.attempt_start_time.get_or_insert(now));
+            query.start_count += 1;
             (AttemptId { query_id, attempt: query.start_count }, query.submission.result.clone())
         };
         members.into_iter().map(|member| member.map(&mut begin_attempt)).collect()

@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId};
-use plimsoll_coordinator::{QueryStatistics, QueueLimits, RecoveryMode, SharingMode, Submission};
-use plimsoll_protocol::control::{CoordinatorMessage, ExecutionStart, TICK_INTERVAL};
-use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserId, UserPriority};
-use plimsoll_protocol::plan::{Output, QueryPlan, ScanId};
+use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
+use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
+use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
@@ -18,8 +18,7 @@ use rand::Rng;
 
 use crate::environment::{Environment, Fault, Upstream};
 use crate::fills::CacheModel;
-use crate::plans::{Statement, build_plan};
-use crate::rows::Rows;
+use crate::plans::{Rows, Statement, build_plan};
 use crate::store::{Outcome, Store};
 
 /// What a client has observed of one query.
@@ -31,8 +30,7 @@ pub struct QueryRecord {
     pub starts: Vec<(Duration, Vec<usize>)>,
     /// The priority with which each execution started.
     pub priorities: Vec<Priority>,
-    /// The attempts and partitions that name its result parts.
-    pub part_names: BTreeSet<(AttemptId, u32)>,
+    pub attempt_ids: BTreeSet<AttemptId>,
     /// Whether one of its passes started without a member that it was planned for.
     pub has_incomplete_pass: bool,
     /// When the scheduler ended the query, or its coordinator crashed.
@@ -53,7 +51,7 @@ impl QueryRecord {
             submitted_at: now,
             starts: Vec::new(),
             priorities: Vec::new(),
-            part_names: Default::default(),
+            attempt_ids: Default::default(),
             has_incomplete_pass: false,
             ended_at: None,
             statistics: Default::default(),
@@ -65,14 +63,6 @@ impl QueryRecord {
 }
 
 pub type Records = BTreeMap<QueryId, QueryRecord>;
-
-/// Returns the partitions by which an execution names its result parts.
-fn list_result_partitions(start: &ExecutionStart) -> std::ops::Range<u32> {
-    let Some(wave) = &start.wave else { return 0..start.peers.len() as u32 };
-    let stage = plimsoll_link::decode_message::<QueryPlan>(&start.plan).unwrap().stages.pop().unwrap();
-    wave.first_result_partition
-        ..wave.first_result_partition + stage.width * u32::from(stage.output == Output::Result)
-}
 
 pub struct Coordinator {
     pub index: usize,
@@ -133,13 +123,7 @@ impl Coordinator {
         }
     }
 
-    pub fn submit_query(
-        &mut self,
-        query_id: QueryId,
-        user_name: &str,
-        recovery: RecoveryMode,
-        now: Duration,
-    ) {
+    pub fn submit_query(&mut self, query_id: QueryId, user_name: &str, now: Duration) {
         self.live.insert(query_id);
         let result = ResultSpec {
             target: ResultTarget::Client,
@@ -152,12 +136,10 @@ impl Coordinator {
         let user_priority = if user_name == "high" { UserPriority::High } else { UserPriority::Normal };
         let submission = Submission {
             user_name: user_name.into(),
-            user_id: UserId::from_name(user_name),
             session_id,
             user_priority,
             result,
             sharing: SharingMode::On,
-            recovery,
         };
         self.scheduler.submit_query(query_id, submission, self.read_clock(now));
     }
@@ -218,13 +200,10 @@ impl Coordinator {
                     if let CoordinatorMessage::Start(start) = &message {
                         let workers =
                             Vec::from_iter(ids.iter().map(|id| environment.get_connection(*id).worker));
-                        let partitions = list_result_partitions(start);
                         for (attempt_id, _) in start.results.iter().flatten() {
                             let record = records.get_mut(&attempt_id.query_id).unwrap();
                             assert!(
-                                partitions
-                                    .clone()
-                                    .all(|partition| record.part_names.insert((*attempt_id, partition))),
+                                record.attempt_ids.insert(*attempt_id),
                                 "two executions write the same parts"
                             );
                             record.starts.push((environment.now, workers.clone()));
@@ -308,8 +287,8 @@ impl Coordinator {
                     .listings
                     .entry((execution_id, scan))
                     .or_insert_with(|| self.splits[&unit_id][scan].clone().into());
-                let length = environment.random.random_range(1..10) + self.splits[&unit_id][scan].len() / 16;
-                let batch = splits.drain(..length.min(splits.len())).collect();
+                let batch =
+                    splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
                 self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
             }
             Directive::StartSplitTimer(execution_id, scan) => {

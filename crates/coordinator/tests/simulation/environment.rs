@@ -85,9 +85,6 @@ pub enum PlantedBug {
     DeliverSplitsTwice,
     OmitReleases,
     IgnoreCreateCondition,
-    /// A worker also reads the outputs of a wave that has failed elsewhere.
-    KeepSupersededOutputs,
-    LoseRecomputedBuckets,
 }
 
 pub enum Upstream {

@@ -3,31 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use plimsoll_link::decode_message;
-use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
 use plimsoll_protocol::control::{ConnectionId, ExecutionStart};
 use plimsoll_protocol::execution::{
     ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent, WorkerId,
 };
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
-use plimsoll_protocol::retention::{OutputId, StepId};
 use plimsoll_protocol::sharing::MemberSet;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::environment::PlantedBug;
-use crate::plans::get_key_count;
-use crate::rows::{Row, Rows, compute_keys, join_rows, read_split};
-use crate::world::STEP_DURATION;
-
-/// The outputs that one worker keeps, each with whether it has keys. An output is `None` until it is written.
-pub type RetainedOutputs = BTreeMap<(QueryId, OutputId), Option<(Vec<Row>, bool)>>;
+use crate::plans::Rows;
 
 /// The data plane of the whole cluster.
 #[derive(Default)]
 pub struct Exchanges {
     /// By execution, producer and destination partition.
-    rows: BTreeMap<(ExecutionId, StageId, u32), Vec<Row>>,
+    rows: BTreeMap<(ExecutionId, StageId, u32), Rows>,
     reached: BTreeSet<(ExecutionId, StageId, u32)>,
 }
 
@@ -44,14 +36,6 @@ enum Step {
     /// The rows that the next steps read are discarded until as many `EndLimit`s have followed.
     BeginLimit,
     EndLimit,
-    ReadRetained(StepId),
-    /// The rows of an operator's input follow. Each of the next three steps ends its inputs.
-    BeginInput,
-    ComputeKeys(u64),
-    DrawKeys,
-    Join {
-        has_keys: bool,
-    },
     Sample,
     AwaitBoundaries,
 }
@@ -59,10 +43,7 @@ enum Step {
 #[derive(Default)]
 struct Partition {
     steps: VecDeque<Step>,
-    rows: Vec<Row>,
-    input_offsets: Vec<usize>,
-    /// The rows that it has yet to spend time on.
-    pending_row_count: usize,
+    rows: Rows,
     limit_depth: u32,
 }
 
@@ -81,11 +62,9 @@ pub struct Execution {
     bounded: BTreeSet<StageId>,
     /// The stages that have subscribed, or have been dropped.
     settled: BTreeSet<StageId>,
-    splits: BTreeMap<ScanId, VecDeque<Option<Vec<Row>>>>,
+    splits: BTreeMap<ScanId, VecDeque<Option<Rows>>>,
     completed_inputs: BTreeMap<StageId, u64>,
-    spools: BTreeMap<StageId, Vec<Row>>,
-    /// Whether each row that is scanned or received takes one step.
-    pub has_row_cost: bool,
+    spools: BTreeMap<StageId, Rows>,
 }
 
 impl Execution {
@@ -113,7 +92,6 @@ impl Execution {
             splits: BTreeMap::new(),
             completed_inputs: BTreeMap::new(),
             spools: BTreeMap::new(),
-            has_row_cost: false,
         }
     }
 
@@ -158,8 +136,7 @@ impl Execution {
                     VecDeque::from_iter((stage.output == Output::FanOut).then_some(Step::AwaitSubscribers));
                 add_steps(&stage.root, false, &mut steps, random);
                 // A stage that first waits for an exchange is checked when the producer of that exchange starts.
-                let actions = Vec::from_iter(steps.iter().filter(|step| !matches!(step, Step::BeginInput)));
-                if !matches!(actions[..], [Step::Open(_), Step::AwaitInput(_), ..]) {
+                if !matches!(steps.make_contiguous(), [Step::Open(_), Step::AwaitInput(_), ..]) {
                     self.check_consumers(id, exchanges);
                 }
                 if matches!(stage.output, Output::Exchange { distribution: Distribution::Range(_), .. }) {
@@ -168,7 +145,7 @@ impl Execution {
                 self.running.insert(id, Partition { steps, ..Partition::default() });
             }
             StageCommand::AssignSplit { scan, split } => {
-                self.splits.entry(scan).or_default().push_back(split.as_ref().map(read_split));
+                self.splits.entry(scan).or_default().push_back(split.as_ref().map(Rows::from_split));
             }
             StageCommand::CompleteInput { producer, row_count } => {
                 assert_eq!(
@@ -198,50 +175,18 @@ impl Execution {
     }
 
     /// Tries to advance each running stage by one step.
-    pub fn advance(
-        &mut self,
-        exchanges: &mut Exchanges,
-        outputs: &mut RetainedOutputs,
-        bug: Option<PlantedBug>,
-        random: &mut StdRng,
-    ) -> Vec<StageEvent> {
+    pub fn advance(&mut self, exchanges: &mut Exchanges, random: &mut StdRng) -> Vec<StageEvent> {
         let mut events = Vec::new();
         for (id, mut partition) in std::mem::take(&mut self.running) {
-            if partition.pending_row_count > 0 {
-                partition.pending_row_count -= 1;
-                self.metrics.cpu_microseconds += 2 * STEP_DURATION.as_micros() as u64;
-                self.running.insert(id, partition);
-                continue;
-            }
             match partition.steps.pop_front().filter(|_| !self.closed.contains(&id)) {
-                Some(Step::ReadRetained(step)) => {
-                    partition.rows.extend(self.read_outputs(step, outputs, bug));
-                    self.running.insert(id, partition);
-                }
                 Some(step) => {
                     events.extend(self.run_step(id, step, &mut partition, exchanges, random));
                     self.running.insert(id, partition);
                 }
-                None => events.push(self.finish_stage(id, partition.rows, exchanges, outputs, random)),
+                None => events.push(self.finish_stage(id, partition.rows, exchanges, random)),
             }
         }
         events
-    }
-
-    fn read_outputs(&self, step: StepId, outputs: &RetainedOutputs, bug: Option<PlantedBug>) -> Vec<Row> {
-        let wave = self.start.wave.as_ref().unwrap();
-        // Only the buckets of a lost worker are not contiguous.
-        let lost_run =
-            wave.buckets.get_runs().get(1).filter(|_| bug == Some(PlantedBug::LoseRecomputedBuckets));
-        let is_read = |bucket| {
-            wave.buckets.contains_bucket(bucket) && lost_run.is_none_or(|run| !run.contains(&bucket))
-        };
-        let own = outputs.iter().filter(|((query_id, id), _)| (*query_id, id.step) == (wave.query_id, step));
-        let rows = own.flat_map(|(_, output)| {
-            let (rows, has_keys) = output.as_ref().expect("an output is read before it is written");
-            rows.iter().filter(move |row| !has_keys || is_read(row.bucket))
-        });
-        rows.copied().collect()
     }
 
     fn run_step(
@@ -253,7 +198,7 @@ impl Execution {
         random: &mut StdRng,
     ) -> Option<StageEvent> {
         let get_key = |producer| (self.start.execution_id, producer, self.partition);
-        let (mut rows, mut event) = (Vec::new(), None);
+        let (mut rows, mut event) = (Rows::default(), None);
         match step {
             Step::RequestSplit(_) | Step::AwaitSplit(_) if self.is_suspended => {
                 partition.steps.push_front(step)
@@ -273,8 +218,8 @@ impl Execution {
             }
             Step::AwaitInput(producer) => match self.completed_inputs.get(&producer) {
                 Some(row_count) => {
-                    rows = exchanges.rows.get(&get_key(producer)).cloned().unwrap_or_default();
-                    assert_eq!(rows.len() as u64, *row_count, "rows received and rows sent differ");
+                    rows = exchanges.rows.get(&get_key(producer)).copied().unwrap_or_default();
+                    assert_eq!(rows.count, *row_count, "rows received and rows sent differ");
                 }
                 None => partition.steps.push_front(step),
             },
@@ -283,12 +228,12 @@ impl Execution {
                 event = Some(StageEvent::InputClosed { producer });
             }
             Step::ReadSpool(spool) => {
-                rows = self.spools.get(&spool).expect("a spool is read before it is full").clone()
+                rows = *self.spools.get(&spool).expect("a spool is read before it is full")
             }
             Step::Subscribe(source) => {
                 self.settled.insert(stage);
                 match self.spools.get(&source) {
-                    Some(shared_rows) => rows = shared_rows.clone(),
+                    Some(shared_rows) => rows = *shared_rows,
                     None => partition.steps.push_front(step),
                 }
             }
@@ -302,31 +247,15 @@ impl Execution {
             }
             Step::BeginLimit => partition.limit_depth += 1,
             Step::EndLimit => partition.limit_depth -= 1,
-            Step::ReadRetained(_) => unreachable!("the caller has the outputs"),
-            Step::BeginInput => partition.input_offsets.push(partition.rows.len()),
-            Step::ComputeKeys(key_count) => {
-                compute_keys(&mut partition.rows[partition.input_offsets.pop().unwrap()..], key_count)
-            }
-            Step::DrawKeys => {
-                let input = &mut partition.rows[partition.input_offsets.pop().unwrap()..];
-                input.iter_mut().for_each(|row| row.bucket = random.random_range(0..BUCKET_COUNT as Bucket));
-            }
-            Step::Join { has_keys } => {
-                let [mut probe, build] =
-                    [(); 2].map(|()| partition.rows.split_off(partition.input_offsets.pop().unwrap()));
-                join_rows(&build, &mut probe, has_keys);
-                partition.rows.extend(probe);
-            }
             Step::Sample => {
-                let keys = (0..partition.rows.len().min(4)).map(|_| vec![random.random()].into()).collect();
-                event = Some(StageEvent::Sampled { stage, row_count: partition.rows.len() as u64, keys });
+                let keys = (0..partition.rows.count.min(4)).map(|_| vec![random.random()].into()).collect();
+                event = Some(StageEvent::Sampled { stage, row_count: partition.rows.count, keys });
             }
             Step::AwaitBoundaries if self.bounded.contains(&stage) => {}
             Step::AwaitBoundaries => partition.steps.push_front(step),
         }
-        partition.pending_row_count = rows.len() * usize::from(self.has_row_cost);
         if partition.limit_depth == 0 {
-            partition.rows.extend(rows);
+            partition.rows = partition.rows.add(rows);
         }
         event
     }
@@ -334,9 +263,8 @@ impl Execution {
     fn finish_stage(
         &mut self,
         id: StageId,
-        rows: Vec<Row>,
+        rows: Rows,
         exchanges: &mut Exchanges,
-        outputs: &mut RetainedOutputs,
         random: &mut StdRng,
     ) -> StageEvent {
         let (execution_id, partition) = (self.start.execution_id, self.partition);
@@ -348,40 +276,19 @@ impl Execution {
         let mut sent_row_counts = vec![0; self.get_destination_count(id) as usize];
         let mut parts = Vec::new();
         match self.plan.stages[id].output {
-            Output::Exchange { ref distribution, hop, .. } => {
-                let (routing, width) = (&self.start.routing, sent_row_counts.len());
-                let any_receiver = random.random_range(0..width);
-                let (map, routes) =
-                    (routing.create_partition_map(width), routing.list_routes(distribution, hop, 0, width));
-                for row in rows {
-                    let mut destination =
-                        [u32::from(row.bucket) * map.get_bucket_count() / BUCKET_COUNT as u32];
-                    map.map_buckets(&mut destination);
-                    let receivers = match distribution {
-                        Distribution::Broadcast => Vec::from_iter(0..width),
-                        Distribution::Hash(_) => vec![routes[destination[0] as usize].receiver],
-                        _ => vec![any_receiver],
-                    };
-                    for receiver in receivers {
-                        sent_row_counts[receiver] += 1;
-                        exchanges.rows.entry((execution_id, id, receiver as u32)).or_default().push(row);
-                    }
-                }
-            }
-            Output::Retain(ref keys) => {
-                let wave = self.start.wave.as_ref().unwrap();
-                sent_row_counts.push(rows.len() as u64);
-                outputs
-                    .entry((wave.query_id, wave.output_id))
-                    .and_modify(|output| *output = Some((rows, keys.is_some())));
+            Output::Exchange { .. } => {
+                let destination = random.random_range(0..sent_row_counts.len());
+                sent_row_counts[destination] = rows.count;
+                let received = exchanges.rows.entry((execution_id, id, destination as u32)).or_default();
+                *received = received.add(rows);
             }
             Output::Spool | Output::FanOut | Output::Cache(_) => _ = self.spools.insert(id, rows),
             Output::Result => parts.push(ResultPart {
-                partition: partition + self.start.wave.as_ref().map_or(0, |wave| wave.first_result_partition),
+                partition,
                 sequence: 0,
-                row_count: rows.len() as u64,
+                row_count: rows.count,
                 byte_count: 0,
-                checksum: Rows::summarize_rows(&rows).sum,
+                checksum: rows.sum,
                 inline_content: None,
             }),
         }
@@ -408,18 +315,6 @@ fn add_steps(node: &Node, is_limited: bool, steps: &mut VecDeque<Step>, random: 
         }
         NodeKind::ReadSpool(spool) => steps.push_back(Step::ReadSpool(spool)),
         NodeKind::Subscribe(ref subscription) => steps.push_back(Step::Subscribe(subscription.stage)),
-        NodeKind::ReadRetained(step) => steps.push_back(Step::ReadRetained(step)),
-        NodeKind::Project { .. } | NodeKind::Sort { .. } | NodeKind::Join { .. } => {
-            for input in node.get_inputs() {
-                steps.push_back(Step::BeginInput);
-                add_steps(input, is_limited, steps, random);
-            }
-            steps.push_back(match &node.kind {
-                NodeKind::Join { spec, .. } => Step::Join { has_keys: !spec.keys.is_empty() },
-                NodeKind::Project { expressions, .. } => Step::ComputeKeys(get_key_count(expressions)),
-                _ => Step::DrawKeys,
-            });
-        }
         NodeKind::Limit { ref input, .. } => {
             steps.push_back(Step::BeginLimit);
             add_steps(input, true, steps, random);

@@ -74,7 +74,6 @@ const STATEMENT: Statement = Statement {
     width: 4,
     table: Some(0),
     resource: None,
-    ..crate::scenarios::WIDE
 };
 
 fn start_world(limit_arguments: &[&str]) -> World {

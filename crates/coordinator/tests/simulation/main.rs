@@ -13,20 +13,17 @@ mod noise;
 mod outages;
 mod plans;
 mod recovery;
-mod rows;
 mod scenarios;
 mod scheduling;
 mod sharing;
 mod store;
 mod unequal_workers;
-mod waves;
 mod worker;
 mod world;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use plimsoll_coordinator::RecoveryMode;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -53,8 +50,6 @@ fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
         width: random.random_range(1..10),
         table: may_share.then_some(seed as u8 % 2),
         resource: None,
-        recovery: RecoveryMode::Off,
-        chain_split_count: 0,
     }
 }
 
@@ -152,15 +147,6 @@ fn promises_hold_for_groups_under_random_faults() {
 #[test]
 fn promises_hold_with_fills_under_random_faults() {
     for seed in get_seeds().map(|seed| seed + FIRST_FILL_SEED) {
-        run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
-    }
-}
-
-#[test]
-fn a_query_that_is_preempted_before_its_fault_is_noticed_restarts_in_time() {
-    for seed in
-        [FIRST_FILL_SEED + 383, FIRST_FILL_SEED + 1046, FIRST_FILL_SEED + 1488, FIRST_SHARING_SEED + 2938]
-    {
         run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use plimsoll_coordinator::RecoveryMode;
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::QueryId;
 
@@ -24,8 +23,6 @@ pub const WIDE: Statement = Statement {
     width: u32::MAX,
     table: None,
     resource: None,
-    recovery: RecoveryMode::Off,
-    chain_split_count: 0,
 };
 
 pub fn start_world(coordinator_count: usize, worker_count: usize) -> World {

@@ -15,7 +15,7 @@ use plimsoll_store::commit_content;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::rows::Rows;
+use crate::plans::Rows;
 
 /// What a query's key holds: a manifest, or `None` for a tombstone.
 pub type Outcome = Option<Rows>;

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_coordinator::RecoveryMode;
 use plimsoll_protocol::bucket_map::{NodeClaim, NodeId};
 use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::error;
@@ -13,8 +12,8 @@ use plimsoll_protocol::speed::Speed;
 use plimsoll_worker::control::state::{ControlState, Effect};
 use rand::Rng;
 
-use crate::environment::{Environment, Fault, PlantedBug, Upstream};
-use crate::executor::{Execution, RetainedOutputs};
+use crate::environment::{Environment, Fault, Upstream};
+use crate::executor::Execution;
 use crate::world::STEP_DURATION;
 
 pub const POOL_BYTES: u64 = 112 << 20;
@@ -37,7 +36,6 @@ pub struct Worker {
     connections: Vec<Option<ConnectionId>>,
     was_reset: Vec<bool>,
     pub executions: BTreeMap<ExecutionId, Execution>,
-    pub outputs: RetainedOutputs,
     next_tick_time: Duration,
     next_sample_time: Duration,
     /// Few executions run at a time, so they notice a cut one after another.
@@ -58,7 +56,6 @@ impl Worker {
             connections: vec![None; environment.accepted.len()],
             was_reset: vec![false; environment.accepted.len()],
             executions: BTreeMap::new(),
-            outputs: BTreeMap::new(),
             next_tick_time: environment.now,
             next_sample_time: Duration::ZERO,
             next_cut_report_time: Duration::ZERO,
@@ -66,7 +63,7 @@ impl Worker {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state.is_idle() && self.executions.is_empty() && self.outputs.is_empty()
+        self.state.is_idle() && self.executions.is_empty()
     }
 
     pub fn close_connections(&self, environment: &mut Environment) {
@@ -130,7 +127,6 @@ impl Worker {
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
             reserved_bytes: self.executions.values().map(|execution| execution.minimum_bytes).sum(),
             outages: outages.collect(),
-            query_spill_quota_bytes: 1 << 30,
             ..WorkerStatus::default()
         }
     }
@@ -172,23 +168,13 @@ impl Worker {
                     self.connections[connection.coordinator] = None;
                 }
                 Effect::Start { connection, start, minimum_bytes } => {
-                    let mut execution = Execution::new(connection, start, minimum_bytes, self.worker_id);
-                    execution.has_row_cost =
-                        environment.statements[&execution.list_members()[0]].recovery != RecoveryMode::Off;
+                    let execution = Execution::new(connection, start, minimum_bytes, self.worker_id);
                     assert!(self.executions.insert(execution.start.execution_id, execution).is_none());
                 }
                 Effect::Command(execution_id, command) => {
                     let execution =
                         self.executions.get_mut(&execution_id).expect("a command follows a start");
                     execution.handle_command(command, &environment.exchanges, &mut environment.random);
-                }
-                Effect::KeepOutputs(query_id, output_ids) => {
-                    let keeps_all =
-                        environment.bug == Some(PlantedBug::KeepSupersededOutputs) && !output_ids.is_empty();
-                    self.outputs.retain(|(other, id), rows| {
-                        *other != query_id || output_ids.contains(id) || keeps_all && rows.is_some()
-                    });
-                    output_ids.into_iter().for_each(|id| _ = self.outputs.entry((query_id, id)).or_default());
                 }
                 Effect::Drop(execution_id) => _ = self.executions.remove(&execution_id),
             }
@@ -308,12 +294,7 @@ impl Worker {
                     stage: None,
                 }]
             } else {
-                execution.advance(
-                    &mut environment.exchanges,
-                    &mut self.outputs,
-                    environment.bug,
-                    &mut environment.random,
-                )
+                execution.advance(&mut environment.exchanges, &mut environment.random)
             };
             for event in events {
                 environment.send_upstream(execution.connection, WorkerMessage::Event(*execution_id, event));

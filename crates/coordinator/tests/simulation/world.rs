@@ -114,7 +114,7 @@ impl World {
         let (query_id, now) = (QueryId(self.environment.random.random()), self.environment.now);
         self.environment.statements.insert(query_id, statement);
         let (coordinator, records) = self.find_coordinator(coordinator)?;
-        coordinator.submit_query(query_id, user_name, statement.recovery, now);
+        coordinator.submit_query(query_id, user_name, now);
         records.insert(query_id, QueryRecord::new(statement, now));
         Some(query_id)
     }
@@ -198,15 +198,6 @@ impl World {
             ended_at
                 .is_some_and(|time| self.environment.now >= time.max(self.last_pause_time) + RELEASE_TIMEOUT)
         };
-        let mut outputs = self
-            .workers
-            .iter()
-            .flatten()
-            .flat_map(|worker| worker.outputs.keys().map(|(query_id, _)| query_id));
-        assert!(
-            self.environment.now.subsec_nanos() > 0 || !outputs.any(is_overdue),
-            "a retained output is not released"
-        );
         for execution in self.workers.iter().flatten().flat_map(|worker| worker.executions.values()) {
             let members = execution.list_members();
             assert!(!members.iter().all(is_overdue), "an execution is not released");

@@ -274,13 +274,8 @@ impl KeyCodec {
             let is_valid = |index: usize| column.is_null.read_bits(&words[offsets[index] as usize..]) == 0;
             let nulls =
                 self.has_nulls.then(|| NullBuffer::new(BooleanBuffer::collect_bool(offsets.len(), is_valid)));
-            match (values, nulls.filter(|nulls| nulls.null_count() > 0)) {
-                (Values::Strings(strings), nulls) if column.data_type == DataType::Utf8View => {
-                    // SAFETY: each string is empty, or a whole value of a text array that `encode` received.
-                    unsafe { strings.into_text_unchecked(nulls) }
-                }
-                (values, nulls) => Column { values, nulls }.into_array(&column.data_type),
-            }
+            Column { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }
+                .into_array(&column.data_type)
         };
         self.columns.iter().map(decode_column).collect()
     }

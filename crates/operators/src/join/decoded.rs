@@ -1,21 +1,18 @@
 //! Keeps a small build input as batches, so that it becomes one table without being partitioned or packed into pages.
-//! Rows from the partition cache get an [`OrderedIndex`] instead, and stay here while they are probed.
 //!
 //! If the input outgrows that, or its memory is refused or revoked, the batches go to the pages after all.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use arrow::array::BooleanArray;
-use arrow::compute::concat;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_page::{Batch, get_decoded_width};
 use plimsoll_protocol::Result;
 
 use super::HashJoin;
-use super::ordered_index::{OrderedIndex, SAMPLE_ROW_COUNT};
 use super::plan::{BUILD, Side};
 use crate::Context;
 
@@ -24,14 +21,10 @@ const MAX_BYTES: usize = 16 << 20;
 const IDLE_LANE_WEIGHT: usize = 3;
 /// The batches also take at most this fraction of the pool.
 const POOL_DIVISOR: usize = 10;
-/// Rows get no index if their strings make one over this many times as large.
-const MAX_ROW_GROWTH_FACTOR: usize = 8;
 
 pub struct DecodedBatches {
     pub batches: Vec<Batch>,
     pub string_bytes: usize,
-    /// With an index, there is one batch of all rows.
-    pub index: Option<OrderedIndex>,
     reservation: Reservation,
 }
 
@@ -40,8 +33,6 @@ pub struct DecodedInput {
     pub state: Mutex<Option<DecodedBatches>>,
     max_bytes: usize,
     reserved_bytes: AtomicUsize,
-    /// Set by a revocation, which may have found `state` locked by a probe.
-    pub is_revoked: AtomicBool,
     /// Of all batches that were ever kept.
     row_count: AtomicUsize,
 }
@@ -54,16 +45,9 @@ impl DecodedInput {
         let state = (estimated_row_count <= (max_bytes / row_bytes) as u64).then(|| DecodedBatches {
             batches: Vec::new(),
             string_bytes: 0,
-            index: None,
             reservation: context.reservation.create_sibling(),
         });
-        Self {
-            state: Mutex::new(state),
-            max_bytes,
-            reserved_bytes: 0.into(),
-            is_revoked: false.into(),
-            row_count: 0.into(),
-        }
+        Self { state: Mutex::new(state), max_bytes, reserved_bytes: 0.into(), row_count: 0.into() }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -106,62 +90,13 @@ impl HashJoin {
         Ok(true)
     }
 
-    /// Gives `kept` an index, and returns true, if its rows suit one and the memory is granted.
-    pub(super) fn try_index_decoded(&self, kept: &mut DecodedBatches) -> Result<bool> {
-        let (side, row_count) = (&self.plan.sides[BUILD], self.decoded.get_row_count());
-        let sample = kept.batches.iter().find(|batch| batch.row_count >= SAMPLE_ROW_COUNT);
-        let is_ordered = |batch: &Batch| {
-            OrderedIndex::are_hashes_ordered(&side.hash_keys(&batch.slice(0..SAMPLE_ROW_COUNT)))
-        };
-        let widths = side.types.iter().map(get_decoded_width);
-        let (index_bytes, old_bytes) = (OrderedIndex::compute_bytes(row_count), kept.reservation.get_bytes());
-        let column_bytes =
-            2 * get_allocation_bytes(row_count) + row_count * widths.clone().max().unwrap_or(0);
-        // A probe locks the state, and sizes its batches by the longest row.
-        if self.context.lane_count > 1
-            || side.is_tracked()
-            || self.build_pages.get_max_row_bytes() > MAX_ROW_GROWTH_FACTOR * widths.sum::<usize>()
-            || !sample.is_some_and(is_ordered)
-            || !kept.reservation.try_grow_revoking(index_bytes + column_bytes)
-        {
-            return Ok(false);
-        }
-        let mut hashes = Vec::with_capacity(row_count);
-        kept.batches.iter().for_each(|batch| hashes.extend(side.hash_keys(batch)));
-        kept.index = OrderedIndex::try_build(hashes);
-        if kept.index.is_none() {
-            kept.reservation.shrink_to(old_bytes);
-            return Ok(false);
-        }
-        let mut columns = Vec::new();
-        for _ in &side.types {
-            let arrays = Vec::from_iter(kept.batches.iter_mut().filter_map(|batch| batch.columns.pop()));
-            columns.insert(0, concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)))?);
-        }
-        kept.batches = vec![Batch::new(columns, row_count)];
-        let bytes = index_bytes + kept.batches[0].measure_heap_bytes(get_allocation_bytes);
-        if !kept.reservation.try_resize(bytes) {
-            self.decoded.is_revoked.store(true, Relaxed);
-        }
-        self.decoded.reserved_bytes.store(kept.reservation.get_bytes(), Relaxed);
-        Ok(true)
-    }
-
     /// Moves the batches of the locked `state` to the pages.
     pub(super) fn pack_decoded(&self, state: &mut Option<DecodedBatches>) -> Result<()> {
         let Some(mut kept) = self.decoded.take_batches(state) else { return Ok(()) };
-        if kept.index.take().is_some() {
-            let index_bytes = OrderedIndex::compute_bytes(self.decoded.get_row_count());
-            kept.reservation.shrink_to(kept.reservation.get_bytes() - index_bytes);
-        }
         for batch in std::mem::take(&mut kept.batches) {
             let bytes = batch.measure_heap_bytes(get_allocation_bytes);
-            for start in (0..batch.row_count).step_by(MAX_BATCH_ROWS) {
-                let rows = batch.slice(start..batch.row_count.min(start + MAX_BATCH_ROWS));
-                rows.split_to_limits().into_iter().try_for_each(|rows| self.append_build_rows(rows))?;
-            }
-            drop(batch);
-            kept.reservation.shrink_to(kept.reservation.get_bytes().saturating_sub(bytes));
+            self.append_build_rows(batch)?;
+            kept.reservation.shrink_to(kept.reservation.get_bytes() - bytes);
         }
         Ok(())
     }
@@ -173,7 +108,6 @@ impl Revocable for HashJoin {
     }
 
     fn revoke(&self, _bytes: usize) {
-        self.decoded.is_revoked.store(true, Relaxed);
         if let Some(mut state) = self.decoded.state.try_lock() {
             self.context.move_revoked_rows(|| self.pack_decoded(&mut state));
         }

@@ -4,20 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, Int8Array, UInt32Array};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, Int8Array, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use plimsoll_memory::Usage;
-use plimsoll_page::{
-    Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowFilter, Strings, get_decoded_width, repeat_bits, repeat_rows,
-};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowFilter, Strings, get_decoded_width};
 use plimsoll_protocol::execution::ScratchDemand;
 use plimsoll_protocol::{Result, bail};
 
 use super::lookup::{Matches, TableSet};
-use super::ordered_index::OrderedIndex;
 use super::plan::{Condition, JoinPlan, Side, SideColumn, get_match_flags};
-use super::row::{Row, RowWords};
+use super::row::{Row, RowWords, Rows};
 use super::table::{Flag, get_run_row};
 use crate::Context;
 use crate::key_runs::KeyRuns;
@@ -37,24 +34,9 @@ pub struct Matcher<'a> {
 pub type UniqueLookup<'table, 'a> =
     dyn FnMut(&[u64], Option<&NullBuffer>) -> (BooleanBuffer, RowWords<'table>) + 'a;
 
-/// Given some streamed rows and the start of their slice, returns which of them have a hashed row, and those rows.
-type FindCandidates<'table, 'a> = dyn FnMut(&Batch, usize) -> (BooleanBuffer, HashedRows<'table>) + 'a;
-
-/// The hashed rows of some pairs.
-enum HashedRows<'table> {
-    Packed(RowWords<'table>),
-    /// Indexes into the batch.
-    Indexed(&'table Batch, Vec<u32>),
-}
-
-impl HashedRows<'_> {
-    fn retain_rows(&mut self, mask: &BooleanBuffer) {
-        match self {
-            Self::Packed(words) => words.retain_rows(mask),
-            Self::Indexed(_, rows) => *rows = mask.set_indices().map(|index| rows[index]).collect(),
-        }
-    }
-}
+/// Given a slice of streamed rows and its start, returns which of them are in a pair, and their hashed rows.
+type FindPairs<'table, 'a> =
+    dyn FnMut(&Batch, usize, &dyn Output) -> Result<(BooleanBuffer, RowWords<'table>)> + 'a;
 
 /// Returns how many pairs of `pair_bytes` fit in a batch.
 fn count_pairs(pair_bytes: usize) -> usize {
@@ -127,142 +109,102 @@ impl<'a> Matcher<'a> {
         look_up: &mut UniqueLookup<'a, '_>,
         output: &mut dyn Output,
     ) -> Result<Batch> {
-        self.match_slices(batch, false, output, &mut |rows, start| {
-            let validity = self.get_streamed_side().get_key_validity(rows);
-            let (mask, words) = look_up(&hashes[start..][..rows.row_count], validity.as_ref());
-            (mask, HashedRows::Packed(words))
+        self.match_slices(batch, output, &mut |rows, start, output| {
+            self.find_unique_pairs(rows, &hashes[start..][..rows.row_count], look_up, output)
         })
     }
 
     /// Whether [`Self::match_key_runs`] applies to `batch`, and is probably faster than [`Self::match_batch`].
     pub fn prefers_key_runs(&self, batch: &Batch) -> bool {
-        !self.is_hashed_side_tracked()
-            && !self.tables.has_runs()
-            && self.has_key_runs(batch)
-            && !self.has_outliers(batch)
-    }
-
-    /// Whether consecutive rows of `batch` often have equal keys, and are therefore in pairs with the same rows.
-    fn has_key_runs(&self, batch: &Batch) -> bool {
         self.plan.condition.as_ref().is_none_or(|condition| !condition.has_residual)
+            && !self.is_hashed_side_tracked()
+            && !self.tables.has_runs()
             && KeyRuns::are_likely(batch, &self.get_streamed_side().keys)
+            && !self.has_outliers(batch)
     }
 
     /// Like [`Self::match_unique_rows`], but hashes, looks up and compares consecutive equal keys only once.
     pub fn match_key_runs(&self, batch: Batch, output: &mut dyn Output) -> Result<Batch> {
         let side = self.get_streamed_side();
-        self.match_slices(batch, true, output, &mut |rows, _| {
-            let (mask, words) =
-                self.tables.find_unique_matches(&side.hash_keys(rows), side.get_key_validity(rows).as_ref());
-            (mask, HashedRows::Packed(words))
+        let mut look_up =
+            |hashes: &_, validity: Option<&_>| self.tables.find_unique_matches(hashes, validity);
+        self.match_slices(batch, output, &mut |rows, _, output| {
+            let runs = KeyRuns::new(rows, &side.keys);
+            let hashes = side.hash_keys(&runs.first_rows);
+            let (mask, mut words) =
+                self.find_unique_pairs(&runs.first_rows, &hashes, &mut look_up, output)?;
+            words.repeat_rows(&mask, &runs.starts);
+            Ok((runs.expand_mask(&mask), words))
         })
     }
 
-    /// Like [`Self::match_batch`], for untracked `hashed_rows` that have an `index` instead of tables.
-    pub fn match_indexed_rows(
-        &self,
-        batch: Batch,
-        hashed_rows: &'a Batch,
-        index: &OrderedIndex,
-        output: &mut dyn Output,
-    ) -> Result<Batch> {
-        let (side, uses_key_runs) = (self.get_streamed_side(), self.has_key_runs(&batch));
-        self.match_slices(batch, uses_key_runs, output, &mut |rows, _| {
-            let (mask, rows) = index.find_rows(&side.hash_keys(rows), side.get_key_validity(rows).as_ref());
-            (mask, HashedRows::Indexed(hashed_rows, rows))
-        })
-    }
-
-    /// Emits the pairs of slices of `batch`, and updates its match flags. If `uses_key_runs`, `find_candidates` gets
-    /// only the keys of the first row of each run.
+    /// Emits the pairs that `find_pairs` returns for slices of `batch`, and updates its match flags.
     fn match_slices(
         &self,
         batch: Batch,
-        uses_key_runs: bool,
         output: &mut dyn Output,
-        find_candidates: &mut FindCandidates<'a, '_>,
+        find_pairs: &mut FindPairs<'a, '_>,
     ) -> Result<Batch> {
         let mut flags = self.copy_flags(&batch);
         let slice_count = batch.row_count.div_ceil(count_pairs(self.bound_gathered_bytes(&batch)));
         let slice_rows = batch.row_count.div_ceil(slice_count.max(1)).max(1);
         for start in (0..batch.row_count).step_by(slice_rows) {
             let rows = batch.slice(start..batch.row_count.min(start + slice_rows));
-            let runs = uses_key_runs.then(|| KeyRuns::new(&rows, &self.get_streamed_side().keys));
-            let tested_rows = runs.as_ref().map_or(&rows, |runs| &runs.first_rows);
-            let (mut mask, mut hashed_rows) = find_candidates(tested_rows, start);
-            self.apply_condition(tested_rows, &mut mask, &mut hashed_rows, output)?;
-            let run_starts =
-                runs.map(|runs| runs.is_start).inspect(|starts| mask = repeat_bits(&mask, starts));
+            let (mask, words) = find_pairs(&rows, start, output)?;
             self.context.counters.pair_count.fetch_add(mask.count_set_bits() as u64, Relaxed);
             if !flags.is_empty() {
                 mask.set_slices().for_each(|(first, end)| flags[start + first..start + end].fill(1));
             }
             if self.plan.emits_pairs {
-                let columns = &mut self.plan.output.iter().flatten();
-                let pairs = self.gather_unique_pairs(columns, &rows, &mask, &hashed_rows, run_starts)?;
-                drop(hashed_rows);
+                let pairs =
+                    self.gather_unique_pairs(&mut self.plan.output.iter().flatten(), &rows, &mask, &words)?;
+                drop(words);
                 output.emit(pairs)?;
             }
         }
         Ok(self.replace_flags(batch, flags))
     }
 
-    /// Removes the pairs that do not meet the condition from `mask`, which selects streamed `rows`, and `hashed_rows`.
-    fn apply_condition(
+    /// Returns which of the streamed `rows` have a hashed row with which they meet the condition, and those rows.
+    fn find_unique_pairs(
         &self,
         rows: &Batch,
-        mask: &mut BooleanBuffer,
-        hashed_rows: &mut HashedRows,
+        hashes: &[u64],
+        look_up: &mut UniqueLookup<'a, '_>,
         output: &dyn Output,
-    ) -> Result<()> {
+    ) -> Result<(BooleanBuffer, RowWords<'a>)> {
+        let (mut mask, mut words) = look_up(hashes, self.get_streamed_side().get_key_validity(rows).as_ref());
         let are_keys_equal = |(&hashed, &streamed): (&usize, &usize)| {
-            matches!(hashed_rows, HashedRows::Packed(words)
-                if self.tables.layout.proves_equality(hashed, words, &rows.columns[streamed], mask))
+            self.tables.layout.proves_equality(hashed, &words, &rows.columns[streamed], &mask)
         };
         let keys = self.plan.sides[self.hashed_side].keys.iter().zip(&self.get_streamed_side().keys);
         if let Some(condition) = &self.plan.condition
             && (condition.has_residual || !keys.take(condition.key_count).all(are_keys_equal))
         {
-            let pairs =
-                self.gather_unique_pairs(&mut condition.inputs.iter(), rows, mask, hashed_rows, None)?;
+            let pairs = self.gather_unique_pairs(&mut condition.inputs.iter(), rows, &mask, &words)?;
             if pairs.row_count > 0
                 && let is_met = self.evaluate_condition(condition, &pairs, output)?
                 && let rejected_count @ 1.. = pairs.row_count - is_met.true_count()
             {
                 self.context.counters.pair_count.fetch_add(rejected_count as u64, Relaxed);
-                hashed_rows.retain_rows(is_met.values());
-                *mask = narrow_mask(mask, is_met.values());
+                words.retain_rows(is_met.values());
+                mask = narrow_mask(&mask, is_met.values());
             }
         }
-        Ok(())
+        Ok((mask, words))
     }
 
-    /// Builds `columns` for the streamed `rows` in `mask`. With `run_starts`, `hashed_rows` has one for each run in `mask`.
+    /// Builds `columns` for the streamed `rows` in `mask`, whose hashed rows are `words`.
     fn gather_unique_pairs(
         &self,
         columns: &mut dyn Iterator<Item = &SideColumn>,
         rows: &Batch,
         mask: &BooleanBuffer,
-        hashed_rows: &HashedRows,
-        run_starts: Option<BooleanBuffer>,
+        words: &RowWords,
     ) -> Result<Batch> {
-        let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None));
-        let run_starts =
-            run_starts.map(|starts| filter.filter_array(&BooleanArray::new(starts, None))).transpose()?;
-        let gather_hashed = |column| {
-            let array = match hashed_rows {
-                HashedRows::Packed(words) => self.tables.layout.gather_column(column, words),
-                // The pairs must not keep the strings of other rows alive.
-                HashedRows::Indexed(batch, rows) => {
-                    batch.select_columns(&[column]).take_rows(rows)?.compact().columns.remove(0)
-                }
-            };
-            Ok(run_starts
-                .as_ref()
-                .map_or(array.clone(), |starts| repeat_rows(&array, starts.as_boolean().values())))
-        };
+        let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), rows.columns.len());
         let columns =
-            self.gather_columns(columns, gather_hashed, |column| filter.filter_array(&rows.columns[column]))?;
+            self.gather_columns(columns, words, |column| filter.filter_array(&rows.columns[column]))?;
         Ok(Batch::new(columns, filter.get_row_count()))
     }
 
@@ -347,11 +289,11 @@ impl<'a> Matcher<'a> {
         self.plan.sides[self.hashed_side].is_tracked()
     }
 
-    /// Builds `columns` of pairs, given functions that select their rows from a column of each side.
+    /// Builds `columns` of pairs, given their hashed rows and a function that selects from a streamed column.
     fn gather_columns<'c>(
         &self,
         columns: impl Iterator<Item = &'c SideColumn>,
-        select_hashed: impl Fn(usize) -> Result<ArrayRef>,
+        rows: &(impl Rows + ?Sized),
         select_streamed: impl Fn(usize) -> Result<ArrayRef>,
     ) -> Result<Vec<ArrayRef>> {
         let layout = self.tables.layout;
@@ -360,7 +302,7 @@ impl<'a> Matcher<'a> {
             true if layout.is_column_in_hash(column) => {
                 select_streamed(*self.get_streamed_side().keys.last().expect("the column is a key"))
             }
-            true => select_hashed(column),
+            true => Ok(layout.gather_column(column, rows)),
         });
         columns.collect()
     }
@@ -553,7 +495,6 @@ impl<'a> Probe<'a, '_> {
     ) -> Result<Batch> {
         let indexes = UInt32Array::from(probe_rows.to_vec());
         let take_streamed = |column: usize| Ok(take(&self.batch.columns[column], &indexes, None)?);
-        let gather_hashed = |column| Ok(self.matcher.tables.layout.gather_column(column, rows));
-        Ok(Batch::new(self.matcher.gather_columns(columns, gather_hashed, take_streamed)?, rows.len()))
+        Ok(Batch::new(self.matcher.gather_columns(columns, rows, take_streamed)?, rows.len()))
     }
 }

@@ -22,7 +22,6 @@ mod hot_rows;
 mod layout;
 mod lookup;
 mod matcher;
-mod ordered_index;
 mod pairs;
 mod plan;
 mod promotion;

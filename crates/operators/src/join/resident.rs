@@ -16,7 +16,6 @@ use plimsoll_page::{Batch, RowFilter};
 use plimsoll_protocol::Result;
 
 use super::HashJoin;
-use super::decoded::DecodedBatches;
 use super::layout::RowLayout;
 use super::lookup::TableSet;
 use super::matcher::Matcher;
@@ -127,15 +126,11 @@ impl TablePhase {
         })
     }
 
-    /// Builds an index or the only table of the [decoded](super::decoded) input, or else moves that to the pages.
+    /// Builds the only table from the [decoded](super::decoded) input, or else moves that to the pages.
     fn convert_decoded_input(&self, output: &mut dyn Output) -> Result<()> {
         let (phase, join) = (&self.probe_phase, &self.probe_phase.join);
         let (mut state, row_count) = (join.decoded.state.lock(), join.decoded.get_row_count());
-        let Some(kept) = state.as_mut().filter(|kept| kept.index.is_none()) else { return Ok(()) };
-        if join.try_index_decoded(kept)? {
-            self.next_index.store(self.order.len(), Relaxed);
-            return Ok(());
-        }
+        let Some(kept) = &*state else { return Ok(()) };
         let Some(reservations) =
             phase.try_reserve_table(TableCost::compute(&phase.layout, row_count, kept.string_bytes))
         else {
@@ -351,26 +346,7 @@ impl ProbePhase {
 
     /// Returns `None` if the partition's build rows are in its pages.
     pub(super) fn find_table(&self, partition: usize) -> Result<Option<Arc<ResidentTable>>> {
-        self.join.pack_decoded(&mut self.join.decoded.state.lock())?;
         self.access_settled_tables(|tables| tables[partition].clone())
-    }
-
-    /// Joins the stored probe rows of `batch`, and returns true, if the build rows have an index.
-    fn try_probe_index(&self, batch: &Batch, output: &mut dyn Output) -> Result<bool> {
-        let join = &self.join;
-        if join.context.lane_count > 1 {
-            return Ok(false);
-        }
-        let mut state = join.decoded.state.lock();
-        let Some(DecodedBatches { batches, index: Some(index), .. }) = &*state else { return Ok(false) };
-        let matched =
-            self.create_matcher(&[]).match_indexed_rows(batch.clone(), &batches[0], index, output)?;
-        if join.decoded.is_revoked.load(Relaxed) {
-            join.pack_decoded(&mut state)?;
-        }
-        drop(state);
-        join.count_completed_rows(batch.row_count);
-        join.plan.emit_rows(PROBE, &matched, output).map(|()| true)
     }
 
     /// Removes any one resident table.
@@ -380,7 +356,7 @@ impl ProbePhase {
 }
 
 fn select_values(values: &ScalarBuffer<u64>, mask: &BooleanBuffer) -> Result<ScalarBuffer<u64>> {
-    let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None));
+    let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), 1);
     Ok(filter
         .filter_array(&UInt64Array::new(values.clone(), None))?
         .as_primitive::<UInt64Type>()
@@ -393,9 +369,6 @@ impl Operator for ProbePhase {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
         plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
-        if self.try_probe_index(&batch, output)? {
-            return Ok(());
-        }
         let resident = self.list_tables();
         let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
         let tables: Vec<_> = resident
@@ -442,7 +415,6 @@ impl Operator for ProbePhase {
 impl Source for ProbePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[BUILD]);
-        drop(self.join.decoded.take_batches(&mut self.join.decoded.state.lock()));
         let emit = |batch| plan.emit_rows(BUILD, &batch, output);
         let Some(resident) = self.take_table()? else {
             let null_key_partition = self.join.get_radix().get_partition_count();

@@ -1,6 +1,7 @@
 //! Packed rows, and the bit fields that [`super::layout`] assigns in them.
 
 use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 
 use arrow::buffer::BooleanBuffer;
 use plimsoll_page::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
@@ -10,6 +11,7 @@ use super::lookup::{BLOCK_ROWS, list_indexes};
 
 /// The bytes after the last row, which let fields be accessed as whole words and rows be copied in blocks.
 pub const ROW_PADDING_BYTES: usize = 16;
+const REPEATED_WORD_COUNT: usize = 16;
 const MAX_CLOSED_GAP_COUNT: u32 = 3;
 
 /// The start of a row in a table that lives for `'table`.
@@ -127,6 +129,31 @@ impl<'table> RowWords<'table> {
         for (_, values) in &mut self.words {
             mask.set_indices().enumerate().for_each(|(index, row)| values[index] = values[row]);
             values.truncate(mask.count_set_bits());
+        }
+    }
+
+    /// It has one row for each run in `runs`. Repeats that `starts[run + 1] - starts[run]` times.
+    pub fn repeat_rows(&mut self, runs: &BooleanBuffer, starts: &[u32]) {
+        for (_, values) in &mut self.words {
+            let mut copies = Vec::with_capacity(starts[runs.len()] as usize + REPEATED_WORD_COUNT);
+            let count = vectorize! {
+                let (output, mut values, mut count) = (copies.spare_capacity_mut(), values.iter(), 0);
+                for (first_run, end_run) in runs.set_slices() {
+                    for (bounds, &value) in starts[first_run..=end_run].windows(2).zip(&mut values) {
+                        let end = count + (bounds[1] - bounds[0]) as usize;
+                        // The next run overwrites the excess, so most runs take one iteration.
+                        while count < end {
+                            output[count..][..REPEATED_WORD_COUNT].fill(MaybeUninit::new(value));
+                            count += REPEATED_WORD_COUNT;
+                        }
+                        count = end;
+                    }
+                }
+                count
+            };
+            // SAFETY: the loop has written every element before `count`.
+            unsafe { copies.set_len(count) };
+            *values = copies;
         }
     }
 

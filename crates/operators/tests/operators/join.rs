@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use plimsoll_operators::join::{
     CachingProbe, HashJoin, HotBuildRows, JoinPlan, TablePhase, list_final_sources,
 };
-use plimsoll_page::{hash_rows, remix, unmix};
+use plimsoll_page::{hash_rows, unmix};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -355,33 +355,6 @@ fn joins_consecutive_probe_rows_with_equal_keys() {
             case.check(join_type, Mode::LargePool, seed);
         }
     });
-}
-
-#[test]
-fn joins_rows_in_the_order_of_the_partition_cache_in_every_mode() {
-    for (mode, base_seed) in MODES.into_iter().zip((19_000..).step_by(100)) {
-        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
-            for key_types in [&[DataType::Int64][..], &[DataType::Utf8View, DataType::Int32]] {
-                let nulls_match = random.random_bool(0.3);
-                let mut case =
-                    Case { has_residual, nulls_match, ..Case::draw(random, key_types, [16_000, 6000], 4000) };
-                let mut build_keys = HashSet::<Row>::new();
-                case.build.retain(|row| build_keys.insert(row[FIRST_KEY..].to_vec()));
-                // One duplicate makes the join give up its index.
-                case.build.extend(random.random_bool(0.2).then(|| case.build[0].clone()));
-                for segment in case.build.chunks_mut(2000).chain([&mut case.probe[..]]) {
-                    let batches = build_batches(random, &case.types, segment);
-                    let hashes = batches
-                        .iter()
-                        .flat_map(|batch| hash_rows(&batch.columns[FIRST_KEY..], batch.row_count));
-                    let mut rows = Vec::from_iter(hashes.map(remix).zip(segment.iter().cloned()));
-                    rows.sort_by_key(|row| row.0);
-                    segment.iter_mut().zip(rows).for_each(|(target, (_, row))| *target = row);
-                }
-                case.check_rounds(join_type, Harness::new(mode, 4 << 20, seed).with_one_lane(), seed);
-            }
-        });
-    }
 }
 
 #[test]

@@ -72,11 +72,8 @@ impl ColumnConverter {
     fn decode_field<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
         match &self.binary_type {
             Some(binary_type) => Parameter::decode(binary_type.clone(), ValueFormat::Binary, Some(bytes))
-                .map_err(|error| Error::new(error.kind, format!("the {} bytes of the field are not a binary {binary_type}", bytes.len())))
-                .and_then(|parameter| match parameter.text.unwrap_or_default() {
-                    text if text.contains('\0') => Err(error!(InvalidEncoding, "invalid byte sequence for encoding \"UTF8\": 0x00")),
-                    text => Ok(text.into()),
-                }),
+                .map(|parameter| parameter.text.unwrap_or_default().into())
+                .map_err(|error| Error::new(error.kind, format!("the {} bytes of the field are not a binary {binary_type}", bytes.len()))),
             None => str::from_utf8(bytes).map(Cow::Borrowed).map_err(|source| {
                 error!(
                     InvalidEncoding,

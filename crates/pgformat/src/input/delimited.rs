@@ -129,12 +129,6 @@ impl DelimitedParser {
                     [b'\r', b'\n', ..] => break Some(2),
                     [b'\r' | b'\n', ..] => break Some(1),
                     [0, ..] => return Err(build_zero_byte_error()),
-                    [b'\\', b'.', ref after @ ..]
-                        if self.format.quoting.is_none()
-                            && (position > 0 || !matches!(after, [] | [b'\r' | b'\n', ..])) =>
-                    {
-                        bail!(InvalidCopyFormat, "the end-of-data marker is not alone on its line")
-                    }
                     [_, ref quoted @ ..] => match self.unquote_text(quoted, &mut records.bytes)? {
                         Some(length) => (position, is_quoted) = (position + 1 + length, true),
                         None if !is_last => return Ok(None),

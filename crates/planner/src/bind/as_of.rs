@@ -1,23 +1,32 @@
 //! ASOF joins, which give each left row the nearest right row that satisfies an inequality.
 //!
-//! [`add_nearest_operand`] gives each left row the nearest operand, and an equality join then finds its right row.
+//! The left rows and the right bounds are sorted together, and a running extreme gives each left row its nearest bound.
+//! An equality join then finds the right row. So no pairs are compared, and every step can spill.
 
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical};
 use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
-use super::window::limit_groups;
+use super::window::{Window, limit_groups};
 use super::{Binder, Bound, Scope};
-use crate::expression::{build_predicate, collect_columns};
-use crate::optimize::join_conditions::Comparison;
-use crate::optimize::nearest::add_nearest_operand;
-use crate::relation::{Expr, JoinKind};
+use crate::expression::{
+    build_boolean, build_cast, build_comparison, build_null, get_call, mirror_comparison, reads_any,
+};
+use crate::relation::{Aggregate, ColumnId, Expr, Frame, FrameBound, JoinKind, SortKey, WindowFunction};
 use crate::scalar::AS_OF_MARK;
 
 pub fn is_as_of_condition(condition: &logical::Expr) -> bool {
     let is_mark = |term: &logical::Expr| matches!(term, logical::Expr::ScalarFunction(call) if call.name() == AS_OF_MARK);
     split_conjunction(condition).into_iter().any(is_mark)
+}
+
+/// A condition `left function right`.
+struct Comparison {
+    function: Function,
+    left: ColumnId,
+    right: ColumnId,
 }
 
 impl Binder<'_> {
@@ -36,32 +45,61 @@ impl Binder<'_> {
                 comparisons.push(self.compute_operands(&condition, &mut left, &mut right)?);
             }
         }
-        let (keys, inequalities): (Vec<_>, Vec<_>) = comparisons.into_iter().partition(Comparison::is_key);
+        let (keys, inequalities): (Vec<_>, Vec<_>) = comparisons.into_iter().partition(|comparison| {
+            matches!(comparison.function, Function::Equal | Function::IsNotDistinctFrom)
+        });
         let [inequality] = &inequalities[..] else {
             bail!(Syntax, "ASOF JOIN needs exactly one inequality, but has {}", inequalities.len());
         };
 
-        let (operands, renames) = self.duplicate_relation(&mut right.relation)?;
-        let key_columns = collect_columns(keys.iter().map(|key| &key.left));
-        let sources = Vec::from_iter(left.columns.iter().copied().chain(key_columns));
-        let (mut relation, mut columns) = (left.relation, sources.clone());
-        let nearest = add_nearest_operand(
-            &mut relation,
-            &mut columns,
-            operands,
-            &Vec::from_iter(keys.iter().map(|key| key.rename_columns(&renames))),
-            &inequality.rename_columns(&renames),
-            &mut self.types,
-        );
-        let renames = sources.into_iter().zip(columns.iter().copied()).collect();
-        let is_nearest =
-            Comparison { function: Function::Equal, left: Expr::Column(nearest), ..inequality.clone() };
-        let keys = Vec::from_iter(keys.iter().map(|key| key.rename_columns(&renames)).chain([is_nearest]));
-        let right_keys = Vec::from_iter(collect_columns(keys.iter().map(|key| &key.right)));
+        // The columns are those of `left`, the keys, the inequality's operand, that of a right row again, and the side.
+        let (bounds, renames) = self.duplicate_relation(&mut right.relation)?;
+        let build_null = |column: ColumnId| build_null(&self.types[column]);
+        let read_right = |column| Expr::Column(renames[&column]);
+        let payload = left.columns.iter().map(|&column| (Expr::Column(column), build_null(column)));
+        let operands =
+            keys.iter().chain([inequality]).map(|key| (Expr::Column(key.left), read_right(key.right)));
+        let tags = [
+            (build_null(inequality.right), read_right(inequality.right)),
+            (build_boolean(true), build_boolean(false)),
+        ];
+        let (left_values, right_values) = payload.chain(operands).chain(tags).unzip();
+        let inputs = [(left.relation, left_values), (bounds, right_values)].map(|(mut relation, values)| {
+            let columns = self.types.compute_columns(&mut relation, values);
+            Bound::new(relation, columns)
+        });
+        let Bound { mut relation, mut columns, .. } = self.build_union(inputs.into());
+        let [ref key_columns @ .., operand, bound, is_left] = columns.split_off(left.columns.len())[..]
+        else {
+            bail!(Internal, "the union of an ASOF join lacks a column");
+        };
+
+        let is_descending = matches!(inequality.function, Function::Less | Function::LessOrEqual);
+        let is_strict = matches!(inequality.function, Function::Less | Function::Greater);
+        let mut order = vec![SortKey { column: operand, is_descending, nulls_first: true }];
+        order.extend(is_strict.then_some(SortKey {
+            column: is_left,
+            is_descending: true,
+            nulls_first: true,
+        }));
+        let mut window = Window::new(key_columns.to_vec(), order);
+        let function = if is_descending { AggregateFunction::Min } else { AggregateFunction::Max };
+        let frame = Frame { start: FrameBound::Unbounded, end: FrameBound::Groups(0) };
+        let aggregate = Aggregate { function, column: Some(bound) };
+        let nearest = window.add_function(WindowFunction::Aggregate { aggregate, frame }, &mut self.types);
+        window.apply(&mut relation, &[]);
+        relation.add_filter(vec![Expr::Column(is_left)]);
+
+        let comparisons = keys.iter().chain([inequality]);
+        let right_keys = Vec::from_iter(comparisons.map(|comparison| comparison.right));
         limit_groups(&mut right.relation, &right_keys, vec![], 0, Some(1), &mut self.types);
-        let conditions = keys.into_iter().map(|key| build_predicate(key.function, [key.left, key.right]));
-        relation.add_join(kind, right.relation, conditions.collect());
-        Ok(Bound::new(relation, [&columns[..left.columns.len()], &right.columns].concat()))
+        let equalities = keys
+            .iter()
+            .zip(key_columns)
+            .map(|(key, &left)| build_comparison(key.function.clone(), left, key.right));
+        let is_nearest = build_comparison(Function::Equal, nearest, inequality.right);
+        relation.add_join(kind, right.relation, equalities.chain([is_nearest]).collect());
+        Ok(Bound::new(relation, [columns, right.columns].concat()))
     }
 
     /// Extends `left` and `right` with their operands of `condition`, in a common type.
@@ -72,14 +110,29 @@ impl Binder<'_> {
         right: &mut Bound,
     ) -> Result<Comparison> {
         let columns = [&left.relation, &right.relation].map(|relation| relation.collect_columns());
-        let comparison = Comparison::from_condition(condition, columns.each_ref(), &self.types);
-        let Some(mut comparison) = comparison.filter(|comparison| comparison.function != Function::NotEqual)
-        else {
+        let find_sides = |operand| columns.each_ref().map(|columns| reads_any(operand, columns));
+        let oriented = get_call(condition).and_then(|(function, operands)| {
+            let mirrored = match function {
+                Function::NotEqual => return None,
+                Function::IsNotDistinctFrom => function.clone(),
+                _ => mirror_comparison(function)?,
+            };
+            let [first, second] = operands else { return None };
+            let common_type =
+                plimsoll_expr::get_common_type(&first.get_type(&self.types), &second.get_type(&self.types))?;
+            match [first, second].map(find_sides) {
+                [[true, false], [false, true]] => Some((function.clone(), [first, second], common_type)),
+                [[false, true], [true, false]] => Some((mirrored, [second, first], common_type)),
+                _ => None,
+            }
+        });
+        let Some((function, operands, common_type)) = oriented else {
             bail!(Unsupported, "a condition of ASOF JOIN must compare its two sides by =, <, <=, > or >=");
         };
-        for (side, operand) in [(left, &mut comparison.left), (right, &mut comparison.right)] {
-            *operand = Expr::Column(self.types.compute_column(&mut side.relation, operand.clone()));
-        }
-        Ok(comparison)
+        let [left, right] = [(left, operands[0]), (right, operands[1])].map(|(side, operand)| {
+            let value = build_cast(operand.clone(), &common_type, &self.types);
+            self.types.compute_column(&mut side.relation, value)
+        });
+        Ok(Comparison { function, left, right })
     }
 }

@@ -10,14 +10,12 @@ mod frame;
 mod grouping;
 mod ignore_nulls;
 mod inlining;
-mod iteration_table;
 mod join;
 mod named_subquery;
 mod ordered;
 mod protection;
 mod regression;
 mod subquery;
-mod union;
 mod unnest;
 mod window;
 
@@ -35,10 +33,8 @@ pub use self::exact_aggregate::derive_sum_type;
 use self::inlining::InlinedColumn;
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
-pub use self::unnest::list_expanded_arrays;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
-use crate::recursion::{IterationTable, find_result_table};
 use crate::relation::{
     ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
 };
@@ -59,10 +55,8 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         guard: vec![],
         inlined_columns: HashMap::new(),
         volatile_conditions: ColumnSet::new(),
-        operand_counts: HashMap::new(),
         needs_both_inputs: false,
         is_in_subquery: false,
-        is_conditional: false,
         partial_shared_indexes: HashSet::new(),
         inlined_shared_indexes: HashSet::new(),
         copied_operator_count: 0,
@@ -90,7 +84,7 @@ struct Bound {
     columns: Vec<ColumnId>,
     /// An ORDER BY that no operator has used yet.
     order: Vec<SortKey>,
-    /// The order of the rows that tie in `order`, as VALUES, UNION ALL or a set-returning function produced them.
+    /// The order of the rows that tie in `order`, as VALUES or a set-returning function produced them.
     /// Only aggregates and windows follow it.
     source_order: Vec<SortKey>,
 }
@@ -130,14 +124,10 @@ struct Binder<'a> {
     inlined_columns: HashMap<ColumnId, InlinedColumn>,
     /// The columns that hold a volatile term of a guard.
     volatile_conditions: ColumnSet,
-    /// The number of operands of each UNION ALL, by the column that holds a row's operand index.
-    operand_counts: HashMap<ColumnId, i64>,
     /// Whether a subquery in the outer join condition being bound, or a guard that it needs, reads both inputs.
     needs_both_inputs: bool,
     /// Whether the plan being bound is part of an expression.
     is_in_subquery: bool,
-    /// Whether the operand being bound follows the first one of a CASE or COALESCE.
-    is_conditional: bool,
     /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
     named_subqueries: HashMap<PlanIdentity, Bound>,
     /// The marks of the views that enclose the plan being bound.
@@ -148,12 +138,6 @@ impl Binder<'_> {
     fn bind_plan(&mut self, plan: &LogicalPlan) -> Result<Bound> {
         plimsoll_budget::check_budget();
         match plan {
-            LogicalPlan::RecursiveQuery(query) => {
-                self.bind_iteration_table(&*find_result_table(query)?, plan.schema())
-            }
-            LogicalPlan::TableScan(scan) if let Some(table) = IterationTable::from_scan(scan) => {
-                Ok(Bound { order: vec![], ..self.bind_iteration_table(&table, plan.schema())? })
-            }
             LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
             LogicalPlan::EmptyRelation(empty) => {
                 let columns = self.add_columns(&empty.schema)?;
@@ -161,7 +145,7 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
-            LogicalPlan::Projection(projection) if !list_expanded_arrays(projection).is_empty() => {
+            LogicalPlan::Projection(projection) if !unnest::list_expanded_arrays(projection).is_empty() => {
                 self.bind_unnest(projection)
             }
             LogicalPlan::Projection(projection) => {
@@ -273,6 +257,26 @@ impl Binder<'_> {
         let mut relation = Relation::new(Operator::Scan(scan), vec![]);
         let columns = self.types.compute_columns(&mut relation, values);
         Ok(Bound::new(relation, columns))
+    }
+
+    fn bind_union(&mut self, union: &logical::Union) -> Result<Bound> {
+        let mut inputs = Vec::new();
+        for input in &union.inputs {
+            let mut bound = self.bind_plan(input)?;
+            let columns = self.convert_columns(&mut bound, &union.schema)?;
+            inputs.push(Bound::new(bound.relation, columns));
+        }
+        Ok(self.build_union(inputs))
+    }
+
+    /// Concatenates `inputs`, whose columns have equal types.
+    fn build_union(&mut self, inputs: Vec<Bound>) -> Bound {
+        let columns: Vec<_> =
+            inputs[0].columns.iter().map(|&column| self.types.copy_column(column)).collect();
+        let sources =
+            (0..columns.len()).map(|index| inputs.iter().map(|input| input.columns[index]).collect());
+        let operator = Operator::Union(columns.iter().copied().zip(sources).collect());
+        Bound::new(Relation::new(operator, inputs.into_iter().map(|input| input.relation).collect()), columns)
     }
 
     /// Replaces `relation` by a read of a new shared relation, unless it is correlated.

@@ -1,6 +1,5 @@
 //! The engine's operations as DataFusion functions.
 
-use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::compute::cast;
@@ -17,11 +16,13 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, error};
 
+use super::common_type::starts_with_varchar;
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
 use super::resolve::get_time_zone;
 use super::wrap_error;
-use crate::logical_types::{find_logical_array, restore_result_type};
+use crate::id_arrays::{find_id_array, restore_id_type};
+use crate::lineage::list_choices;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
 pub const RANGE_OFFSETS: &str = "range offsets";
@@ -83,12 +84,12 @@ pub(super) struct SqlFunction {
     pub date_input: Option<DateInput>,
 }
 
-pub fn find_scalar_function(name: &str) -> Option<&'static Arc<ScalarUDF>> {
-    static FUNCTIONS: LazyLock<HashMap<&str, Arc<ScalarUDF>>> = LazyLock::new(|| {
+pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
+    static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied());
-        names.map(|name| (name, Arc::new(SqlFunction::new(name).into()))).collect()
+        names.map(|name| SqlFunction::new(name).into()).map(Arc::new).collect()
     });
-    FUNCTIONS.get(name)
+    FUNCTIONS.clone()
 }
 
 pub fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
@@ -228,24 +229,26 @@ impl ScalarUDFImpl for SqlFunction {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let engine_types = Vec::from_iter(types.iter().map(|data_type| {
-            find_logical_array([data_type])
+            find_id_array([data_type])
                 .map_or_else(|| data_type.clone(), |array_type| array_type.get_physical_type())
         }));
         let expr = self.bind_for_types(call.scalar_arguments, &engine_types).map_err(wrap_error)?;
         if let ("cast", [_, Some(ScalarValue::Utf8(Some(target)))]) =
             (self.name.as_str(), call.scalar_arguments)
             && let Ok(target) = SqlType::from_arrow(&target.parse()?)
-            && (target.get_logical_type() != target.get_physical_type()
-                || matches!(target.split_dimensions().0, SqlType::Id(_)))
+            && matches!(target.split_dimensions(), (SqlType::Varchar, 0) | (SqlType::Id(_), _))
         {
             return Ok(Arc::new(Field::new(&self.name, target.get_logical_type(), true)));
         }
-        let data_type = match self.name.as_str() {
-            BPCHAR_MARK => SqlType::Bpchar.get_logical_type(),
-            CHAR_CAST => SqlType::Char.get_logical_type(),
-            name => restore_result_type(name, &types, call.scalar_arguments, expr.get_type(&engine_types))
-                .map_err(wrap_error)?,
-        };
+        let data_type =
+            restore_id_type(&self.name, &types, call.scalar_arguments, expr.get_type(&engine_types))
+                .map_err(wrap_error)?;
+        // NULLIF returns the operand of its `=`, which is `text`.
+        let is_varchar = matches!(self.name.as_str(), BPCHAR_MARK | CHAR_CAST)
+            || data_type.is_string()
+                && self.name != "nullif"
+                && starts_with_varchar(list_choices(&self.name, &types).into_iter());
+        let data_type = if is_varchar { SqlType::Varchar.get_logical_type() } else { data_type };
         Ok(Arc::new(Field::new(&self.name, data_type, true)))
     }
 

@@ -2,15 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{self as logical, lit};
 use datafusion::sql::sqlparser::ast::{
     DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
 };
-use plimsoll_expr::Binder;
-use plimsoll_protocol::expr::{Expr as EngineExpr, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::parameters::PARAMETER;
@@ -18,24 +13,21 @@ use super::sql_types::build_named_cast;
 use super::syntax::{
     build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
 };
+use crate::sql::build_number;
 
 /// The longest element that is repeated to give its type to the quoted literals of its array.
 const MAX_MODEL_BYTES: usize = 200;
 const MAX_MODEL_COUNT: usize = 8;
 
-/// Returns a `bigint` or a decimal. A number that fits neither becomes a cast of its text.
-pub fn convert_number(digits: &str) -> Result<logical::Expr> {
-    let digits = digits.replace('_', "");
-    if let Ok(integer) = digits.parse::<i64>() {
-        return Ok(lit(integer));
-    }
-    let text = EngineExpr::<usize>::Literal(Scalar::Text(digits.clone()), DataType::Utf8);
-    Ok(match Binder::new(&[], "UTC").cast_to_numeric(text)? {
-        EngineExpr::Literal(Scalar::Integer(unscaled), DataType::Decimal128(precision, scale)) => {
-            lit(ScalarValue::Decimal128(Some(unscaled), precision, scale))
-        }
-        _ => super::build_logical_call("numeric", vec![lit(digits)]),
-    })
+/// DataFusion reads only a number of up to 38 digits. A longer one becomes a cast of its text.
+pub(super) fn rewrite_number(digits: String) -> Expr {
+    let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
+    let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
+    let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
+        + count_digits(fraction, -i64::from(exponent));
+    if digit_count <= 38 { build_number(digits) } else { build_call("numeric", [build_text(digits)]) }
 }
 
 /// A field after the value is the unit of its last number, if that has none, and the precision of the result.
@@ -111,7 +103,7 @@ pub(super) fn type_output_literals(body: &mut SetExpr) {
     }
 }
 
-/// [`convert_number`] makes every integer literal a `bigint`. As an operand, a small one is an `integer`.
+/// DataFusion makes every integer literal a `bigint`. As an operand, a small one is an `integer`.
 /// The result is the same expression as `1::integer`, which matters if one of them is a grouping key.
 pub fn type_integer(expr: &mut Expr) {
     if is_integer_literal(expr) {

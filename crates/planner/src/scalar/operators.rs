@@ -1,28 +1,48 @@
-//! Casts, conditions, and the operators that a logical plan has as nodes of their own.
+//! Converts DataFusion's own operators to calls of the engine's functions, before it can apply its coercion rules.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::InList;
-use datafusion::logical_expr::{Between, BinaryExpr, Case, Cast, Expr, ExprSchemable, Operator, lit};
-use plimsoll_expr::get_type_name;
-use plimsoll_protocol::{Result, bail};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Cast, Expr, Operator, lit};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::function::build_call;
-use crate::convert_error;
 
-/// Returns `condition` as the argument of `construct`. Its columns are references that carry their types.
-pub fn require_boolean(condition: Expr, construct: &str) -> Result<Expr> {
-    if matches!(condition, Expr::Not(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. })) {
-        return Ok(condition);
+/// Converts binary operators while SQL is planned, so that the expressions around them see the right types.
+#[derive(Debug)]
+pub(super) struct OperatorPlanner;
+
+impl ExprPlanner for OperatorPlanner {
+    fn plan_binary_op(
+        &self,
+        expr: RawBinaryExpr,
+        _schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{And, Or};
+        Ok(match expr.op {
+            And => PlannerResult::Original(expr),
+            Or => PlannerResult::Planned(build_call(
+                "or",
+                [expr.left, expr.right].into_iter().flat_map(split_disjuncts).collect(),
+            )),
+            BinaryOperator::PGCustomBinaryOperator(name) => PlannerResult::Planned(build_call(
+                name.join(".").to_lowercase().trim_start_matches("pg_catalog."),
+                vec![expr.left, expr.right],
+            )),
+            operator => PlannerResult::Planned(build_call(
+                &operator.to_string().to_lowercase(),
+                vec![expr.left, expr.right],
+            )),
+        })
     }
-    match condition.get_type(&DFSchema::empty()).map_err(convert_error)? {
-        DataType::Boolean => Ok(condition),
-        DataType::Utf8 | DataType::Null => Ok(build_cast(condition, &DataType::Boolean)),
-        other => bail!(
-            TypeMismatch,
-            "argument of {construct} must be type boolean, not type {}",
-            get_type_name(&other)
-        ),
+}
+
+/// DataFusion formats a call's whole subtree at each level of nesting, so a chain of OR becomes one call.
+fn split_disjuncts(expr: Expr) -> Vec<Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == "or" => call.args,
+        other => vec![other],
     }
 }
 

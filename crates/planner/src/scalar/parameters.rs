@@ -18,18 +18,17 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
-use super::function::{RANGE_OFFSETS, SqlFunction, build_call};
+use super::function::{RANGE_OFFSETS, SqlFunction};
 use super::literals::is_parameter;
-use super::operators::{build_cast, convert_operator};
+use super::operators::convert_operator;
 use super::wrap_error;
 use crate::bind::PAIR_AGGREGATES;
-use crate::lineage::list_choices;
 
-/// Its argument is the placeholder's text, such as `$1`, or a call from [`defer_choice_type`].
+/// Its argument is the placeholder's text, such as `$1`. A second argument marks the operand of a cast to `char(n)`.
 pub(super) const PARAMETER: &str = "parameter";
 
 /// Returns the placeholder's text, if `expr` is a parameter.
-pub fn get_placeholder(expr: &Expr) -> Option<&str> {
+pub(super) fn get_placeholder(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Alias(alias) => get_placeholder(&alias.expr),
         Expr::ScalarFunction(call) if call.name() == PARAMETER => {
@@ -37,19 +36,6 @@ pub fn get_placeholder(expr: &Expr) -> Option<&str> {
         }
         _ => None,
     }
-}
-
-/// Hides the type of a call such as `coalesce($1, '0')`, which is `text` unless another use types the parameter first.
-pub fn defer_choice_type(expr: Expr) -> Expr {
-    let Expr::ScalarFunction(call) = &expr else { return expr };
-    let mut choices = list_choices(call.name(), &call.args);
-    choices.retain(|choice| !matches!(choice.as_literal(), Some(ScalarValue::Null | ScalarValue::Utf8(_))));
-    let is_deferred = !choices.is_empty()
-        && choices
-            .iter()
-            .all(|choice| matches!(choice, Expr::ScalarFunction(call) if call.name() == PARAMETER))
-        && expr.get_type(&DFSchema::empty()).is_ok_and(|data_type| data_type.is_string());
-    if is_deferred { build_call(PARAMETER, vec![expr]) } else { expr }
 }
 
 pub(super) fn has_parameter(expr: &Expr) -> bool {
@@ -91,8 +77,16 @@ pub fn prepend_ctes(plan: LogicalPlan, ctes: &[Arc<LogicalPlan>]) -> Result<Logi
     .data()
 }
 
+pub struct ParameterType {
+    pub data_type: DataType,
+    /// Whether it is `bpchar`, which has no `DataType` of its own.
+    pub is_padded: bool,
+}
+
 /// Returns types by the placeholder's text. As in PostgreSQL, the first use that implies a type decides.
-pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<HashMap<String, DataType>> {
+pub fn infer_parameter_types(
+    plan: &LogicalPlan,
+) -> plimsoll_protocol::Result<HashMap<String, ParameterType>> {
     let mut inference = Inference::default();
     inference.visit_plan(plan).map_err(crate::convert_error)?;
     Ok(inference.types)
@@ -100,7 +94,7 @@ pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<Ha
 
 #[derive(Default)]
 struct Inference {
-    types: HashMap<String, DataType>,
+    types: HashMap<String, ParameterType>,
     /// The targets, keys, aggregates and window functions that no visited expression has read yet, with their input schemas.
     definitions: HashMap<Column, (Expr, DFSchemaRef)>,
 }
@@ -109,25 +103,11 @@ impl Inference {
     fn record_type<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>, data_type: &DataType) {
         for expr in exprs.into_iter().filter(|_| !data_type.is_null()) {
             let Some(placeholder) = get_placeholder(expr) else { continue };
-            self.types.entry(placeholder.into()).or_insert_with(|| data_type.clone());
+            self.types.entry(placeholder.into()).or_insert_with(|| ParameterType {
+                data_type: data_type.clone(),
+                is_padded: matches!(expr, Expr::ScalarFunction(call) if call.args.len() == 2),
+            });
         }
-    }
-
-    /// Casts the parameters in `expr` that an earlier use has typed. A `text` is bound as a quoted literal, and needs no cast.
-    fn apply_known_types(&self, expr: Expr) -> Result<Expr> {
-        let apply_type = |expr| {
-            Ok(match get_placeholder(&expr).and_then(|placeholder| self.types.get(placeholder)) {
-                Some(data_type) if !data_type.is_string() => Transformed::yes(build_cast(expr, data_type)),
-                None if let Expr::ScalarFunction(call) = &expr
-                    && let (PARAMETER, [choice @ Expr::ScalarFunction(_)]) =
-                        (call.name(), &call.args[..]) =>
-                {
-                    Transformed::yes(choice.clone())
-                }
-                _ => Transformed::no(expr),
-            })
-        };
-        expr.transform_up(apply_type).data()
     }
 
     /// Visits FROM, the SELECT list, WHERE and then the keys, which is PostgreSQL's order.
@@ -188,18 +168,16 @@ impl Inference {
         {
             return self.visit_expr(&definition, &input_schema);
         }
-        if let Some(subquery) = crate::sql::get_subquery(expr) {
-            self.visit_plan(&subquery.subquery)?;
-        }
         let mut has_parameter_operand = false;
         expr.apply_children(|operand| {
             has_parameter_operand |= get_placeholder(operand).is_some();
             self.visit_expr(operand, schema)
         })?;
-
+        if let Some(subquery) = crate::sql::get_subquery(expr) {
+            self.visit_plan(&subquery.subquery)?;
+        }
         if has_parameter_operand || matches!(expr, Expr::WindowFunction(_)) {
-            // If the types conflict, binding the values reports that.
-            _ = self.type_operands(&convert_operator(self.apply_known_types(expr.clone())?), schema);
+            self.type_operands(&convert_operator(expr.clone()), schema)?;
         }
         Ok(TreeNodeRecursion::Continue)
     }
@@ -209,9 +187,6 @@ impl Inference {
             // With the target type, an invalid value would fail before the cast.
             Expr::ScalarFunction(call) if call.name() == "try cast" => {
                 self.record_type(&call.args, &DataType::Utf8View)
-            }
-            Expr::ScalarFunction(call) if call.name() == "cast" => {
-                self.record_type(&call.args, &expr.get_type(schema)?)
             }
             Expr::ScalarFunction(call) => self.type_arguments(call, schema)?,
             Expr::BinaryExpr(conjunction) => {

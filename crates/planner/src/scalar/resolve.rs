@@ -1,4 +1,8 @@
 //! Converts the remaining operators in a logical plan, and applies the session's time zone and clock.
+//!
+//! DataFusion's type coercion still runs, for aggregates, window frames and limits. Before it does, every
+//! scalar operator has become a call, and the inputs of each set operation and subquery comparison
+//! have PostgreSQL's common type, so that it finds nothing to convert in them.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -33,12 +37,14 @@ pub struct SessionTimes {
 }
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    Resolver::new(state).resolve_plan(plan)
+    let plan = super::padding::resolve_char_types(plan)?;
+    super::coercion::coerce_plan(Resolver::new(state).resolve_plan(plan)?)
 }
 
 /// Applies the settings of `state` to the calls in `plan`, which is a view. Those that already have settings keep them,
 /// and its `literal_zone` does not apply to the views that it reads.
 pub fn resolve_calls(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = super::padding::resolve_char_types(plan)?;
     let resolver = Resolver::new(state);
     let times = Arc::new(SessionTimes { literal_zone: None, ..*resolver.times });
     let nested_resolver = Resolver { times, ..Resolver::new(state) };
@@ -100,7 +106,7 @@ impl Resolver {
                 |expr| Ok(Transformed::yes(self.apply_session(convert_operator(expr)))),
                 |expr| {
                     let expr = self.resolve_subquery_comparison(expr, &schema)?;
-                    self.check_literals(&expr, &schema).map(|()| Transformed::yes(expr))
+                    self.check_new_literals(&expr, &schema).map(|()| Transformed::yes(expr))
                 },
             )?;
             Ok(resolved.update_data(|expr| name.restore(expr)))
@@ -108,17 +114,11 @@ impl Resolver {
         recompute_schema(node.map_expressions(resolve_expr).data()?)
     }
 
-    /// Reads the quoted operands of `expr` with the settings applied. A new view is stored without being run.
-    fn check_literals(&self, expr: &Expr, schema: &DFSchema) -> Result<()> {
+    /// Reads the quoted operands of `expr` if it is in a new view, which is stored without being run.
+    fn check_new_literals(&self, expr: &Expr, schema: &DFSchema) -> Result<()> {
         match expr {
-            Expr::ScalarFunction(call)
-                if call
-                    .args
-                    .iter()
-                    .any(|argument| matches!(argument, Expr::Literal(ScalarValue::Utf8(_), _))) =>
-            {
-                expr.get_type(schema).map(drop)
-            }
+            _ if self.times.literal_source != LiteralSource::NewView => Ok(()),
+            Expr::ScalarFunction(_) => expr.get_type(schema).map(drop),
             Expr::InSubquery(InSubquery { expr: value, .. })
             | Expr::SetComparison(SetComparison { expr: value, .. }) => value.get_type(schema).map(drop),
             _ => Ok(()),

@@ -1,8 +1,6 @@
 //! `generate_series`. DataFusion's steps through timestamps in nanoseconds and with other time zone data, so it
 //! serves only for integers.
 
-mod blocks;
-
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, TimestampMicrosecondArray, new_empty_array};
@@ -23,7 +21,6 @@ use plimsoll_expr::{
 use plimsoll_protocol::expr::{Scalar, build_numeric_type, is_numeric_type};
 use plimsoll_protocol::{bail, error};
 
-use self::blocks::plan_long_series;
 use super::common_type::{Candidate, convert_columns, describe_expr, find_common_type};
 use super::operators::build_cast;
 use super::parameters::has_parameter;
@@ -50,21 +47,10 @@ pub fn scan_table_function(
             .simplify(simplifier.coerce(resolve_constant(state, argument.clone())?, &DFSchema::empty())?)
     };
     let values = arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
-    if values.iter().any(|value| value.as_literal().is_none()) {
-        return Err(wrap_error(error!(
-            Unsupported,
-            "the arguments of {} must be constants",
-            function.name()
-        )));
-    }
-    let scan_function = |values: &[Expr]| {
-        let provider = function.create_table_provider_with_args(TableFunctionArgs::new(values, state))?;
-        // Equality of scans ignores their sources, so the name has the values.
-        let name = TableReference::partial(format!("{values:?}"), format!("{}()", function.name()));
-        LogicalPlanBuilder::scan(name, provider_as_source(provider), None)
-    };
-    let long_series = if function.name() == NAME { plan_long_series(&values, scan_function)? } else { None };
-    let mut scan = long_series.map_or_else(|| scan_function(&values), Ok)?;
+    let provider = function.create_table_provider_with_args(TableFunctionArgs::new(&values, state))?;
+    // Equality of scans ignores their sources, so the name has the values.
+    let name = TableReference::partial(format!("{values:?}"), format!("{}()", function.name()));
+    let mut scan = LogicalPlanBuilder::scan(name, provider_as_source(provider), None)?;
     let is_integer_series = function.name() == NAME && has_integer_type(&arguments)?;
     // A plan with parameters is never run. It keeps them so that their types can be inferred.
     if let Some(predicate) = conjunction(arguments.into_iter().filter(has_parameter).map(Expr::is_not_null)) {

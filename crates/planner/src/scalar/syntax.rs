@@ -1,17 +1,19 @@
-//! Rewrites the scalar syntax that has keywords to calls of the engine's functions.
+//! Rewrites the scalar syntax that DataFusion refuses or misreads to calls of the engine's functions.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, Query, Subscript, TrimWhereField, UnaryOperator, Value,
-    ValueWithSpan, VisitMut, VisitorMut,
+    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Subscript, TrimWhereField,
+    UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::dialect::ESCAPE_OPERATOR;
-use super::function::{COUNT_OFFSETS, find_scalar_function};
-use super::literals::{is_quoted, rewrite_interval, type_aggregate_literals, type_output_literals};
+use super::function::{COUNT_OFFSETS, list_functions};
+use super::literals::{
+    is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
+};
 use super::padding::{check_padded_comparison, remove_padding};
 use super::parameters::PARAMETER;
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
@@ -46,8 +48,21 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for condition in [&mut select.selection, &mut select.having] {
+            *condition = condition.take().map(type_condition);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         type_output_literals(&mut query.body);
+        if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
+            let counts = limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value));
+            counts
+                .filter(|count| is_quoted(count))
+                .for_each(|count| *count = build_named_cast(count.clone(), "Int64"));
+        }
         ControlFlow::Continue(())
     }
 }
@@ -90,6 +105,7 @@ pub(super) fn negate_if(is_negated: bool, expr: Expr) -> Expr {
 /// The children of `expr` are already rewritten.
 fn rewrite_expr(expr: Expr) -> Result<Expr> {
     Ok(match expr {
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits),
         Expr::Value(ValueWithSpan { value: Value::NationalStringLiteral(text), .. })
             if text.ends_with(' ') =>
         {
@@ -142,7 +158,11 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
                 bail!(Unsupported, "collation {collation} is not supported: text compares by its UTF-8 bytes")
             }
         },
-        Expr::UnaryOp { op: UnaryOperator::Not, .. } => expr,
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate_if(true, enclose_logic(*expr)),
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+            let [left, right] = [left, right].map(|operand| Box::new(type_condition(*operand)));
+            Expr::BinaryOp { left, op: BinaryOperator::And, right }
+        }
         Expr::IsNull(operand) => test_fields("is null", *operand),
         Expr::IsNotNull(operand) => test_fields("is not null", *operand),
         Expr::IsTrue(operand) => build_call("is true", [*operand]),
@@ -179,6 +199,21 @@ fn build_try_cast(cast: Expr, operand: Expr) -> Expr {
     };
     let value = build_try_cast(arguments.remove(0), operand);
     build_call("try cast", [value].into_iter().chain(arguments).chain([build_text(name)]))
+}
+
+fn type_condition(condition: Expr) -> Expr {
+    if is_quoted(remove_parentheses(&condition)) { build_named_cast(condition, "Boolean") } else { condition }
+}
+
+/// DataFusion identifies an aggregate by its text, which it prints with no parentheses. A call keeps
+/// `NOT (a AND b)` apart from `NOT a AND b`.
+fn enclose_logic(operand: Expr) -> Expr {
+    match remove_parentheses(&operand) {
+        Expr::BinaryOp { op: BinaryOperator::And, .. } | Expr::Value(_) => {
+            build_call("and", [operand, Expr::value(Value::Boolean(true))])
+        }
+        _ => operand,
+    }
 }
 
 fn rewrite_string_syntax(expr: Expr) -> Expr {
@@ -389,9 +424,12 @@ pub fn has_clause(function: &Function) -> bool {
         || matches!(args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty())
 }
 
-/// Refuses the clauses of an aggregate on a scalar function, as in `round(avg(x)) OVER ()`.
+/// DataFusion would ignore the clauses of an aggregate, as in `round(avg(x)) OVER ()`.
 fn check_scalar_call(name: &str, function: &Function) -> Result<()> {
-    if has_clause(function) && (matches!(name, "date" | "grouping") || find_scalar_function(name).is_some()) {
+    if has_clause(function)
+        && (matches!(name, "date" | "grouping")
+            || list_functions().iter().any(|scalar| scalar.name() == name))
+    {
         bail!(
             WrongObjectType,
             "{name} is not an aggregate or window function, so it cannot have OVER, FILTER, DISTINCT or ORDER BY"

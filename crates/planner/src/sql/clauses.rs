@@ -107,10 +107,7 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         check_alias(alias)?;
     }
     if !locks.is_empty() {
-        bail!(
-            Unsupported,
-            "FOR UPDATE and FOR SHARE are not supported; use REPEATABLE READ, and retry after SQLSTATE 40001"
-        );
+        bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
     }
     if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");
@@ -287,7 +284,7 @@ pub fn move_null_treatment(expr: &mut Expr) {
     }
 }
 
-/// Refuses the parts of a call that the binder would ignore.
+/// Refuses the parts of a call that DataFusion or the binder would ignore.
 pub fn check_expr(expr: &Expr) -> Result<()> {
     let Expr::Function(ast::Function {
         name,
@@ -313,11 +310,14 @@ pub fn check_expr(expr: &Expr) -> Result<()> {
         return Ok(());
     };
     for clause in clauses {
+        // DataFusion would replace the first argument of a percentile by the sort key.
         let ignores_order = name == "any_value" || name.starts_with("percentile_") && args.len() > 1;
         if ignores_order || !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)) {
             bail!(Unsupported, "{clause} is not supported in the arguments of {name}");
         }
     }
+    // DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows, and
+    // `count(DISTINCT *)` for the count of one constant.
     match &args[..] {
         [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))] => {
             bail!(Unsupported, "{name}.* is not supported as an argument; name a column")

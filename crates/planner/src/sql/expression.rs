@@ -1,21 +1,26 @@
-//! Resolves the names in an expression, and assigns its aggregates and window functions to their queries.
+//! Plans an expression. DataFusion converts its operators and calls, but sees none of its names or subqueries.
 
+use std::ops::ControlFlow;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference};
-use datafusion::logical_expr::Expr;
-use datafusion::sql::sqlparser::ast;
-use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
-use super::conversion::ExprConverter;
 use super::from::convert_name;
+use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
     NamedValue, add_definition, build_qualifier, find_column, find_output, format_case_hint, get_depth,
     is_volatile, list_references, reads_definition,
 };
-use super::syntax::normalize_name;
-use super::unnest::{build_field_access, list_fields};
+use super::syntax::{convert_to_flow, normalize_name, quote_name};
+use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
-use crate::scalar::unify_default;
+use crate::scalar::{ARRAY_ELEMENT, convert_nested_syntax, type_in_list, unify_default, wrap_error};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -32,15 +37,52 @@ impl Planner<'_> {
     }
 
     /// Returns `expr` with a reference for each column, aggregate and window function.
-    pub fn plan_expr(&mut self, expr: ast::Expr) -> Result<Expr> {
+    pub fn plan_expr(&mut self, mut expr: ast::Expr) -> Result<Expr> {
         let reference_count = self.get_level().outer_references.len();
-        let converted = ExprConverter::new(self).convert_expr(expr)?;
+        let mut extractor = LeafExtractor { planner: self, leaves: vec![], adjacent_leaf_count: 0 };
+        expr.visit(&mut extractor).break_value().map_or(Ok(()), Err)?;
+        let leaves = extractor.leaves;
         // A subquery may yet move to an outer query, inside an aggregate. Attaching it records its references.
         self.get_level().outer_references.truncate(reference_count);
-        Ok(converted)
+        let build_field = |(index, leaf): (usize, &Expr)| {
+            Ok(Field::new(index.to_string(), leaf.get_type(&DFSchema::empty())?, true))
+        };
+        let fields = leaves.iter().enumerate().map(build_field).collect::<Result<Vec<_>, _>>();
+        let schema =
+            fields.and_then(|fields| DFSchema::try_from(Schema::new(fields))).map_err(convert_error)?;
+        let converted =
+            self.state.create_logical_expr_from_sql_expr(ast::ExprWithAlias { expr, alias: None }, &schema);
+        let mut copied_bytes = 0;
+        let complete = |expr| {
+            plimsoll_budget::check_budget();
+            let expr = self.convert_ids(expr).map_err(wrap_error)?;
+            let expr = match expr {
+                Expr::Column(column) => {
+                    let leaf = &leaves[schema.index_of_column(&column)?];
+                    copied_bytes += count_text_bytes(leaf);
+                    check_copied_bytes(copied_bytes).map_err(wrap_error)?;
+                    return Ok(Transformed::yes(leaf.clone()));
+                }
+                Expr::Alias(alias) => *alias.expr,
+                Expr::ScalarFunction(mut call) if is_redundant_cast(&call) => call.args.swap_remove(0),
+                Expr::ScalarFunction(ref call) if call.name() == ARRAY_ELEMENT => {
+                    self.add_set_call(expr).map_err(wrap_error)?
+                }
+                Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
+                Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
+                Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
+                _ => expr,
+            };
+            let state = self.state;
+            match &mut self.get_level().key_forms {
+                Some(forms) => forms.normalize_node(state, expr).map(Transformed::yes),
+                None => Ok(Transformed::yes(expr)),
+            }
+        };
+        converted.and_then(|expr| expr.transform_up(complete).data()).map_err(convert_error)
     }
 
-    pub fn reads_own_column(&self, expr: &Expr) -> bool {
+    fn reads_own_column(&self, expr: &Expr) -> bool {
         list_references(expr).into_iter().any(|reference| get_depth(reference) == Some(self.get_depth()))
     }
 
@@ -59,7 +101,7 @@ impl Planner<'_> {
         add_definition(&mut level.aggregates, call, build_qualifier(depth, "aggregate"))
     }
 
-    pub fn add_window(&mut self, mut call: Expr) -> Result<Expr> {
+    fn add_window(&mut self, mut call: Expr) -> Result<Expr> {
         self.refuse_set_calls(&call, "a window function")?;
         if let Expr::WindowFunction(window) = &mut call
             && let (name @ ("lag" | "lead"), [value, _, default]) =
@@ -131,7 +173,7 @@ impl Planner<'_> {
         })
     }
 
-    pub fn resolve_name(&self, name: &str) -> Result<Expr> {
+    fn resolve_name(&self, name: &str) -> Result<Expr> {
         for (depth, level) in self.levels.iter().enumerate().rev() {
             let columns = level.scopes.iter().flat_map(|scope| &scope.columns);
             if let Some(NamedValue { value, .. }) = self.spellings.find_column(columns, name)? {
@@ -165,5 +207,73 @@ impl Planner<'_> {
                 bail!(UndefinedColumn, "column \"{name}\" does not exist{hint}")
             }
         }
+    }
+}
+
+/// Whether `call` casts a column to its own type. PostgreSQL drops such a cast, so both are one grouping key.
+fn is_redundant_cast(call: &ScalarFunction) -> bool {
+    let ("cast", [Expr::OuterReferenceColumn(field, _), Expr::Literal(target, _)]) =
+        (call.name(), &call.args[..])
+    else {
+        return false;
+    };
+    target.try_as_str().flatten() == Some(&field.data_type().to_string())
+}
+
+fn count_text_bytes(expr: &Expr) -> usize {
+    let mut byte_count = 0;
+    _ = expr.apply(|node| {
+        byte_count += node.as_literal().and_then(|value| value.try_as_str()?).map_or(0, str::len);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    byte_count
+}
+
+/// Plans the columns and subqueries of an expression, and replaces each by its index in `leaves`.
+struct LeafExtractor<'a, 'b> {
+    planner: &'a mut Planner<'b>,
+    leaves: Vec<Expr>,
+    /// The leaves since the last call or operator, at which DataFusion's traversals check the budget.
+    adjacent_leaf_count: usize,
+}
+
+impl LeafExtractor<'_, '_> {
+    fn extract_leaf(&mut self, expr: &mut ast::Expr) -> Result<()> {
+        plimsoll_budget::check_budget();
+        convert_nested_syntax(expr);
+        convert_set_call(expr);
+        let leaf = match expr {
+            ast::Expr::BinaryOp { op: ast::BinaryOperator::And, .. } => return Ok(()),
+            ast::Expr::BinaryOp { .. } | ast::Expr::Function(_) => {
+                self.adjacent_leaf_count = 0;
+                return Ok(());
+            }
+            ast::Expr::Identifier(name) => self.planner.resolve_name(&normalize_name(name))?,
+            ast::Expr::CompoundIdentifier(parts) => self.planner.resolve_path(parts)?,
+            _ => match self.planner.plan_subquery_expr(expr)? {
+                Some(subquery) => subquery,
+                None => return Ok(()),
+            },
+        };
+        self.adjacent_leaf_count += 1;
+        check_lookup_cost(self.adjacent_leaf_count, self.planner.get_level().inputs.len())?;
+        let index = self.leaves.iter().position(|known| *known == leaf).unwrap_or_else(|| {
+            self.leaves.push(leaf);
+            self.leaves.len() - 1
+        });
+        *expr = ast::Expr::Identifier(quote_name(&index.to_string()));
+        Ok(())
+    }
+}
+
+impl VisitorMut for LeafExtractor<'_, '_> {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        convert_to_flow(self.extract_leaf(expr))
+    }
+
+    fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<Error> {
+        ControlFlow::Break(error!(Unsupported, "a subquery is not supported here"))
     }
 }

@@ -1,19 +1,17 @@
 //! Plans GROUP BY. A key is a target, not an expression: two outputs with one value can be two keys, of which a
 //! grouping set has only one.
 
-use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-
+use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use plimsoll_protocol::{Result, bail};
 
 use super::key_forms::normalize_logic;
 use super::limits::check_lookup_cost;
-use super::parentheses::DISTINCT_SETS;
 use super::query::{Level, Planner};
 use super::scope::{
     Definition, build_qualifier, find_column, get_depth, is_constant, list_references, reads_definition,
@@ -21,7 +19,6 @@ use super::scope::{
 use super::subqueries::rewrite_row_operands;
 use super::syntax::{get_bare_name, remove_parentheses};
 use crate::convert_error;
-use crate::function_types::get_aggregate;
 use crate::scalar::list_arguments;
 
 const MAX_GROUPING_SETS: usize = 4096;
@@ -130,17 +127,12 @@ impl Planner<'_> {
     ) -> Result<Option<Grouping>> {
         let (depth, target_count) = (self.get_depth(), targets.len());
         let (key_indexes, sets) = match group_by {
-            GroupByExpr::Expressions(mut elements, modifiers) if modifiers.is_empty() => {
+            GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => {
                 if elements.is_empty() && !has_having && self.get_level().aggregates.is_empty() {
                     return Ok(None);
                 }
                 let mut builder = SetBuilder { planner: self, targets, key_indexes: vec![] };
-                let is_distinct = elements.first().and_then(get_bare_name).as_deref() == Some(DISTINCT_SETS);
-                let mut sets = builder.expand_list(elements.split_off(is_distinct.into()))?;
-                if is_distinct {
-                    let mut known_sets = HashSet::new();
-                    sets.retain(|set| known_sets.insert(BTreeSet::from_iter(set.iter().copied())));
-                }
+                let sets = builder.expand_list(elements)?;
                 (builder.key_indexes, sets)
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
@@ -195,7 +187,7 @@ impl Planner<'_> {
     pub fn apply_grouping(&mut self, input: LogicalPlan, grouping: &Grouping) -> Result<LogicalPlan> {
         // DataFusion's operator needs a key or an aggregate.
         if grouping.keys.is_empty() {
-            self.add_aggregate(get_aggregate("count").call(vec![lit(1_i64)]))?;
+            self.add_aggregate(count(lit(1_i64)))?;
         }
         let entry_count = grouping.keys.len() + self.get_level().aggregates.len();
         check_lookup_cost(entry_count, input.schema().fields().len())?;

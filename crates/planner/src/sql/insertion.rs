@@ -10,7 +10,6 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::{Result, bail};
 
-use super::changes::ChangeTarget;
 use super::query::{NamedPlan, Planner};
 use super::rewrite::rewrite_expr;
 use crate::analyze::analyze_plan;
@@ -18,7 +17,7 @@ use crate::convert_error;
 use crate::projection::build_projection;
 use crate::scalar::{assign_columns, assign_value, lower_expr};
 
-/// The table that a statement writes.
+/// The table that an INSERT writes.
 #[derive(Clone)]
 pub struct InsertionTarget {
     pub schema: SchemaRef,
@@ -26,12 +25,6 @@ pub struct InsertionTarget {
     pub listed_indexes: Vec<usize>,
     /// By column name.
     pub defaults: HashMap<String, ast::Expr>,
-    /// It is set for an UPDATE, a DELETE or a MERGE.
-    pub change: Option<ChangeTarget>,
-}
-
-pub fn is_default_keyword(expr: &ast::Expr) -> bool {
-    matches!(expr, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
 }
 
 impl InsertionTarget {
@@ -51,14 +44,15 @@ impl InsertionTarget {
         Ok(self.list_indexes(value_count)?.into_iter().map(|index| self.schema.field(index)).collect())
     }
 
-    pub(super) fn get_default(&self, field: &Field) -> ast::Expr {
+    fn get_default(&self, field: &Field) -> ast::Expr {
         plimsoll_budget::check_budget();
         self.defaults.get(field.name()).cloned().unwrap_or(ast::Expr::value(ast::Value::Null))
     }
 
     fn replace_default_keywords(&self, row: &mut [ast::Expr]) -> Result<()> {
         for (field, entry) in self.list_fields(row.len())?.into_iter().zip(row) {
-            if is_default_keyword(entry) {
+            if matches!(entry, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
+            {
                 *entry = self.get_default(field);
             }
         }
@@ -74,9 +68,6 @@ impl Planner<'_> {
         mut target: InsertionTarget,
     ) -> Result<NamedPlan> {
         target.defaults.values_mut().try_for_each(rewrite_expr)?;
-        if let Some(change) = target.change.take() {
-            return self.plan_change(query, &target, &change);
-        }
         let has_clauses = query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some();
         if let ast::SetExpr::Values(values) = &mut *query.body
             && !has_clauses

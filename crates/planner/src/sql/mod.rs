@@ -1,9 +1,7 @@
 //! SQL text to DataFusion's logical plan. Names are resolved here, by PostgreSQL's rules.
 
 mod as_of;
-mod changes;
 mod clauses;
-mod conversion;
 mod expression;
 mod from;
 mod grouping;
@@ -16,7 +14,6 @@ mod object_ids;
 mod outputs;
 mod parentheses;
 mod query;
-mod recursive_cte;
 mod rewrite;
 mod scope;
 mod select;
@@ -33,7 +30,6 @@ mod windows;
 use std::sync::Arc;
 
 use crate::error::convert_parser_error;
-pub use changes::{ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind};
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};

@@ -3,9 +3,6 @@
 use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-/// The first element of a GROUP BY that has DISTINCT.
-pub const DISTINCT_SETS: &str = "?distinct sets?";
-
 /// The tokens between a pair of parentheses. Positions do not count whitespace.
 #[derive(Default)]
 struct Group {
@@ -35,7 +32,6 @@ struct Edit {
     opening_count: usize,
     /// `Some(None)` removes the token.
     replacement: Option<Option<Token>>,
-    adds_comma: bool,
 }
 
 pub fn add_parentheses(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
@@ -67,11 +63,7 @@ pub fn add_parentheses(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         let token = edit.replacement.map_or(Some(token), |replacement| replacement.map(TokenWithSpan::wrap));
         let closing = std::iter::repeat_n(Token::RParen, edit.closing_count);
         let opening = std::iter::repeat_n(Token::LParen, edit.opening_count);
-        closing
-            .chain(opening)
-            .map(TokenWithSpan::wrap)
-            .chain(token)
-            .chain(edit.adds_comma.then(|| TokenWithSpan::wrap(Token::Comma)))
+        closing.chain(opening).map(TokenWithSpan::wrap).chain(token)
     };
     tokens.into_iter().zip(edits).flat_map(apply_edit).collect()
 }
@@ -106,10 +98,6 @@ impl Rewriter<'_> {
             // Without a count, this is a name.
             TOP if !matches!(self.tokens.get(position + 1), Some(Token::Number(..) | Token::LParen)) => {
                 self.edits[position].replacement = Some(Some(Token::make_word("top", Some('"'))));
-            }
-            DISTINCT if [2, 1].map(|distance| self.get_keyword_before(position, distance)) == [GROUP, BY] => {
-                self.edits[position].replacement = Some(Some(Token::make_word(DISTINCT_SETS, Some('"'))));
-                self.edits[position].adds_comma = true;
             }
             NATURAL | CROSS => group.is_join_unconditional = true,
             JOIN => {

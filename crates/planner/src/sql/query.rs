@@ -13,14 +13,13 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, SubqueryAlias, Union, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
-use plimsoll_expr::{get_type_name, is_number};
+use plimsoll_expr::is_number;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
 use super::insertion::InsertionTarget;
 use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
-use super::recursive_cte::RecursionInputs;
 use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
@@ -52,9 +51,6 @@ pub struct Planner<'a> {
     /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
     pub has_object_ids: bool,
     volatile_relation_count: usize,
-    /// One for each recursive term that encloses the query being planned.
-    pub working_table_names: Vec<String>,
-    pub recursion_inputs: RecursionInputs,
     /// The table whose columns the next VALUES list is assigned to.
     pub values_target: Option<InsertionTarget>,
 }
@@ -63,7 +59,7 @@ pub struct Planner<'a> {
 #[derive(Default)]
 pub struct Level {
     /// A CTE of WITH RECURSIVE is visible before it has a plan.
-    pub ctes: Vec<(String, Option<NamedPlan>)>,
+    ctes: Vec<(String, Option<NamedPlan>)>,
     /// The plans of the CTEs that contain a parameter of unknown type, in the order of their definitions.
     parameterized_ctes: Vec<Arc<LogicalPlan>>,
     /// The items of FROM that are visible to the clause being planned.
@@ -134,7 +130,7 @@ pub fn mark_repeated(query: NamedPlan) -> LogicalPlan {
 }
 
 /// Returns how often each unqualified name is read as a relation in `query`.
-pub fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
+fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
     let mut counts = HashMap::new();
     _ = ast::visit_relations(query, |relation| {
         if let [ast::ObjectNamePart::Identifier(name)] = &relation.0[..] {
@@ -145,22 +141,17 @@ pub fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
     counts
 }
 
-/// Converts the argument of LIMIT or OFFSET to `bigint`.
-fn convert_row_count(count: Expr) -> Result<Expr> {
-    match count.get_type(&DFSchema::empty()).map_err(convert_error)? {
-        DataType::Int64 => Ok(count),
-        data_type if is_number(&data_type) || matches!(data_type, DataType::Utf8 | DataType::Null) => {
-            Ok(build_logical_cast(count, &DataType::Int64))
+/// Converts a `numeric` or float argument of LIMIT or OFFSET to `bigint`.
+fn round_row_count(count: Expr) -> Expr {
+    match count.get_type(&DFSchema::empty()) {
+        Ok(data_type) if is_number(&data_type) && !data_type.is_integer() => {
+            build_logical_cast(count, &DataType::Int64)
         }
-        other => bail!(
-            TypeMismatch,
-            "argument of LIMIT or OFFSET must be type bigint, not type {}",
-            get_type_name(&other)
-        ),
+        _ => count,
     }
 }
 
-pub fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
+fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
     LogicalPlan::Limit(Limit {
         skip: offset.map(Box::new),
         fetch: count.map(Box::new),
@@ -205,8 +196,6 @@ impl<'a> Planner<'a> {
             has_object_ids: false,
             values_target: None,
             volatile_relation_count: 0,
-            working_table_names: vec![],
-            recursion_inputs: RecursionInputs::default(),
         }
     }
 
@@ -288,7 +277,9 @@ impl<'a> Planner<'a> {
 
     pub fn plan_query(&mut self, query: ast::Query) -> Result<NamedPlan> {
         self.plan_nested(|planner| {
-            let query = planner.plan_with_clause(query)?;
+            let reference_counts =
+                query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+            query.with.map_or(Ok(()), |with| planner.plan_ctes(with, &reference_counts))?;
             let sort_keys = match query.order_by.map(|order_by| order_by.kind) {
                 None => vec![],
                 Some(ast::OrderByKind::Expressions(keys)) => keys,
@@ -305,25 +296,14 @@ impl<'a> Planner<'a> {
                 }
                 Some(clause) => bail!(Syntax, "{clause} is not supported"),
             };
-            let [offset, count] = [offset, count].map(|expr| {
-                expr.map(|expr| planner.plan_clause("LIMIT", expr, &[]).and_then(convert_row_count))
-            });
+            let [offset, count] = [offset, count]
+                .map(|expr| expr.map(|expr| planner.plan_clause("LIMIT", expr, &[]).map(round_row_count)));
             result.plan = build_limit(result.plan, offset.transpose()?, count.transpose()?);
             Ok(result)
         })
     }
 
-    /// Returns the rest of `query`.
-    pub fn plan_with_clause(&mut self, mut query: ast::Query) -> Result<ast::Query> {
-        if query.with.is_none() {
-            return Ok(query);
-        }
-        self.recursion_inputs.add_query(&query);
-        let reference_counts = count_relation_names(&query);
-        query.with.take().map_or(Ok(()), |with| self.plan_ctes(with, &reference_counts)).map(|()| query)
-    }
-
-    pub fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
+    fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
         let names: Vec<_> = with.cte_tables.iter().map(|cte| normalize_name(&cte.alias.name)).collect();
         if with.recursive {
             self.get_level().ctes.extend(names.iter().map(|name| (name.clone(), None)));
@@ -333,13 +313,8 @@ impl<'a> Planner<'a> {
                 bail!(DuplicateAlias, "WITH query name \"{name}\" specified more than once");
             }
             let has_parameter = contains_parameter(&cte.query);
-            let mut body = if with.recursive {
-                self.plan_recursive_cte(*cte.query, &cte.alias)?
-            } else {
-                self.plan_query(*cte.query)?
-            };
+            let mut body = self.plan_query(*cte.query)?;
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
-            body = self.store_recursion_input(name, body)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
             }
@@ -359,10 +334,7 @@ impl<'a> Planner<'a> {
         match self.levels.iter().flat_map(|level| &level.ctes).rfind(|cte| cte.0 == name).cloned() {
             None => Ok(None),
             Some((_, None)) => {
-                bail!(
-                    Unsupported,
-                    "in WITH RECURSIVE, \"{name}\" can be read only by later queries, and after its own UNION if that has no ORDER BY or LIMIT"
-                )
+                bail!(Unsupported, "WITH RECURSIVE is not supported: \"{name}\" is read before it is defined")
             }
             Some((_, Some(cte))) => {
                 self.record_outer_references(&cte.outer_references);
@@ -371,7 +343,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
+    fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
         let rows = match body {
             SetExpr::Select(select) => return self.plan_select(*select, sort_keys),
             SetExpr::Query(query) => self.plan_query(*query)?,
@@ -410,7 +382,7 @@ impl<'a> Planner<'a> {
         Ok(NamedPlan::from_field_names(build_values(rows.collect::<Result<_>>()?).map_err(convert_error)?))
     }
 
-    pub fn plan_set_operation(
+    fn plan_set_operation(
         &mut self,
         mut left: NamedPlan,
         operator: SetOperator,

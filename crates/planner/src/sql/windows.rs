@@ -1,14 +1,12 @@
 //! Window specifications.
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound};
 use datafusion::sql::sqlparser::ast::{self, Expr, NamedWindowExpr, WindowType};
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_number, normalize_name, take_expr, visit_own_exprs};
 use crate::scalar::{COUNT_OFFSETS, RANGE_OFFSETS, build_call, type_integer};
 
-/// Replaces each name of a window by its definition.
+/// DataFusion resolves `WINDOW` names only in the SELECT list, and ignores the name in `OVER (name ...)`.
 pub fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
     let mut windows: Vec<(String, ast::WindowSpec)> = Vec::new();
     let resolve = |windows: &[(String, ast::WindowSpec)], window: WindowType| {
@@ -72,14 +70,14 @@ pub fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast:
 }
 
 /// A constant that a window partitions or sorts by can be a grouping key, which is NULL in some grouping sets.
-/// This gives it the form of an equal output, and keeps it from being dropped as a literal.
+/// This gives it the form of an equal output, and keeps DataFusion from dropping it.
 fn preserve_constant(key: &mut Expr) {
     type_integer(key);
     *key = Expr::Nested(Box::new(take_expr(key)));
 }
 
-/// Turns RANGE into GROUPS, which means the same without offsets. The frame of a logical plan holds only literals,
-/// and an offset can be any constant expression. So the offsets move to a last sort key: a call of
+/// Turns RANGE into GROUPS, which means the same without offsets. DataFusion takes only literals as offsets, and would
+/// round one to the key's type, or read it by Arrow's rules. So the offsets move to a last sort key: a call of
 /// [`RANGE_OFFSETS`] or [`COUNT_OFFSETS`].
 fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
     let is_rows = spec.window_frame.as_ref().is_some_and(|frame| frame.units == ast::WindowFrameUnits::Rows);
@@ -105,8 +103,6 @@ fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
     };
     let offsets: Vec<_> = offsets.map(take_offset).collect();
     if !offsets.is_empty() {
-        // RANGE offsets need their sort key, even a constant one.
-        spec.order_by.iter_mut().filter(|_| is_range).for_each(|key| preserve_constant(&mut key.expr));
         spec.order_by.push(ast::OrderByExpr {
             expr: build_call(if is_range { RANGE_OFFSETS } else { COUNT_OFFSETS }, offsets),
             options: Default::default(),
@@ -114,25 +110,4 @@ fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
         });
     }
     spec
-}
-
-/// Returns the frame of `spec`, whose offsets [`rewrite_frame`] has replaced by 1.
-pub fn convert_frame(spec: &ast::WindowSpec) -> Result<WindowFrame> {
-    use ast::WindowFrameBound::{CurrentRow, Following, Preceding};
-    let Some(frame) = &spec.window_frame else {
-        return Ok(WindowFrame::new((!spec.order_by.is_empty()).then_some(false)));
-    };
-    let (start, end) = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
-    if *start == Following(None) || *end == Preceding(None) {
-        bail!(Windowing, "a frame cannot start at UNBOUNDED FOLLOWING or end at UNBOUNDED PRECEDING");
-    }
-    if frame.units == ast::WindowFrameUnits::Groups && spec.order_by.is_empty() {
-        bail!(Windowing, "a GROUPS frame requires ORDER BY");
-    }
-    let convert_bound = |bound: &ast::WindowFrameBound| match bound {
-        CurrentRow => WindowFrameBound::CurrentRow,
-        Preceding(offset) => WindowFrameBound::Preceding(ScalarValue::UInt64(offset.as_ref().map(|_| 1))),
-        Following(offset) => WindowFrameBound::Following(ScalarValue::UInt64(offset.as_ref().map(|_| 1))),
-    };
-    Ok(WindowFrame::new_bounds(frame.units.into(), convert_bound(start), convert_bound(end)))
 }

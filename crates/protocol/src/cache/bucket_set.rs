@@ -16,11 +16,7 @@ pub struct BucketSet {
 
 impl BucketSet {
     pub fn create_full() -> Self {
-        Self::from_run(0..BUCKET_COUNT as Bucket)
-    }
-
-    pub fn from_run(run: Range<Bucket>) -> Self {
-        Self::merge_runs(vec![run])
+        Self::from_runs(std::iter::once(0..BUCKET_COUNT as Bucket))
     }
 
     /// `runs` may be in any order, and may overlap.
@@ -59,37 +55,20 @@ impl BucketSet {
     }
 
     pub fn contains_bucket(&self, bucket: Bucket) -> bool {
-        self.intersects_range(&(bucket..bucket + 1))
+        self.runs
+            .get(self.runs.partition_point(|run| run.end <= bucket))
+            .is_some_and(|run| run.start <= bucket)
     }
 
     pub fn contains_set(&self, other: &Self) -> bool {
-        other.runs.iter().all(|other| {
-            self.find_next_run(other.start)
-                .is_some_and(|run| run.start <= other.start && other.end <= run.end)
-        })
-    }
-
-    /// `range` is not empty.
-    pub fn intersects_range(&self, range: &Range<Bucket>) -> bool {
-        self.find_next_run(range.start).is_some_and(|run| run.start < range.end)
-    }
-
-    /// Returns the first run that has `bucket` or a later one.
-    fn find_next_run(&self, bucket: Bucket) -> Option<&Range<Bucket>> {
-        self.runs.get(self.runs.partition_point(|run| run.end <= bucket))
+        other.compute_difference(self).is_empty()
     }
 
     pub fn compute_union(&self, other: &Self) -> Self {
-        if other.contains_set(self) {
-            return other.clone();
-        }
         Self::merge_runs([&*self.runs, &*other.runs].concat())
     }
 
     pub fn compute_intersection(&self, other: &Self) -> Self {
-        if other.contains_set(self) {
-            return self.clone();
-        }
         self.compute_difference(&self.compute_difference(other))
     }
 

@@ -3,4 +3,3 @@
 pub mod bucket_set;
 pub mod piece;
 pub mod plan;
-pub mod transfer;

@@ -18,7 +18,6 @@ use plimsoll_session::{RowStream, Session};
 use prost::Message;
 use tonic::{Code, Request, Response, Status, Streaming};
 
-use super::authentication::get_client;
 use super::encoding::{decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
 use super::statements::{Handle, build_inline_info, create_interrupt};
@@ -111,9 +110,9 @@ impl FlightService for FlightServer {
     type ListActionsStream = ReplyStream<ActionType>;
 
     async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
-        let (headers, extensions, _) = request.into_parts();
+        let headers = request.into_parts().0;
         let token = self
-            .authenticate(&headers, get_client(&extensions))
+            .authenticate(&headers)
             .await
             .and_then(|identity| self.service.issue_token(&self.token_key, &identity));
         let token = token.map_err(convert_error)?;
@@ -126,7 +125,7 @@ impl FlightService for FlightServer {
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         build_reply(async {
-            let session = self.open_session(request.metadata(), get_client(request.extensions())).await?;
+            let session = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let info = match find_statement(&command)? {
                 Some(handle) => handle.build_flight_info(&self.service, session).await?,
@@ -147,8 +146,7 @@ impl FlightService for FlightServer {
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
         build_reply(async {
-            let (session, _) =
-                self.open_session(request.metadata(), get_client(request.extensions())).await?;
+            let (session, _) = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let schema = match find_statement(&command)? {
                 Some(handle) => handle.describe(&session, &create_interrupt(&session)).await?,
@@ -163,7 +161,7 @@ impl FlightService for FlightServer {
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
         let reply = async {
-            let session = self.open_session(request.metadata(), get_client(request.extensions())).await?;
+            let session = self.open_session(request.metadata()).await?;
             let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
                 return Err(build_request_error("the ticket is not a TicketStatementQuery"));
             };
@@ -184,9 +182,9 @@ impl FlightService for FlightServer {
 
     /// Binds parameters, and then returns the new handle of a query or runs an update.
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let (headers, extensions, messages) = request.into_parts();
+        let (headers, _, messages) = request.into_parts();
         build_reply(async {
-            let session = self.open_session(&headers, get_client(&extensions)).await?;
+            let session = self.open_session(&headers).await?;
             let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
             let messages: Vec<FlightData> = messages.await.map_err(|status: Status| match status.code() {
                 Code::ResourceExhausted => error!(OutOfMemory, "{}", status.message()),
@@ -216,8 +214,7 @@ impl FlightService for FlightServer {
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
         build_reply(async {
-            let (session, _) =
-                self.open_session(request.metadata(), get_client(request.extensions())).await?;
+            let (session, _) = self.open_session(request.metadata()).await?;
             let action = request.get_ref();
             let result = match action.r#type.as_str() {
                 CREATE_ACTION => Some(prepare_statement(&session, &action.body).await?),

@@ -16,7 +16,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::Listener;
-use axum::{Extension, Json, Router, middleware};
+use axum::{Json, Router, middleware};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -88,8 +88,8 @@ impl HttpServer {
                     self.memory_history.lock().record_samples(&workers);
                 }
                 Some(_) = connections.join_next() => {}
-                (stream, address) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
-                    let router = router.clone().layer(Extension(access::Peer::new(address)));
+                (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
+                    let router = router.clone();
                     let tls = tls.as_ref().map(|source| source.borrow().build_acceptor("http/1.1"));
                     connections.spawn(async move {
                         let Some(tls) = tls else { return serve_connection(stream, router).await };

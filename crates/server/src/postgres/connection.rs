@@ -12,8 +12,8 @@ use plimsoll_budget::Charge;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
-    Client, Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope,
-    TransactionStatus, run_with_observer,
+    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope, TransactionStatus,
+    run_with_observer,
 };
 use tokio::sync::mpsc;
 
@@ -73,14 +73,13 @@ pub async fn run_while_connected<T>(
 impl Connection {
     pub fn new(
         registration: Registration,
-        client: Client,
         identity: Identity,
         settings: Settings,
         reader: Reader,
         writer: Writer,
     ) -> Self {
         let (mut session, notices) = Session::new(registration.server.service.clone(), identity, settings);
-        (session.backend_pid, session.client) = (registration.backend_pid, Some(client));
+        session.backend_pid = registration.backend_pid;
         let (statements, portals, reported_settings) = Default::default();
         Self {
             registration,
@@ -120,7 +119,7 @@ impl Connection {
                 request = self.reader.read_request() => request?,
             };
             // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
-            let timeout = self.session.refresh_statement_timeout();
+            let timeout = self.session.get_settings().get_statement_timeout();
             if self.phase == Phase::Idle {
                 self.interrupt = self.registration.start_request(timeout);
             } else if is_waiting {

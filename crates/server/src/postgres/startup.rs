@@ -16,8 +16,9 @@ use pgwire::messages::startup::{
     SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_session::{Client, Identity, SCRAM_ITERATION_COUNT, Service, Settings};
+use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -36,7 +37,7 @@ const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
 pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Option<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
-    let (descriptor, client) = (socket.as_raw_fd(), Client::new("postgresql", socket.peer_addr().ok()?));
+    let descriptor = socket.as_raw_fd();
     let certificate = server.certificates.as_ref().map(|source| source.borrow().clone());
     let acceptor = certificate.as_ref().map(|certificate| certificate.build_acceptor("postgresql"));
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, acceptor));
@@ -51,11 +52,11 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
     let (mut reader, mut writer) =
         split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
-    let mut handshake = Handshake { server: &server, client, reader: &mut reader, writer: &mut writer };
+    let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(certificate.as_deref().filter(|_| is_secure))).await.ok()? {
         Ok(Some((registration, identity, settings))) => {
             reader.set_authenticated();
-            Connection::new(registration, client, identity, settings, reader, writer).run().await;
+            Connection::new(registration, identity, settings, reader, writer).run().await;
         }
         outcome => writer.close(outcome.map(drop)).await,
     }
@@ -64,7 +65,6 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
 
 struct Handshake<'a> {
     server: &'a Arc<PostgresServer>,
-    client: Client,
     reader: &'a mut Reader,
     writer: &'a mut Writer,
 }
@@ -84,24 +84,10 @@ impl Handshake<'_> {
             }
             _ => bail!(ProtocolViolation, "expected a start-up message"),
         };
-        let outcome = self.start_session(&startup, certificate).await;
-        // psql disconnects when it is asked for a password, and connects again once its user has typed one.
-        if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::ConnectionFailure) {
-            let user_name = startup.parameters.get("user").map_or("", String::as_str);
-            self.server.service.record_login(self.client, user_name, outcome.as_ref().err());
-        }
-        outcome.map(Some)
-    }
-
-    async fn start_session(
-        &mut self,
-        startup: &Startup,
-        certificate: Option<&Certificate>,
-    ) -> Result<(Registration, Identity, Settings)> {
         if self.server.is_tls_required && certificate.is_none() {
             bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
         }
-        self.negotiate_version(startup)?;
+        self.negotiate_version(&startup)?;
         let user_name =
             startup.parameters.get("user").filter(|name| (1..=MAX_USER_NAME_BYTES).contains(&name.len()));
         let user_name = user_name.ok_or_else(|| {
@@ -115,8 +101,7 @@ impl Handshake<'_> {
         if self.server.draining.is_cancelled() {
             bail!(CannotConnectNow, "the coordinator is shutting down");
         }
-        let settings = apply_parameters(self.server.service.build_settings(&identity)?, &startup.parameters)?;
-        self.server.service.check_role_setting(&identity, &settings)?;
+        let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
         let registration = self.server.register_session(&identity)?;
         self.writer.queue_message(Authentication::Ok)?;
         let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
@@ -127,7 +112,7 @@ impl Handshake<'_> {
             registration.backend_pid,
             SecretKey::I32(registration.secret),
         ))?;
-        Ok((registration, identity, settings))
+        Ok(Some((registration, identity, settings)))
     }
 
     fn negotiate_version(&mut self, startup: &Startup) -> Result<()> {
@@ -183,10 +168,11 @@ impl Handshake<'_> {
 }
 
 /// Applies the start-up parameters, and the `-c name=value` arguments in `options`.
-fn apply_parameters(mut settings: Settings, parameters: &BTreeMap<String, String>) -> Result<Settings> {
+fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
+    let mut settings = Settings::new(user_priority);
     for (name, value) in parameters {
         let is_off = ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str());
-        if name == "session_authorization" || name == "replication" && !is_off {
+        if ["role", "session_authorization"].contains(&name.as_str()) || name == "replication" && !is_off {
             bail!(Unsupported, "start-up parameter {name}={value} is not supported");
         }
         match settings.set_value(name, value) {

@@ -72,15 +72,6 @@ async fn pass_on_several_workers() {
 }
 
 #[tokio::test]
-async fn pass_in_waves() {
-    let checks = ["force_distribution = hash", "force_distribution = broadcast"].map(async |distribution| {
-        let settings = [distribution, "force_runtime_filters = always", "recovery = force"];
-        check_files(&Cluster::start(3, 0.3).await, &settings).await
-    });
-    futures::future::join_all(checks).await;
-}
-
-#[tokio::test]
 #[ignore = "rewrites the files in postgres/ from the empty PostgreSQL database at POSTGRES_URL"]
 async fn record_expected_results() {
     let url =

@@ -1,12 +1,9 @@
 //! SQL text to [`Statement`]s. The planner parses each query, and this module what surrounds it.
 
-mod access;
 mod control;
 mod copy;
 mod definition;
 pub mod insertion;
-mod roles;
-mod row_changes;
 mod setting_calls;
 pub mod spelling;
 mod tables;
@@ -33,7 +30,6 @@ impl Session {
     pub async fn parse_statements(&self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
         let (mut charge, budget) =
             (self.account.charge_bytes(sql.len())?, PlanningBudget::new(&self.service.memory.statements));
-        self.audit.relation_names.lock().clear();
         let text = Arc::<str>::from(sql);
         // The task must not free `text`, which would be subtracted from the size of the statements.
         let task_text = text.clone();
@@ -46,13 +42,9 @@ impl Session {
     fn record_syntax_error(&self, sql: &str, error: &Error) {
         let mut words = sql.split(|character: char| !character.is_alphanumeric() && character != '_');
         let is_user_keyword = |word: &str| {
-            ["user", "role", "password", "identified"]
-                .iter()
-                .any(|keyword| word.eq_ignore_ascii_case(keyword))
+            ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
-        let may_have_password = words.any(is_user_keyword);
-        self.record_refusal((!may_have_password).then_some(sql), error);
-        if error.kind == ErrorKind::Syntax && !may_have_password {
+        if error.kind == ErrorKind::Syntax && !words.any(is_user_keyword) {
             self.record_failure(sql, error);
         }
     }
@@ -111,12 +103,9 @@ fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
     for parse in [
         control::parse_command,
-        roles::parse_command,
-        access::parse_command,
         definition::parse_command,
         tables::parse_command,
         insertion::parse_command,
-        row_changes::parse_command,
         setting_calls::parse_command,
     ] {
         if let Some(command) = parse(tokens)? {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
+    self, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -198,12 +198,9 @@ impl Expander {
             let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).ok()?;
             parser.parse_data_type().ok().filter(|_| parser.consume_token(&Token::EOF))
         };
-        let Some(mut data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {
+        let Some(data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {
             bail!(Syntax, "invalid type name \"{text}\"")
         };
-        while let DataType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)) = data_type {
-            data_type = *element_type;
-        }
         // The planner refuses this cast if it does not know the type.
         let test = Expr::IsNull(Box::new(build_cast(Expr::value(Value::Null), data_type)));
         Ok(Some(build_call("case", [test, id, Expr::value(Value::Null)])))
@@ -211,8 +208,7 @@ impl Expander {
 
     /// An argument that the call omits is NULL.
     fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
-        let overload = DEFINITIONS.macros.get(&format!("{name}/{}", arguments.len()));
-        let Some(mut body) = overload.or(DEFINITIONS.macros.get(name)).cloned() else {
+        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else {
             return Ok(evaluate_array_function(&self.schemas.search_path, name, arguments));
         };
         body.visit(self).break_value().map_or(Ok(()), Err)?;

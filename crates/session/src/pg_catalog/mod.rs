@@ -126,23 +126,6 @@ pub fn qualify_information_schema(query: &mut ast::Query) -> Result<()> {
     Ok(())
 }
 
-/// Turns a call of `pg_get_keywords` into a reference to a view.
-pub fn bind_keywords_call(factor: &mut ast::TableFactor) {
-    const NAME: &str = "pg_get_keywords";
-    if let ast::TableFactor::Table { name, args, alias, .. } = factor
-        && get_base_name(name) == NAME
-        && args.take_if(|list| list.args.is_empty()).is_some()
-    {
-        *name = vec![Ident::new("pg_catalog"), Ident::with_quote('"', "$keywords")].into();
-        alias.get_or_insert(ast::TableAlias {
-            explicit: true,
-            name: Ident::new(NAME),
-            columns: Vec::new(),
-            at: None,
-        });
-    }
-}
-
 pub fn is_catalog_relation(name: &ObjectName) -> bool {
     find_named_view(name).is_some()
 }

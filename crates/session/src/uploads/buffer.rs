@@ -136,9 +136,7 @@ impl Session {
         let resolver = Resolver::new(self, Purpose::Run(None))?;
         let target = match self.insert_buffer.targets.iter().find(|(name, _)| *name == insertion.target) {
             Some((_, target)) => target.clone(),
-            None => {
-                self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?.into()
-            }
+            None => self.resolve_target(&resolver, &insertion.target).await?.into(),
         };
         // The write would change a column's type, which a `Describe` must see.
         if target.has_inferred_scale() {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{ARRAY_ELEMENT, get_result_schema, normalize_name, plan_local_query};
+use plimsoll_planner::{get_result_schema, normalize_name, plan_local_query};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, DataFiles};
 
@@ -63,18 +63,11 @@ impl VisitorMut for SchemaRemover<'_> {
     }
 }
 
-fn is_set_call(expr: &Expr) -> bool {
-    matches!(expr, Expr::Alias(alias) if matches!(&*alias.expr, Expr::ScalarFunction(call) if call.name() == ARRAY_ELEMENT))
-}
-
 /// Fails unless each output row of `plan` is computed from one inserted row.
 fn check_returning_plan(plan: &LogicalPlan) -> Result<()> {
     match plan {
         LogicalPlan::Aggregate(_) => bail!(Grouping, "aggregate functions are not allowed in RETURNING"),
         LogicalPlan::Window(_) => bail!(Windowing, "window functions are not allowed in RETURNING"),
-        LogicalPlan::Projection(projection) if projection.expr.iter().any(is_set_call) => {
-            bail!(Unsupported, "set-returning functions are not allowed in RETURNING")
-        }
         _ => plan.inputs().into_iter().take(1).try_for_each(check_returning_plan),
     }
 }
@@ -100,11 +93,8 @@ impl Session {
         if !query.references.is_empty() {
             return Ok(None);
         }
-        let plan = target.plan_rows(resolver, query).await?;
-        if plimsoll_planner::has_recursion(&resolver.state) {
-            return Ok(None);
-        }
-        let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
+        let planned =
+            plan_local_query(&resolver.state, target.plan_rows(resolver, query).await?, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         let check_rows = |batch: Result<RecordBatch>| {
             target.check_rows(batch?.columns().to_vec()).map_err(|(_, error)| error)
@@ -119,7 +109,7 @@ impl Session {
     ) -> Result<Option<SchemaRef>> {
         let Some(query) = &insertion.returning else { return Ok(None) };
         let resolver = Resolver::new(self, Purpose::Describe)?;
-        let target = self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?;
+        let target = self.resolve_target(&resolver, &insertion.target).await?;
         let plan = self.plan_returning(&resolver, query, parameters, &target, DataFiles::default()).await?;
         get_result_schema(&resolver.state, &plan).await.map(Some)
     }
@@ -156,10 +146,7 @@ impl Session {
 
 impl Execution<'_> {
     pub async fn insert_rows(&self, insertion: &Insertion) -> Result<Response> {
-        let target = self
-            .session
-            .resolve_target(&self.resolver, &insertion.target, insertion.get_privileges())
-            .await?;
+        let target = self.session.resolve_target(&self.resolver, &insertion.target).await?;
         self.session.describe_returning(insertion, self.parameters).await?;
         let written =
             match self.session.compute_values(&self.resolver, insertion, &target, self.parameters).await? {

@@ -14,12 +14,12 @@ use plimsoll_pgformat::input::{InputSettings, TextConverter};
 use plimsoll_planner::{InsertionTarget, SessionTimes, get_result_schema, get_time_zone};
 use plimsoll_protocol::result::ColumnConstraint;
 use plimsoll_protocol::{Error, Result, bail};
-use plimsoll_store::{Column, Privileges, RelationId, RelationKey, check_row_sizes, enforce_constraints};
+use plimsoll_store::{Column, RelationId, RelationKey, Role, check_row_sizes, enforce_constraints};
 
 use crate::Session;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::TargetName;
-use crate::definition::get_permitted_relation;
+use crate::definition::get_owned_relation;
 use crate::managed_table::get_data_type;
 use crate::namespace::quote_name;
 use crate::resolver::{Purpose, Resolver};
@@ -29,8 +29,6 @@ pub struct WriteTarget {
     pub key: RelationKey,
     pub relation_id: RelationId,
     pub columns: Vec<Column>,
-    /// What the statement needs on the table, also when it commits.
-    pub privileges: Privileges,
     pub insertion: InsertionTarget,
     pub settings: InputSettings,
     /// For each column.
@@ -64,14 +62,12 @@ impl Session {
         &self,
         resolver: &Resolver<'_>,
         name: &TargetName,
-        privileges: Privileges,
     ) -> Result<WriteTarget> {
+        self.identity.require_role(Role::Writer, "this statement")?;
         let namespace = resolver.get_namespace().await?;
         let key = namespace.find_changeable_relation(&name.table, true).await?;
         let key = key.ok_or_else(|| name.table.build_missing_error())?;
-        let schema_name = namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default();
-        self.audit.relation_names.lock().insert(format!("{schema_name}.{}", key.name));
-        let relation = get_permitted_relation(&namespace.catalog, &self.identity, &key, privileges)?;
+        let relation = get_owned_relation(&namespace.catalog, &self.identity, &key)?;
         let (columns, mut listed_indexes) = (get_writable_columns(&key.name, relation)?, Vec::new());
         for name in &name.column_names {
             let index = find_column_index(&key.name, columns, name)?;
@@ -80,10 +76,7 @@ impl Session {
             }
             listed_indexes.push(index);
         }
-        Ok(WriteTarget {
-            privileges,
-            ..resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await?
-        })
+        resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await
     }
 }
 
@@ -108,8 +101,7 @@ impl Resolver<'_> {
         Ok(WriteTarget {
             key,
             relation_id,
-            privileges: Privileges::INSERT,
-            insertion: InsertionTarget { schema, listed_indexes, defaults: trees, change: None },
+            insertion: InsertionTarget { schema, listed_indexes, defaults: trees },
             settings: self.get_input_settings(),
             defaults,
             constraints: list_constraints(&columns),
@@ -133,13 +125,7 @@ impl WriteTarget {
         self.columns.iter().any(|column| column.has_inferred_scale)
     }
 
-    /// Returns the columns of the files that the statement writes.
-    pub fn get_written_columns(&self) -> &[Column] {
-        let writes_rows = self.insertion.change.as_ref().is_none_or(|change| change.clauses.writes_rows());
-        if writes_rows { &self.columns } else { &[] }
-    }
-
-    /// Returns a plan that starts with the columns of [`Self::get_written_columns`].
+    /// Returns a plan that has all columns of the table.
     pub async fn plan_rows(&self, resolver: &Resolver<'_>, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         let plan = resolver
             .plan_query(BoundQuery { insertion_target: Some(self.insertion.clone()), ..query })
@@ -147,8 +133,8 @@ impl WriteTarget {
         // A file with another type would make the whole table unreadable.
         let (plan_schema, table_schema) =
             (get_result_schema(&resolver.state, &plan).await?, &self.insertion.schema);
-        if !plan_schema.fields().starts_with(&table_schema.fields()[..self.get_written_columns().len()]) {
-            bail!(Internal, "the plan of a write has the columns {plan_schema}, instead of {table_schema}");
+        if plan_schema != *table_schema {
+            bail!(Internal, "the plan of an INSERT has the columns {plan_schema}, instead of {table_schema}");
         }
         Ok(plan)
     }

@@ -4,9 +4,7 @@
 //! not know, so it keeps working until a newer one uses the feature, and never ignores a constraint, a grant or a deletion.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::execution::UserPriority;
@@ -36,23 +34,12 @@ impl SchemaId {
     pub const TEMPORARY: Self = Self(1);
 }
 
-impl RoleId {
-    /// Every role is a member.
-    pub const PUBLIC: Self = Self(0);
-    /// Its members are the roles with at least [`Role::Reader`].
-    pub const READER: Self = Self(1);
-    /// Its members are the roles with at least [`Role::Writer`].
-    pub const WRITER: Self = Self(2);
-    pub const BUILTIN_NAMES: [(Self, &str); 3] =
-        [(Self::PUBLIC, "public"), (Self::READER, "pg_reader"), (Self::WRITER, "pg_writer")];
-}
-
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 
 /// The schema that every store starts with.
 pub const PUBLIC_SCHEMA: &str = "public";
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Owner {
     Role(RoleId),
@@ -223,8 +210,8 @@ pub enum ColumnType {
     Described(SqlType),
 }
 
-/// A Parquet file of one managed table. Its bytes never change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A Parquet file of one managed table. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataFile {
     /// Relative to the store, so that a copy of the store is complete.
@@ -235,48 +222,15 @@ pub struct DataFile {
     /// If it was merged from other files, the [fingerprint](compute_fingerprint) of those. One file of a merge has all of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_fingerprint: Option<u64>,
-    /// It includes the deleted rows. A file of store format 1 has none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub row_count: Option<u64>,
-    /// In the order of their commits. No two have the same row.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub deletions: Vec<DeletionVector>,
 }
 
-impl DataFile {
-    pub fn count_deleted_rows(&self) -> u64 {
-        self.deletions.iter().map(|vector| vector.row_count).sum()
-    }
-
-    /// Returns the keys of the file and of its vectors.
-    pub fn list_keys(&self) -> impl Iterator<Item = &String> {
-        [&self.key].into_iter().chain(self.deletions.iter().map(|vector| &vector.key))
-    }
-}
-
-/// The positions of some deleted rows of one [`DataFile`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct DeletionVector {
-    /// The vectors of other files of the table can be in the same object.
-    pub key: String,
-    /// That of one [frame](plimsoll_storage::deletion_vector).
-    pub byte_range: Range<u64>,
-    pub row_count: u64,
-    /// A time of the store's clock before which none of the rows was deleted.
-    pub deleted_at: SystemTime,
-}
-
-/// By the key of their data file.
-pub type DeletionVectors = BTreeMap<String, DeletionVector>;
-
-/// Identifies the set of writes whose rows `files` hold, and how many of those were deleted. A merge does not change it.
+/// Identifies the set of writes whose rows `files` hold. A merge of files does not change it.
 pub fn compute_fingerprint(files: &[Arc<DataFile>]) -> u64 {
-    let hash_file = |file: &Arc<DataFile>| {
-        let hash = file.source_fingerprint.unwrap_or_else(|| xxh3_64(file.key.as_bytes()));
-        hash.wrapping_add(file.count_deleted_rows())
-    };
-    files.iter().map(hash_file).fold(0, u64::wrapping_add)
+    let hash_key = |file: &DataFile| xxh3_64(file.key.as_bytes());
+    files
+        .iter()
+        .map(|file| file.source_fingerprint.unwrap_or_else(|| hash_key(file)))
+        .fold(0, u64::wrapping_add)
 }
 
 /// Returns whether at most merges have happened between two states of a table.
@@ -287,8 +241,6 @@ pub fn have_same_rows(left: &[Arc<DataFile>], right: &[Arc<DataFile>]) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// Has only what is granted to it, to its groups or to `PUBLIC`.
-    None,
     Reader,
     Writer,
     Administrator,
@@ -297,7 +249,6 @@ pub enum Role {
 impl Role {
     pub fn get_name(self) -> &'static str {
         match self {
-            Self::None => "none",
             Self::Reader => "reader",
             Self::Writer => "writer",
             Self::Administrator => "administrator",
@@ -317,16 +268,4 @@ pub struct User {
     pub priority: UserPriority,
     /// Microseconds since the Unix epoch. It distinguishes users of one name in results and in the history.
     pub created_at: u64,
-    /// `NOLOGIN`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_login_disabled: bool,
-    /// `NOINHERIT`: it has the privileges of its groups only after `SET ROLE`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_inheritance_disabled: bool,
-    /// The name of each role of which it is a direct member, and whether it has the `ADMIN OPTION` there.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub groups: BTreeMap<String, bool>,
-    /// Its limits, and the defaults of its sessions' settings.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub settings: BTreeMap<String, String>,
 }

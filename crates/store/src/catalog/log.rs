@@ -246,18 +246,10 @@ impl Store {
         &self,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
     ) -> Result<Arc<Catalog>> {
-        self.update_catalog_asynchronously(move |catalog| std::future::ready(plan_changes(&catalog))).await
-    }
-
-    /// Like [`Self::update_catalog`], for a plan that needs the store. This process commits nothing else meanwhile.
-    pub async fn update_catalog_asynchronously<Planning: Future<Output = Result<Vec<Change>>>>(
-        &self,
-        plan_changes: impl Fn(Arc<Catalog>) -> Planning,
-    ) -> Result<Arc<Catalog>> {
         let mut position = QueuePosition::wait_for_local_turn(self).await;
         loop {
             let mut catalog = self.read_catalog().await?;
-            let changes = plan_changes(catalog.clone()).await?;
+            let changes = plan_changes(&catalog)?;
             if changes.is_empty() {
                 return Ok(catalog);
             }

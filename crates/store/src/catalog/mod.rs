@@ -6,6 +6,5 @@ pub(crate) mod entries;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod model;
-pub(crate) mod privileges;
 pub(crate) mod temporary;
 pub(crate) mod transaction;

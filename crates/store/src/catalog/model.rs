@@ -3,16 +3,15 @@
 //! A table's files are written before the catalog refers to them. Their query is *pending* meanwhile, and the
 //! files commit only if it still is. The collector ends that state before it deletes them.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::privileges::AclMap;
 use crate::{
-    AclKey, DataFile, Definition, DeletionVector, DeletionVectors, Grant, Owner, PUBLIC_SCHEMA, Relation,
-    RelationId, RelationKey, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
+    DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId,
+    TEMPORARY_SCHEMA, User,
 };
 
 /// The owner of the schema `public`, and of what the catalog does not define.
@@ -33,8 +32,6 @@ pub struct Catalog {
     /// The files that have left their tables, by key. A checkpoint drops those that were deleted.
     pub(crate) removed_files: Arc<BTreeMap<String, FileRemoval>>,
     pub users: BTreeMap<String, User>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub acls: AclMap,
     pub pending_query_ids: BTreeSet<String>,
     /// The queries that have ceased to be pending. A checkpoint drops the old ones that have no files.
     pub(crate) ended_writes: BTreeMap<String, EndedWrite>,
@@ -42,7 +39,7 @@ pub struct Catalog {
     pub(crate) is_migrated: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct FileRemoval {
     pub relation_id: RelationId,
@@ -50,8 +47,6 @@ pub(crate) struct FileRemoval {
     pub version: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained_until: Option<SystemTime>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub merge_query_id: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,10 +72,6 @@ pub enum Change {
         name: String,
         user: Option<User>,
     },
-    SetAcl {
-        key: AclKey,
-        grants: Option<Vec<Grant>>,
-    },
     AddFiles {
         relation_id: RelationId,
         files: DataFiles,
@@ -91,20 +82,6 @@ pub enum Change {
         /// Until this time of the store's clock, a backup that has copied an earlier version can still copy the files.
         /// [`Change::RemoveAllFiles`] ends that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
-        retained_until: Option<SystemTime>,
-        /// The query whose result says where their rows are now.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        merge_query_id: Option<String>,
-    },
-    /// Adds each vector to its file.
-    DeleteRows {
-        relation_id: RelationId,
-        vectors: Arc<DeletionVectors>,
-    },
-    /// Each vector replaces the first vectors of its file that together have as many rows, if there still are such.
-    MergeVectors {
-        relation_id: RelationId,
-        vectors: Arc<DeletionVectors>,
         retained_until: Option<SystemTime>,
     },
     /// Removes whichever files the table has at the commit.
@@ -137,7 +114,6 @@ impl Default for Catalog {
             files: BTreeMap::new(),
             removed_files: Arc::default(),
             users: BTreeMap::new(),
-            acls: AclMap::default(),
             pending_query_ids: BTreeSet::new(),
             ended_writes: BTreeMap::new(),
             is_migrated: false,
@@ -145,22 +121,11 @@ impl Default for Catalog {
     }
 }
 
-fn set_entry<Key: Ord, T>(entries: &mut BTreeMap<Key, T>, name: Key, value: Option<T>) {
+fn set_entry<T>(entries: &mut BTreeMap<String, T>, name: String, value: Option<T>) {
     match value {
         Some(value) => entries.insert(name, value),
         None => entries.remove(&name),
     };
-}
-
-fn merge_vectors(file: &DataFile, merged: &DeletionVector) -> Option<Arc<DataFile>> {
-    let (mut row_count, mut merged) = (0, merged.clone());
-    let last_index = file.deletions.iter().position(|vector| {
-        row_count += vector.row_count;
-        merged.deleted_at = merged.deleted_at.min(vector.deleted_at);
-        row_count == merged.row_count
-    })?;
-    let deletions = [&[merged], &file.deletions[last_index + 1..]].concat();
-    Some(Arc::new(DataFile { deletions, ..file.clone() }))
 }
 
 impl Catalog {
@@ -184,11 +149,6 @@ impl Catalog {
         self.files.get(&relation_id).cloned().unwrap_or_default()
     }
 
-    /// Returns the keys of all tables' files and deletion vectors.
-    pub fn list_file_keys(&self) -> impl Iterator<Item = &String> {
-        self.files.values().flat_map(|files| files.iter()).flat_map(|file| file.list_keys())
-    }
-
     pub fn find_owner(&self, user_name: &str) -> Owner {
         self.users
             .get(user_name)
@@ -198,9 +158,7 @@ impl Catalog {
     pub fn get_owner_name<'a>(&'a self, owner: &'a Owner) -> &'a str {
         match owner {
             Owner::Role(id) => {
-                let users = self.users.iter().map(|(name, user)| (user.id, name.as_str()));
-                let mut roles = RoleId::BUILTIN_NAMES.into_iter().chain(users);
-                roles.find(|(other_id, _)| other_id == id).map_or(SYSTEM_OWNER, |(_, name)| name)
+                self.users.iter().find(|(_, user)| user.id == *id).map_or(SYSTEM_OWNER, |(name, _)| name)
             }
             Owner::Unlisted(name) => name,
         }
@@ -211,7 +169,7 @@ impl Catalog {
         self.ended_writes.get(query_id).is_some_and(|write| write.is_committed)
     }
 
-    pub fn apply_change(&mut self, change: Change) {
+    pub(crate) fn apply_change(&mut self, change: Change) {
         match change {
             Change::SetSchema { name, schema } => set_entry(&mut self.schemas, name, schema),
             Change::SetRelation { key, relation } => {
@@ -230,44 +188,18 @@ impl Catalog {
                 }
             }
             Change::SetUser { name, user } => set_entry(&mut self.users, name, user),
-            Change::SetAcl { key, grants } => set_entry(Arc::make_mut(&mut self.acls.0), key, grants),
             Change::AddFiles { relation_id, files } => {
                 Arc::make_mut(self.files.entry(relation_id).or_default()).extend(files.iter().cloned())
             }
-            Change::RemoveFiles { relation_id, keys, retained_until, merge_query_id } => {
-                let removal =
-                    FileRemoval { relation_id, version: self.version, retained_until, merge_query_id };
-                self.replace_files(removal, |file| (!keys.contains(&file.key)).then(|| file.clone()))
-            }
-            Change::DeleteRows { relation_id, vectors } => {
-                for file in self.files.get_mut(&relation_id).into_iter().flat_map(Arc::make_mut) {
-                    if let Some(vector) = vectors.get(&file.key) {
-                        Arc::make_mut(file).deletions.push(vector.clone());
-                    }
-                }
-            }
-            Change::MergeVectors { relation_id, vectors, retained_until } => {
-                let removal =
-                    FileRemoval { relation_id, version: self.version, retained_until, merge_query_id: None };
-                self.replace_files(removal, |file| {
-                    vectors
-                        .get(&file.key)
-                        .and_then(|vector| merge_vectors(file, vector))
-                        .or(Some(file.clone()))
-                })
+            Change::RemoveFiles { relation_id, keys, retained_until } => {
+                self.remove_files(relation_id, retained_until, |key| keys.contains(key))
             }
             Change::RemoveAllFiles { relation_id } => {
                 let removals = Arc::make_mut(&mut self.removed_files).values_mut();
                 removals
                     .filter(|removal| removal.relation_id == relation_id)
                     .for_each(|removal| removal.retained_until = None);
-                let removal = FileRemoval {
-                    relation_id,
-                    version: self.version,
-                    retained_until: None,
-                    merge_query_id: None,
-                };
-                self.replace_files(removal, |_| None)
+                self.remove_files(relation_id, None, |_| true)
             }
             Change::RemoveInferredScales { key } => self.remove_inferred_scales(&key),
             Change::BeginWrite { query_id } => _ = self.pending_query_ids.insert(query_id),
@@ -291,19 +223,16 @@ impl Catalog {
         }
     }
 
-    /// Replaces each file of the table of `removal`, and applies `removal` to the objects that the table then no longer needs.
-    fn replace_files(
+    fn remove_files(
         &mut self,
-        removal: FileRemoval,
-        replace: impl Fn(&Arc<DataFile>) -> Option<Arc<DataFile>>,
+        relation_id: RelationId,
+        retained_until: Option<SystemTime>,
+        is_removed: impl Fn(&str) -> bool,
     ) {
-        let relation_id = removal.relation_id;
         let Some(files) = self.files.remove(&relation_id) else { return };
-        let kept = Vec::from_iter(files.iter().filter_map(replace));
-        let kept_keys = HashSet::<_>::from_iter(kept.iter().flat_map(|file| file.list_keys()));
-        let removed_keys =
-            files.iter().flat_map(|file| file.list_keys()).filter(|key| !kept_keys.contains(key));
-        Arc::make_mut(&mut self.removed_files).extend(removed_keys.map(|key| (key.clone(), removal.clone())));
+        let (removed, kept): (Vec<_>, Vec<_>) = files.iter().cloned().partition(|file| is_removed(&file.key));
+        let removal = FileRemoval { relation_id, version: self.version, retained_until };
+        Arc::make_mut(&mut self.removed_files).extend(removed.iter().map(|file| (file.key.clone(), removal)));
         if !kept.is_empty() {
             self.files.insert(relation_id, kept.into());
         }
@@ -316,7 +245,6 @@ impl Catalog {
             Change::SetSchema { name, schema } => *schema = self.schemas.get(name).cloned(),
             Change::SetRelation { key, relation } => *relation = self.get_relation(key).cloned(),
             Change::SetUser { name, user } => *user = self.users.get(name).cloned(),
-            Change::SetAcl { key, grants } => *grants = self.acls.get(key).cloned(),
             Change::RemoveFiles { relation_id, keys, .. } => {
                 *keys = self.get_files(*relation_id).iter().filter_map(|file| keys.take(&file.key)).collect()
             }

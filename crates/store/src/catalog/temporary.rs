@@ -1,13 +1,13 @@
 //! A session's temporary tables and views, which only its coordinator knows.
 //!
 //! The queries that wrote their files stay pending, and the session claims them. So the collector deletes the files once
-//! the table or the session is gone, or the coordinator has been silent for the retention of results.
+//! the table, the session or the coordinator is gone, and nothing needs to be written for that.
 
 use std::collections::BTreeSet;
 
 use crate::collection::claims::Claim;
 use crate::results::part_file::parse_attempt_id;
-use crate::{AclKey, Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
+use crate::{Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
 
 /// Holds the changes that add them to a catalog.
 #[derive(Default)]
@@ -17,9 +17,8 @@ impl Claim for TemporaryRelations {
     fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
         for change in &self.0 {
             let Change::AddFiles { files, .. } = change else { continue };
-            let attempt_ids =
-                files.iter().flat_map(|file| file.list_keys()).filter_map(|key| parse_attempt_id(key));
-            claims.temporary_query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
+            let attempt_ids = files.iter().filter_map(|file| parse_attempt_id(&file.key));
+            claims.query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
         }
     }
 }
@@ -33,9 +32,7 @@ impl Catalog {
         let relations = self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten();
         let changes = relations.flat_map(|(name, relation)| {
             let key = RelationKey { schema_id: SchemaId::TEMPORARY, name: name.clone() };
-            let acl_key = AclKey::Relation(relation.id);
             [
-                Change::SetAcl { grants: self.acls.get(&acl_key).cloned(), key: acl_key },
                 Change::SetRelation { key, relation: Some(relation.clone()) },
                 Change::AddFiles { relation_id: relation.id, files: self.get_files(relation.id) },
             ]
@@ -49,26 +46,19 @@ pub(super) fn select_durable_changes(
     mut changes: Vec<Change>,
     temporary_ids: &BTreeSet<RelationId>,
 ) -> Vec<Change> {
-    let has_temporary_files = changes.iter().any(|change| match change {
-        Change::AddFiles { relation_id, .. } | Change::DeleteRows { relation_id, .. } => {
-            temporary_ids.contains(relation_id)
-        }
-        _ => false,
-    });
+    let has_temporary_files = changes
+        .iter()
+        .any(|change| matches!(change, Change::AddFiles { relation_id, .. } if temporary_ids.contains(relation_id)));
     changes.retain(|change| match change {
         Change::SetRelation { key, .. } | Change::RemoveInferredScales { key } => {
             key.schema_id != SchemaId::TEMPORARY
         }
         Change::AddFiles { relation_id, .. }
         | Change::RemoveFiles { relation_id, .. }
-        | Change::DeleteRows { relation_id, .. }
-        | Change::MergeVectors { relation_id, .. }
         | Change::RemoveAllFiles { relation_id } => !temporary_ids.contains(relation_id),
-        Change::SetAcl { key: AclKey::Relation(id), .. } => !temporary_ids.contains(id),
         Change::EndWrite { .. } => !has_temporary_files,
         Change::SetSchema { .. }
         | Change::SetUser { .. }
-        | Change::SetAcl { .. }
         | Change::BeginWrite { .. }
         | Change::FinishMigration => true,
     });

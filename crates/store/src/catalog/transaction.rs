@@ -4,24 +4,20 @@
 //! version, so whatever a statement checked is checked against what others have committed since.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, error};
 
 use crate::catalog::temporary::{TemporaryRelations, select_durable_changes};
 use crate::collection::claims::Claim;
-use crate::deletions::rebase::PendingDeletion;
 use crate::{
-    Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store, TableClaim,
-    have_same_rows,
+    Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store, have_same_rows,
 };
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
 
 struct Step {
     plan_changes: Box<PlanChanges>,
-    /// They lack the [`Change::DeleteRows`], which other commits can alter.
     changes: Vec<Change>,
     /// For each of `changes`, the state that it overwrote.
     overwritten: Vec<Option<Change>>,
@@ -38,12 +34,6 @@ impl Claim for Step {
 }
 
 impl Step {
-    fn replan_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
-        let mut changes = (self.plan_changes)(catalog)?;
-        changes.retain(|change| !matches!(change, Change::DeleteRows { .. }));
-        Ok(changes)
-    }
-
     /// Returns the changes, provided that on `catalog` the statement has the effect that its client has seen.
     fn validate_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
         for (change, overwritten) in self.changes.iter().zip(&self.overwritten) {
@@ -58,7 +48,7 @@ impl Step {
                 return Err(build_conflict_error(describe_conflict(change)));
             }
         }
-        let changes = self.replan_changes(catalog).map_err(build_conflict_error)?;
+        let changes = (self.plan_changes)(catalog).map_err(build_conflict_error)?;
         match changes.iter().find(|change| !self.changes.contains(change)) {
             Some(change) => Err(build_conflict_error(describe_conflict(change))),
             None => Ok(self.changes.clone()),
@@ -73,35 +63,17 @@ fn describe_conflict(change: &Change) -> String {
             format!("another transaction has changed relation \"{}\"", key.name)
         }
         Change::SetUser { name, .. } => format!("another transaction has changed user \"{name}\""),
-        Change::SetAcl { .. } => "another transaction has changed the same privileges".into(),
         _ => "another transaction has changed a table that this one writes".into(),
     }
 }
 
-pub(crate) fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
+fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
     error!(SourceChanged, "could not serialize access, and nothing was committed: {cause}")
-}
-
-async fn rebase_all(
-    deletions: &mut BTreeMap<usize, PendingDeletion>,
-    store: &Store,
-    committed: &Catalog,
-) -> Result<()> {
-    for deletion in deletions.values_mut() {
-        deletion.rebase_vectors(store, committed).await?;
-    }
-    Ok(())
 }
 
 #[derive(Default)]
 pub struct CatalogTransaction {
     steps: Vec<Arc<Step>>,
-    /// By the index of their step.
-    deletions: BTreeMap<usize, PendingDeletion>,
-    /// The committed catalog in which the running statement looks for rows to delete.
-    deletion_base: Weak<Catalog>,
-    /// The schemas, relations and files that every statement sees, under `REPEATABLE READ`.
-    snapshot: Option<(Arc<Catalog>, Arc<TableClaim>)>,
     /// The committed definition of each relation when the transaction first read it.
     read_relations: BTreeMap<RelationKey, Arc<Relation>>,
     /// The same for the files of each table, with its name.
@@ -129,99 +101,21 @@ impl CatalogTransaction {
         changes.any(|change| matches!(change, Change::SetRelation { key, .. } if key.schema_id == SchemaId::TEMPORARY))
     }
 
-    /// Makes all further statements see the tables that are committed now, unless an earlier call has fixed them.
-    pub async fn fix_snapshot(this: &Mutex<Self>, store: &Store) -> Result<()> {
-        if this.lock().snapshot.is_none() {
-            let catalog = store.read_catalog().await?;
-            this.lock().snapshot = Some((catalog.clone(), store.claim_tables_for_transaction(catalog)));
-        }
-        Ok(())
-    }
-
-    /// Returns the committed catalog that a statement sees, and the result of [`Self::overlay_changes`] for it.
-    /// Fails if the transaction has changed a row that is deleted there.
-    pub async fn read_catalog(this: &Mutex<Self>, store: &Store) -> Result<(Arc<Catalog>, Arc<Catalog>)> {
-        // In this order, a concurrent call cannot give the deletions a later base than `committed`.
-        let mut deletions = this.lock().deletions.clone();
-        let newest = store.read_catalog().await?;
-        let committed = this.lock().apply_snapshot(newest);
-        rebase_all(&mut deletions, store, &committed).await?;
-        let mut transaction = this.lock();
-        transaction.deletions = deletions;
-        transaction.check_rights_unchanged(committed.clone())?;
-        Ok((committed.clone(), transaction.overlay_changes(committed)))
-    }
-
-    /// Fails if the transaction has changed a row that is deleted in `committed`.
-    pub async fn rebase_deletions(this: &Mutex<Self>, store: &Store, committed: &Catalog) -> Result<()> {
-        let mut deletions = this.lock().deletions.clone();
-        rebase_all(&mut deletions, store, committed).await.map(|()| this.lock().deletions = deletions)
-    }
-
-    /// Fails if another transaction has changed a role or an access control list after this one did. This one's own
-    /// version would otherwise hide a revocation for as long as it stays open.
-    pub fn check_rights_unchanged(&self, mut catalog: Arc<Catalog>) -> Result<()> {
-        let is_right = |change: &Change| matches!(change, Change::SetUser { .. } | Change::SetAcl { .. });
-        let mut earlier_changes = &self.temporary_relations.0;
-        for step in self.steps.iter().filter(|step| step.changes.iter().any(is_right)) {
-            for change in earlier_changes.iter().filter(|change| is_right(change)) {
-                Arc::make_mut(&mut catalog).apply_change(change.clone());
-            }
-            for (change, overwritten) in step.changes.iter().zip(&step.overwritten) {
-                if is_right(change) && catalog.get_overwritten_state(change) != *overwritten {
-                    return Err(build_conflict_error(describe_conflict(change)));
-                }
-            }
-            earlier_changes = &step.changes;
-        }
-        Ok(())
-    }
-
-    fn apply_snapshot(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
-        if let Some((snapshot, _)) =
-            self.snapshot.as_ref().filter(|(snapshot, _)| snapshot.version < committed.version)
-        {
-            let catalog = Arc::make_mut(&mut committed);
-            catalog.version = snapshot.version;
-            catalog.restore_dropped_acls(snapshot);
-            catalog.schemas.clone_from(&snapshot.schemas);
-            catalog.relations.clone_from(&snapshot.relations);
-            catalog.files.clone_from(&snapshot.files);
-        }
+    /// Returns `committed` with the session's temporary relations and the transaction's changes.
+    pub fn overlay_changes(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
+        let changes = self.temporary_relations.0.iter().chain(self.list_changes());
+        changes.for_each(|change| Arc::make_mut(&mut committed).apply_change(change.clone()));
         committed
     }
 
-    /// Returns `committed` with the transaction's snapshot and changes, and the session's temporary relations.
-    pub fn overlay_changes(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
-        let mut catalog = self.apply_snapshot(committed);
-        // A deletion applies only to files that its table has, so its order among later changes does not matter.
-        let changes = self.temporary_relations.0.iter().chain(self.list_changes()).cloned();
-        let changes = changes.chain(self.deletions.values().map(PendingDeletion::build_change));
-        changes.for_each(|change| Arc::make_mut(&mut catalog).apply_change(change));
-        catalog
-    }
-
-    /// Notes that the next step may have a [`Change::DeleteRows`], for rows that its statement has found in `committed`.
-    /// The caller holds that until the step is added.
-    pub fn begin_deletion(&mut self, committed: &Arc<Catalog>) {
-        self.deletion_base = Arc::downgrade(committed);
-    }
-
-    /// Adds the changes that `plan_changes` returns for `catalog`, which has those of the earlier steps.
+    /// Adds the changes that `plan_changes` returns for the cached catalog of `store` with the earlier steps.
     pub fn add_step(
         &mut self,
         store: &Store,
-        catalog: &Catalog,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
     ) -> Result<()> {
-        let mut changes = plan_changes(catalog)?;
-        if let Some(Change::DeleteRows { relation_id, vectors }) =
-            changes.extract_if(.., |change| matches!(change, Change::DeleteRows { .. })).next()
-        {
-            let base = std::mem::take(&mut self.deletion_base).upgrade();
-            let base = base.ok_or_else(|| error!(Internal, "begin_deletion was not called"))?;
-            self.deletions.insert(self.steps.len(), PendingDeletion::new(store, base, relation_id, vectors));
-        }
+        let catalog = self.overlay_changes(store.get_cached_catalog());
+        let changes = plan_changes(&catalog)?;
         if !changes.is_empty() {
             let overwritten = changes.iter().map(|change| catalog.get_overwritten_state(change)).collect();
             self.steps.push(store.register_claim(Step {
@@ -239,7 +133,6 @@ impl CatalogTransaction {
 
     pub fn truncate_steps(&mut self, step_count: usize) {
         self.steps.truncate(step_count);
-        self.deletions.split_off(&step_count);
     }
 
     /// Notes that a statement on the catalog `committed` reads `relation`. The transaction may then replace, drop or empty
@@ -259,7 +152,7 @@ impl CatalogTransaction {
     }
 
     /// Returns the changes that commit the transaction on `committed`, and the temporary relations after it.
-    /// A conflict is `SourceChanged`. Call [`Self::rebase_deletions`] first.
+    /// A conflict is `SourceChanged`.
     ///
     /// If `is_single_statement`, no later statement has seen its changes, so it runs as if it had started now.
     pub fn plan_commit(
@@ -282,12 +175,11 @@ impl CatalogTransaction {
         let (mut catalog, mut all_changes) = (committed.clone(), Vec::new());
         self.temporary_relations.0.iter().for_each(|change| catalog.apply_change(change.clone()));
         let mut temporary_ids = BTreeSet::from_iter(catalog.list_temporary_ids());
-        for (index, step) in self.steps.iter().enumerate() {
-            let mut changes = match is_single_statement {
-                true => step.replan_changes(&catalog)?,
+        for step in &self.steps {
+            let changes = match is_single_statement {
+                true => (step.plan_changes)(&catalog)?,
                 false => step.validate_changes(&catalog)?,
             };
-            changes.extend(self.deletions.get(&index).map(PendingDeletion::build_change));
             changes.iter().for_each(|change| catalog.apply_change(change.clone()));
             temporary_ids.extend(catalog.list_temporary_ids());
             all_changes.extend(select_durable_changes(changes, &temporary_ids));

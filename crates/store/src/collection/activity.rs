@@ -33,7 +33,7 @@ pub struct Activity {
     pub writing_query_ids: BTreeSet<String>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct StoredActivity {
     /// Makes each write differ from the last. It is only compared for equality.
     #[serde(rename = "written_at")]
@@ -44,11 +44,6 @@ pub(crate) struct StoredActivity {
     pub ended_queries: Vec<QueryRecord>,
     #[serde(default)]
     pub claimed_query_ids: BTreeSet<String>,
-    #[serde(default)]
-    pub temporary_query_ids: BTreeSet<String>,
-    /// Whether a collector wrote it for a silent coordinator. It then has only `temporary_query_ids`.
-    #[serde(default)]
-    pub is_abandoned: bool,
     #[serde(default)]
     pub claimed_table_versions: BTreeMap<RelationId, u64>,
     #[serde(default)]
@@ -68,8 +63,6 @@ impl Store {
             live_queries: activity.live_queries,
             ended_queries: activity.ended_queries,
             claimed_query_ids: activity.claims.query_ids.clone(),
-            temporary_query_ids: activity.claims.temporary_query_ids.clone(),
-            is_abandoned: false,
             claimed_table_versions: activity.claims.table_versions.clone(),
             writing_query_ids: activity.writing_query_ids,
         };
@@ -86,30 +79,13 @@ impl Store {
         outcome
     }
 
-    /// Withdraws a silent coordinator's queries and claims. Its temporary tables stay, since it may only be paused.
-    pub(crate) async fn abandon_activity(
-        &self,
-        key: &str,
-        temporary_query_ids: BTreeSet<String>,
-    ) -> Result<()> {
-        if temporary_query_ids.is_empty() {
-            return self.delete_object(key).await;
-        }
-        self.overwrite_document(
-            key,
-            &StoredActivity { temporary_query_ids, is_abandoned: true, ..Default::default() },
-        )
-        .await
-    }
-
     async fn renew_modification_times(
         &self,
         key: &str,
         live_queries: &[QueryRecord],
         claims: &Claims,
     ) -> Result<()> {
-        let (mut query_ids, catalog) =
-            (&claims.query_ids | &claims.temporary_query_ids, self.get_cached_catalog());
+        let (mut query_ids, catalog) = (claims.query_ids.clone(), self.get_cached_catalog());
         query_ids.extend(live_queries.iter().map(|query| query.query_id.clone()));
         for (key, _) in catalog.removed_files.iter().filter(|(_, removal)| claims.includes_file(removal)) {
             query_ids.extend(parse_attempt_id(key).map(|attempt_id| attempt_id.query_id.to_string()));

@@ -5,23 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::catalog::model::FileRemoval;
 use crate::{Catalog, Manifest, RelationId, Store};
-
-/// A transaction that stays open cannot keep deleted rows in the store for longer than this.
-const TRANSACTION_CLAIM_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claims {
     /// The queries whose results are being read, or whose files are in an open transaction.
     pub query_ids: BTreeSet<String>,
-    /// The queries that wrote the files of temporary tables.
-    pub temporary_query_ids: BTreeSet<String>,
     /// The oldest version of the catalog at which each table is being read. Its size does not grow with the files.
     pub table_versions: BTreeMap<RelationId, u64>,
 }
@@ -30,17 +23,6 @@ impl Claims {
     pub(crate) fn add_table(&mut self, relation_id: RelationId, version: u64) {
         let oldest_version = self.table_versions.entry(relation_id).or_insert(version);
         *oldest_version = version.min(*oldest_version);
-    }
-
-    /// Claims the results of the merges of claimed files, in which a transaction finds the rows that it has deleted.
-    pub(crate) fn add_merges(&mut self, catalog: &Catalog) {
-        let removals = catalog.removed_files.values().filter(|removal| self.includes_file(removal));
-        let query_ids = Vec::from_iter(removals.filter_map(|removal| removal.merge_query_id.clone()));
-        self.query_ids.extend(query_ids);
-    }
-
-    pub(crate) fn includes_query(&self, query_id: &str) -> bool {
-        self.query_ids.contains(query_id) || self.temporary_query_ids.contains(query_id)
     }
 
     pub(crate) fn includes_file(&self, removal: &FileRemoval) -> bool {
@@ -65,7 +47,6 @@ impl Claim for Manifest {
 /// Keeps the files of the managed tables that one statement reads, even if later commits remove them.
 pub struct TableClaim {
     version: u64,
-    deadline: Option<Instant>,
     /// While the statement is being planned, it may yet open any table of this catalog.
     catalog: Mutex<Option<Arc<Catalog>>>,
     opened_ids: Mutex<Vec<RelationId>>,
@@ -84,9 +65,6 @@ impl TableClaim {
 
 impl Claim for TableClaim {
     fn add_claims(&self, claims: &mut Claims, newest: &Catalog) {
-        if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
-            return;
-        }
         let catalog = self.catalog.lock().clone();
         let tables = catalog.iter().flat_map(|catalog| &catalog.files);
         let changed_ids = tables.filter(|(id, files)| newest.files.get(id) != Some(files)).map(|(&id, _)| id);
@@ -97,16 +75,7 @@ impl Claim for TableClaim {
 impl Store {
     /// Claims every table of `catalog`, until the result is narrowed or dropped.
     pub fn claim_tables(&self, catalog: Arc<Catalog>) -> Arc<TableClaim> {
-        self.claim_tables_until(catalog, None)
-    }
-
-    pub(crate) fn claim_tables_for_transaction(&self, catalog: Arc<Catalog>) -> Arc<TableClaim> {
-        self.claim_tables_until(catalog, Some(Instant::now() + TRANSACTION_CLAIM_TIMEOUT))
-    }
-
-    fn claim_tables_until(&self, catalog: Arc<Catalog>, deadline: Option<Instant>) -> Arc<TableClaim> {
         self.register_claim(TableClaim {
-            deadline,
             version: catalog.version,
             catalog: Mutex::new(Some(catalog)),
             opened_ids: Mutex::default(),

@@ -97,7 +97,7 @@ pub(super) struct Pass {
 
 impl Pass {
     pub(super) fn is_needed(&self, query_id: &str) -> bool {
-        self.live_query_ids.contains(query_id) || self.claims.includes_query(query_id)
+        self.live_query_ids.contains(query_id) || self.claims.query_ids.contains(query_id)
     }
 }
 
@@ -155,7 +155,6 @@ impl Collector {
         let mut lost_queries = reading.await.inspect_err(|_| {
             self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
         })?;
-        pass.claims.add_merges(&self.store.get_cached_catalog());
         // These two free space, so they precede the catalog's writes, which a full store refuses.
         self.collect_results(&mut pass).await?;
         if is_expiry_due && let Err(error) = self.expire_objects(&pass).await {
@@ -237,17 +236,6 @@ impl Collector {
                 continue;
             };
             let Some(activity) = activity else { continue };
-            if activity.is_abandoned {
-                match is_expired(
-                    object.last_modified,
-                    self.store.estimate_time().await?,
-                    self.retention.results,
-                ) {
-                    true => self.store.delete_object(key).await?,
-                    false => pass.claims.temporary_query_ids.extend(activity.temporary_query_ids),
-                }
-                continue;
-            }
             let mut queries = activity.live_queries;
             let modification_time = self.store.read_modification_time(key).await?;
             if !self.is_abandoned(pass, format!("{key}@{}@{modification_time:?}", activity.nonce)) {
@@ -265,7 +253,6 @@ impl Collector {
                 ) {
                     pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
                     pass.claims.query_ids.extend(activity.claimed_query_ids);
-                    pass.claims.temporary_query_ids.extend(activity.temporary_query_ids);
                     for (relation_id, version) in activity.claimed_table_versions {
                         pass.claims.add_table(relation_id, version);
                     }
@@ -292,7 +279,7 @@ impl Collector {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
-            self.store.abandon_activity(key, activity.temporary_query_ids).await?;
+            self.store.delete_object(key).await?;
             self.resumable_ids.extend(resumable_ids);
             lost_queries.extend(queries);
         }

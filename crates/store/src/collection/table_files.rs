@@ -7,7 +7,6 @@ use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_storage::block_checksums::get_checksum_path;
 
-use crate::catalog::model::FileRemoval;
 use crate::collection::collector::{Collector, Pass};
 use crate::objects::document::skip_unreadable;
 use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
@@ -20,7 +19,11 @@ const EMPTY_TABLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 impl Catalog {
     /// Returns the attempts whose directories have a file of a table.
     pub(crate) fn list_referenced_attempts(&self) -> HashSet<AttemptId> {
-        self.list_file_keys().filter_map(|key| parse_attempt_id(key)).collect()
+        self.files
+            .values()
+            .flat_map(|files| files.iter())
+            .filter_map(|file| parse_attempt_id(&file.key))
+            .collect()
     }
 }
 
@@ -45,16 +48,13 @@ impl Collector {
     async fn list_retained_attempts(&self, catalog: &Catalog) -> Result<HashSet<AttemptId>> {
         let mut attempts = HashSet::new();
         for (key, removal) in catalog.removed_files.iter() {
-            if self.is_retained(removal).await? {
+            if let Some(deadline) = removal.retained_until
+                && self.store.estimate_time().await? < deadline
+            {
                 attempts.extend(parse_attempt_id(key));
             }
         }
         Ok(attempts)
-    }
-
-    async fn is_retained(&self, removal: &FileRemoval) -> Result<bool> {
-        let Some(deadline) = removal.retained_until else { return Ok(false) };
-        Ok(self.store.estimate_time().await? < deadline)
     }
 
     async fn end_write_if_abandoned(
@@ -63,7 +63,7 @@ impl Collector {
         query_id: &str,
         attempts: &HashSet<AttemptId>,
     ) -> Result<()> {
-        if pass.claims.includes_query(query_id) {
+        if pass.claims.query_ids.contains(query_id) {
             return Ok(());
         }
         let parsed_id = query_id.parse()?;
@@ -84,11 +84,12 @@ impl Collector {
     async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<()> {
         let catalog = self.store.get_cached_catalog();
         let (mut retained, mut expired_keys) = (catalog.list_referenced_attempts(), Vec::new());
+        let backup_attempts = self.list_retained_attempts(&catalog).await?;
         self.deleted_keys.retain(|key| catalog.removed_files.contains_key(key));
         for (key, removal) in catalog.removed_files.iter() {
             let attempt_id = parse_attempt_id(key).filter(|id| attempts.contains(id));
             let Some(attempt_id) = attempt_id.filter(|_| !self.deleted_keys.contains(key)) else { continue };
-            if pass.claims.includes_file(removal) || self.is_retained(removal).await? {
+            if pass.claims.includes_file(removal) || backup_attempts.contains(&attempt_id) {
                 retained.insert(attempt_id);
             } else if self.is_unclaimed(pass, attempt_id, key.clone()) {
                 expired_keys.push((attempt_id, key));

@@ -97,10 +97,6 @@ impl format_1::Catalog {
                 salted_password: user.salted_password.clone(),
                 priority: user.priority.unwrap_or_default(),
                 created_at: user.created_at.unwrap_or_default(),
-                is_login_disabled: false,
-                is_inheritance_disabled: false,
-                groups: Default::default(),
-                settings: Default::default(),
             };
             Change::SetUser { name: name.clone(), user: Some(user) }
         })
@@ -217,7 +213,7 @@ impl Store {
             );
         }
         let build_file = |(key, byte_count)| {
-            Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums, ..DataFile::default() })
+            Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums, source_fingerprint: None })
         };
         Ok(Arc::new(sizes.into_iter().map(build_file).collect()))
     }

@@ -6,7 +6,6 @@ pub(crate) const CHECKPOINT_KEY: &str = "checkpoint";
 pub(crate) const HEAD_KEY: &str = "catalog_head";
 pub(crate) const BUCKET_MAP_KEY: &str = "bucket_map";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
-pub(crate) const AUDIT_PREFIX: &str = "audit";
 pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 pub(crate) const CATALOG_PREFIX: &str = "catalog";
 pub(crate) const COMMIT_QUEUE_PREFIX: &str = "commit_queue";
@@ -33,16 +32,7 @@ pub(crate) const DOCUMENT_PREFIXES: [&str; 8] = [
 
 /// Returns the names that only the store itself may read or write.
 pub(crate) fn list_reserved_names() -> impl Iterator<Item = &'static str> {
-    [
-        FORMAT_KEY,
-        PROBE_KEY,
-        CHECKPOINT_KEY,
-        HEAD_KEY,
-        BUCKET_MAP_KEY,
-        AUDIT_PREFIX,
-        RESULT_PREFIX,
-        TABLE_PREFIX,
-    ]
-    .into_iter()
-    .chain(DOCUMENT_PREFIXES)
+    [FORMAT_KEY, PROBE_KEY, CHECKPOINT_KEY, HEAD_KEY, BUCKET_MAP_KEY, RESULT_PREFIX, TABLE_PREFIX]
+        .into_iter()
+        .chain(DOCUMENT_PREFIXES)
 }

@@ -57,8 +57,6 @@ pub struct Store {
     pub(crate) directory: Option<PathBuf>,
     /// Set once this process has found `format`.
     is_attached: Arc<AtomicBool>,
-    /// When the first request since the last successful one started.
-    outage_start_time: Arc<Mutex<Option<Instant>>>,
     pub(crate) upload_queue: Arc<UploadQueue>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
@@ -92,7 +90,6 @@ impl Store {
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
             is_attached: Arc::default(),
-            outage_start_time: Arc::default(),
             upload_queue: Arc::default(),
             fetcher: Fetcher::new(Resource::Store),
             part_read_permits: Arc::new(Semaphore::new(crate::results::reader::READ_PERMIT_COUNT)),
@@ -309,7 +306,7 @@ impl Store {
     }
 
     /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
-    pub(crate) async fn check_attached(&self) -> Result<()> {
+    async fn check_attached(&self) -> Result<()> {
         let Some(directory) = self.directory.as_ref().filter(|_| self.is_attached.load(Relaxed)) else {
             return Ok(());
         };
@@ -335,18 +332,7 @@ impl Store {
         key: &str,
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
-        self.outage_start_time.lock().get_or_insert_with(Instant::now);
-        let value = self.run_attached(self.limit_request(key, request)).await?;
-        *self.outage_start_time.lock() = None;
-        Ok(value)
-    }
-
-    /// Waits for at least `min_wait`, and until no request has succeeded for `duration`.
-    pub async fn wait_for_outage(&self, min_wait: Duration, duration: Duration) {
-        sleep_while_running(min_wait).await;
-        while self.outage_start_time.lock().is_none_or(|time| time.elapsed() < duration) {
-            tokio::time::sleep(REREAD_INTERVAL).await;
-        }
+        self.run_attached(self.limit_request(key, request)).await
     }
 
     async fn limit_request<T, E: std::error::Error + 'static>(

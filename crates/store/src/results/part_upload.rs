@@ -64,14 +64,10 @@ impl Upload {
     async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
         let Self { destination, location, multipart, probes, last_timeout_time, is_trial } = &mut self;
         let (store, key, start_time) = (&destination.store, location.path.as_ref(), Instant::now());
-        // The outage that a trial confirms began a timeout before the previous upload failed.
-        let outage_start_time = last_timeout_time
-            .filter(|_| *is_trial)
-            .map_or(start_time, |time| time - plimsoll_storage::SILENCE_TIMEOUT);
         let build_timeout_error = |detail: &dyn Display| {
             store
                 .build_error(key, format_args!("the store does not respond to an upload: {detail}"))
-                .with_failure_after(Resource::Store, Cause::Unresponsive, outage_start_time.elapsed())
+                .with_failure_after(Resource::Store, Cause::Unresponsive, start_time.elapsed())
         };
         let request = async {
             let upload = match multipart {

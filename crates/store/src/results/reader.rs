@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::objects::layout::FORMAT_KEY;
 use crate::results::part_file::get_part_key;
-use crate::{DataFile, DataFiles, Manifest, Outcome, PartStream, Store};
+use crate::{DataFile, DataFiles, Manifest, Outcome, Store};
 
 /// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.
 const READ_PERMIT_BYTES: u64 = 2 << 20;
@@ -88,7 +88,7 @@ impl ResultReader {
                 return Ok(part);
             }
             *cached = Some(match self.parts[index].is_inline {
-                true => self.load_part(&self.reload_manifest().await?, index).await?,
+                true => self.load_part(&*self.reload_manifest().await?, index).await?,
                 false => self.load_part(&self.manifest, index).await?,
             });
         }
@@ -112,12 +112,10 @@ impl ResultReader {
         self.parts.partition_point(|entry| entry.end_row <= row_index)
     }
 
-    async fn reload_manifest(&self) -> Result<Manifest> {
+    async fn reload_manifest(&self) -> Result<Arc<Manifest>> {
         let query_id = self.manifest.attempt_id.query_id;
         match self.store.read_outcome(query_id).await? {
-            Some(Outcome::Published(manifest)) => {
-                Ok(manifest.select_stream(PartStream::from_sequence(self.manifest.parts[0].sequence)))
-            }
+            Some(Outcome::Published(manifest)) => Ok(manifest),
             _ => bail!(UndefinedObject, "the result of query {query_id} has expired"),
         }
     }
@@ -205,17 +203,16 @@ impl Store {
             key: get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence),
             byte_count: part.byte_count,
             has_checksums: true,
-            row_count: Some(part.row_count),
-            ..DataFile::default()
+            source_fingerprint: None,
         });
         Ok(Arc::new(files.map(Arc::new).collect()))
     }
 
     /// Calls `verify` again after a storage error, if the store answers within [`OUTAGE_TIMEOUT`] of the first call.
-    async fn retry_after_outage<T, Verification: Future<Output = Result<T>>>(
+    async fn retry_after_outage<Verification: Future<Output = Result<()>>>(
         &self,
         verify: impl Fn() -> Verification,
-    ) -> Result<T> {
+    ) -> Result<()> {
         let deadline = Instant::now() + OUTAGE_TIMEOUT + OUTAGE_POLL_INTERVAL;
         let wait_for_answer = async {
             loop {
@@ -234,12 +231,6 @@ impl Store {
             }
             outcome => outcome,
         }
-    }
-
-    /// Verifies and decodes one part, outside any pool.
-    pub(crate) async fn read_batches(&self, manifest: &Manifest, index: usize) -> Result<Vec<RecordBatch>> {
-        let content = self.retry_after_outage(|| self.read_part(manifest, index)).await?;
-        decode_part(content, &manifest.schema, manifest.parts[index].row_count)
     }
 
     async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {

@@ -86,12 +86,7 @@ async fn a_removed_file_stays_only_for_the_readers_of_earlier_versions() {
     let earlier_reader = start_reader();
     commit_changes(
         &store,
-        &[Change::RemoveFiles {
-            relation_id,
-            keys: [files[0].key.clone()].into(),
-            retained_until: None,
-            merge_query_id: None,
-        }],
+        &[Change::RemoveFiles { relation_id, keys: [files[0].key.clone()].into(), retained_until: None }],
     )
     .await;
     let later_reader = start_reader();

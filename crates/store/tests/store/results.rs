@@ -116,18 +116,6 @@ async fn a_writer_deletes_earlier_attempts_and_its_own_unfinished_parts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_delegated_attempt_deletes_no_attempt_of_its_origin() {
-    let directory = tempfile::tempdir().unwrap();
-    let (store, offset) =
-        (open_store(directory.path()).await, plimsoll_store::Store::DELEGATED_ATTEMPT_OFFSET);
-    for attempt in [1, offset + 1, offset + 2] {
-        write_parts(&store, build_attempt_id(1, attempt), Client, 0, 0..2000);
-    }
-    let entries = list_entries(&directory.path().join("results"));
-    assert_eq!(Vec::from_iter(entries.iter().map(|path| path.extension().unwrap())), ["1", "65538"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_table_is_written_whole_with_any_memory() {
     let mut row_group_counts = Vec::new();
     for pool_bytes in [0, 64 << 20] {

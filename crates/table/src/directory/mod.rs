@@ -194,10 +194,6 @@ impl TableSource for DirectorySource {
         visit_sample(&self.storage, &self.root, SampleLimits::ALL_FILES, check_file).await.map(drop)
     }
 
-    async fn check_scanned_columns(&self, scans: &[ScanSpec]) -> Result<()> {
-        self.check_declared_columns(&self.root, scans).await
-    }
-
     async fn take_snapshot(&self, request: &SnapshotRequest<'_>) -> Result<TableSnapshot> {
         let is_selected = |directory: &Directory| (request.filter)(&directory.partition);
         let directories =

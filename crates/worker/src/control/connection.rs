@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_link::Channel;
-use plimsoll_protocol::control::{
-    CoordinatorAddress, Greeting, Introduction, LEASE_TICK_COUNT, TICK_INTERVAL,
-};
+use plimsoll_protocol::control::{Greeting, LEASE_TICK_COUNT, TICK_INTERVAL};
 use plimsoll_protocol::{Error, Result, error};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -23,10 +21,10 @@ pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
             tokio::time::timeout(TICK_INTERVAL * LEASE_TICK_COUNT, register(&worker, &address, was_reset))
                 .await;
         let error = match registered.unwrap_or_else(|_| Err(error!(ConnectionFailure, "no answer"))) {
-            Ok((channel, coordinator)) => {
+            Ok(channel) => {
                 tracing::info!(coordinator = address, "registered");
                 (delay, last_error) = (MIN_RECONNECT_DELAY, None);
-                let error = serve_coordinator(&worker, channel, coordinator).await;
+                let error = serve_coordinator(&worker, channel).await;
                 was_reset = error.is_some();
                 error.unwrap_or_else(|| error!(ConnectionFailure, "the lease expired"))
             }
@@ -41,35 +39,26 @@ pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
     }
 }
 
-async fn register(worker: &Worker, address: &str, was_reset: bool) -> Result<(Channel, CoordinatorAddress)> {
+async fn register(worker: &Worker, address: &str, was_reset: bool) -> Result<Channel> {
     let resolved = tokio::net::lookup_host(address).await;
     let mut connection = Err(error!(ConnectionFailure, "cannot resolve {address}"));
     for socket_address in resolved.into_iter().flatten() {
         if connection.is_err() {
-            connection =
-                worker.link.connect(socket_address).await.map(|connection| (connection, socket_address));
+            connection = worker.link.connect(socket_address).await;
         }
     }
-    let (connection, address) = connection?;
-    let mut channel = Channel::new(connection);
+    let mut channel = Channel::new(connection?);
     let greeting: Greeting = channel.receive().await?;
     worker.attach_store(&greeting.store_url).await?;
-    channel.send(&Introduction::Worker(worker.build_registration(was_reset).into())).await?;
-    Ok((channel, CoordinatorAddress { id: greeting.coordinator_id, address }))
+    channel.send(&worker.build_registration(was_reset)).await?;
+    Ok(channel)
 }
 
 /// Returns why the connection ended, or `None` if its lease expired.
-async fn serve_coordinator(
-    worker: &Arc<Worker>,
-    channel: Channel,
-    coordinator: CoordinatorAddress,
-) -> Option<Error> {
+async fn serve_coordinator(worker: &Arc<Worker>, channel: Channel) -> Option<Error> {
     let (sender, frames) = mpsc::unbounded_channel();
     let closed = CancellationToken::new();
-    let connection = worker.add_connection(coordinator, sender, closed.clone().drop_guard());
-    // The status of the last tick could list fewer coordinators than the registration did.
-    let status = worker.measure_status();
-    worker.update_state(|state| state.set_status(status));
+    let connection = worker.add_connection(sender, closed.clone().drop_guard());
     let exchange = channel.run(frames, |message| {
         worker.update_state(|state| match message {
             Some(message) => state.handle_message(connection, message, worker.start_time.elapsed()),

@@ -57,17 +57,8 @@ async fn run_execution(
     mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
     send_event: impl Fn(StageEvent),
 ) -> Result<()> {
-    let ExecutionStart {
-        execution_id,
-        plan,
-        peers,
-        routing,
-        priority,
-        user_id,
-        user_priority,
-        results,
-        wave,
-    } = start;
+    let ExecutionStart { execution_id, plan, peers, routing, priority, user_id, user_priority, results } =
+        start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
         bail!(
             ProtocolViolation,
@@ -101,7 +92,6 @@ async fn run_execution(
         user_id,
         user_priority,
         results,
-        wave,
     };
     let execution =
         worker.get_executor().start_execution(spec, memory, move |event| _ = event_sender.send(event));

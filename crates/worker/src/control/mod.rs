@@ -11,7 +11,6 @@ mod preemption;
 mod slots;
 mod speed_meter;
 pub mod state;
-mod transfers;
 mod worker;
 
 use std::net::SocketAddr;
@@ -21,7 +20,7 @@ use std::time::Duration;
 pub use config::WorkerConfig;
 use futures::FutureExt;
 use plimsoll_memory::{BoundedHeap, CapBudget};
-use plimsoll_protocol::control::{LEASE_DURATION, TICK_INTERVAL};
+use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
 use speed_meter::SpeedMeter;
 use tokio::signal::unix::{SignalKind, signal};
@@ -63,10 +62,6 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
         for address in &worker.config.coordinator {
             tokio::spawn(connection::maintain_connection(worker.clone(), address.clone()));
         }
-        tokio::spawn(transfers::run_orders(worker.clone()).boxed());
-        for _ in 0..transfers::SENDER_COUNT {
-            tokio::spawn(transfers::answer_requests(worker.clone()).boxed());
-        }
         // On a networking thread, so that heartbeats stop if that thread is stuck.
         tokio::spawn(run_ticks(worker.clone()));
         termination.recv().await;
@@ -100,9 +95,8 @@ async fn drain(worker: &Arc<Worker>) {
     worker.update_state(|state| state.set_status(status));
     // An idle worker would otherwise exit before it has sent that status, which coordinators count as a crash.
     let status_delivery = tokio::time::sleep(TICK_INTERVAL);
-    let handover = tokio::time::timeout(timeout.min(LEASE_DURATION), worker.pieces_released.cancelled());
-    let (outcome, (), _) =
-        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery, handover);
+    let (outcome, ()) =
+        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery);
     if outcome.is_err() {
         tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
     }

@@ -1,6 +1,6 @@
 //! The worker's side of the control protocol: leases, slots and the lifetime of executions. It does no I/O.
 //!
-//! Invariant: every execution and retained output belongs to a connection whose lease holds, so a lost coordinator leaves nothing.
+//! Invariant: every execution belongs to a connection whose lease holds, so a lost coordinator leaves nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,9 +13,8 @@ use plimsoll_protocol::control::{
     WorkerStatus,
 };
 use plimsoll_protocol::error;
-use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent};
+use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
 use plimsoll_protocol::failure::{Cause, Resource};
-use plimsoll_protocol::retention::OutputId;
 use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 
 use super::slots::Slots;
@@ -34,7 +33,6 @@ pub enum Effect {
     Command(ExecutionId, StageCommand),
     /// Drop the execution, if it has started.
     Drop(ExecutionId),
-    KeepOutputs(QueryId, Vec<OutputId>),
 }
 
 /// The ticks since a connection's last input, and since its last heartbeat.
@@ -50,8 +48,6 @@ pub struct ControlState {
     slots: Slots,
     status: WorkerStatus,
     leases: BTreeMap<ConnectionId, Lease>,
-    /// The queries that have retained outputs.
-    retaining_queries: Vec<(QueryId, ConnectionId)>,
     effects: Vec<Effect>,
 }
 
@@ -62,7 +58,6 @@ impl ControlState {
             slots: Slots::new(pool_bytes),
             status: WorkerStatus::default(),
             leases: BTreeMap::new(),
-            retaining_queries: Vec::new(),
             effects: Vec::new(),
         }
     }
@@ -75,9 +70,9 @@ impl ControlState {
         self.slots.get_limit_bytes()
     }
 
-    /// Returns whether no execution is requested or running, and no output is retained.
+    /// Returns whether no execution is requested or running.
     pub fn is_idle(&self) -> bool {
-        self.slots.list_slots().next().is_none() && self.retaining_queries.is_empty()
+        self.slots.list_slots().next().is_none()
     }
 
     /// Returns the longest time for which a coordinator would wait for a silent worker.
@@ -89,7 +84,7 @@ impl ControlState {
         self.leases.insert(connection, Lease::default());
     }
 
-    /// Closes the connection, and drops its executions and outputs.
+    /// Closes the connection, and drops its executions.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if self.leases.remove(&connection).is_some() {
             self.effects.push(Effect::Close(connection));
@@ -97,8 +92,6 @@ impl ControlState {
             for execution_id in Vec::from_iter(slots.map(|slot| slot.request.execution_id)) {
                 self.drop_execution(execution_id);
             }
-            let queries = self.retaining_queries.extract_if(.., |(_, other)| *other == connection);
-            self.effects.extend(queries.map(|(query_id, _)| Effect::KeepOutputs(query_id, Vec::new())));
             self.update_slots();
         }
     }
@@ -138,11 +131,6 @@ impl ControlState {
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
-            CoordinatorMessage::KeepOutputs(query_id, output_ids) => {
-                self.retaining_queries.retain(|(other, _)| *other != query_id);
-                self.retaining_queries.extend((!output_ids.is_empty()).then_some((query_id, connection)));
-                self.effects.push(Effect::KeepOutputs(query_id, output_ids));
-            }
             CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
                 Some(minimum_bytes) => self.effects.push(Effect::Start { connection, start, minimum_bytes }),
                 None => self.remove_connection(connection),

@@ -13,9 +13,7 @@ use plimsoll_exchange::{Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::cache::piece::{CacheCommand, SegmentId};
-use plimsoll_protocol::control::{
-    ConnectionId, CoordinatorAddress, Registration, WorkerMessage, WorkerStatus,
-};
+use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
 use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::speed::Speed;
@@ -34,7 +32,6 @@ use super::manifests::send_manifests;
 use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
-use super::transfers::TransferQueue;
 use crate::execution::{Executor, ExecutorConfig};
 
 /// The input cache's index takes at most this fraction of the unreserved heap.
@@ -42,7 +39,6 @@ const CACHE_INDEX_DIVISOR: usize = 16;
 
 /// Dropping it closes the connection.
 struct Connection {
-    coordinator: CoordinatorAddress,
     frames: mpsc::UnboundedSender<Bytes>,
     manifest_requests: mpsc::UnboundedSender<SegmentId>,
     _guard: DropGuard,
@@ -62,18 +58,15 @@ pub struct Worker {
     pub start_time: Instant,
     pub pool: Arc<MemoryPool>,
     pub partition_cache: Arc<PartitionCache>,
-    pub transfers: TransferQueue,
-    pub transport: Arc<Transport>,
     /// Cancelled by SIGTERM.
     pub draining: CancellationToken,
     /// Cancelled once a draining worker has no executions.
     pub drained: CancellationToken,
-    /// Cancelled once other workers no longer need a draining one's pieces, or no coordinator can tell.
-    pub pieces_released: CancellationToken,
     budget: CapBudget,
     node: NodeIdentity,
     spill_directory: Arc<SpillDirectory>,
     cache_directory: Arc<SpillDirectory>,
+    transport: Arc<Transport>,
     /// The store's URL comes from the first coordinator that answers.
     executor: OnceCell<(Store, Executor)>,
     control: Mutex<Control>,
@@ -110,12 +103,10 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
-            pieces_released: CancellationToken::new(),
             spill_directory,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             node,
             partition_cache,
-            transfers: TransferQueue::default(),
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -207,12 +198,9 @@ impl Worker {
             Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
         };
         let query_time = self.executor.get().map(|(_, executor)| executor.get_total_cpu_time());
-        let counters =
-            self.executor.get().map(|(_, executor)| executor.get_cpu_counters()).unwrap_or_default();
         WorkerStatus {
             node: self.node.get_claim(),
             cpu_times: measure_cpu_times(query_time.unwrap_or_default()),
-            cpu_wait_ms: counters.held_time.saturating_sub(counters.cpu_time).as_millis() as u64,
             rss_bytes: parse_bytes("VmRSS:").unwrap_or(0),
             peak_rss_bytes: parse_bytes("VmHWM:").unwrap_or(0),
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
@@ -222,18 +210,7 @@ impl Worker {
             is_draining: self.draining.is_cancelled(),
             outages: self.list_outages(),
             is_occupied: false,
-            coordinators: self
-                .control
-                .lock()
-                .connections
-                .values()
-                .map(|connection| connection.coordinator)
-                .collect(),
         }
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.control.lock().state.is_idle()
     }
 
     /// Returns why the worker gets no queries, if it does not.
@@ -280,21 +257,15 @@ impl Worker {
     }
 
     /// Starts the lease of a connection. Dropping `guard` must close it.
-    pub fn add_connection(
-        &self,
-        coordinator: CoordinatorAddress,
-        frames: mpsc::UnboundedSender<Bytes>,
-        guard: DropGuard,
-    ) -> ConnectionId {
+    pub fn add_connection(&self, frames: mpsc::UnboundedSender<Bytes>, guard: DropGuard) -> ConnectionId {
         let mut control = self.control.lock();
         control.connection_count += 1;
         let connection = ConnectionId(control.connection_count);
         let (manifest_requests, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_manifests(self.partition_cache.clone(), receiver, frames.clone()).boxed());
-        control.connections.insert(
-            connection,
-            Connection { coordinator, frames: frames.clone(), manifest_requests, _guard: guard },
-        );
+        control
+            .connections
+            .insert(connection, Connection { frames: frames.clone(), manifest_requests, _guard: guard });
         let send_report = move |report| _ = frames.send(encode_message(&WorkerMessage::Cache(report)));
         self.partition_cache.add_subscriber(connection, Box::new(send_report));
         control.state.add_connection(connection);
@@ -323,12 +294,7 @@ impl Worker {
                 Effect::Cache(connection, CacheCommand::SendManifest(segment_id)) => {
                     _ = connections[&connection].manifest_requests.send(segment_id)
                 }
-                Effect::Cache(connection, CacheCommand::RunTransfers(transfers)) => {
-                    self.transfers.add_order(transfers, connections[&connection].frames.clone())
-                }
-                Effect::Cache(_, CacheCommand::AllowExit) => self.pieces_released.cancel(),
                 Effect::Cache(_, CacheCommand::DropSegments(segment_ids)) => {
-                    self.transfers.cancel_orders(&segment_ids);
                     segment_ids.into_iter().for_each(|id| self.partition_cache.drop_segment(id))
                 }
                 Effect::Close(connection) => {
@@ -348,19 +314,11 @@ impl Worker {
                         execution.send_command(command);
                     }
                 }
-                Effect::KeepOutputs(query_id, output_ids) => {
-                    self.get_executor().retained_outputs.keep_outputs(query_id, &output_ids)
-                }
                 Effect::Drop(execution_id) => _ = executions.remove(&execution_id),
             }
         }
         if state.is_idle() && self.draining.is_cancelled() {
             self.drained.cancel();
-        }
-        if self.draining.is_cancelled()
-            && (connections.is_empty() || self.partition_cache.get_status().used_bytes == 0)
-        {
-            self.pieces_released.cancel();
         }
     }
 }

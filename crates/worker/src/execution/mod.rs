@@ -12,7 +12,6 @@ mod lanes;
 mod pipeline;
 mod progress;
 mod queued_split;
-mod retention;
 mod sinks;
 mod stage;
 
@@ -48,7 +47,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::fan_out::Branch;
 use self::progress::ProgressReporter;
-pub use self::retention::RetainedOutputs;
 use self::stage::{FilterRegistry, StageRunner};
 use crate::scheduler::{CpuCounters, TaskGroup, TaskOwner, TaskScheduler};
 
@@ -70,7 +68,6 @@ pub struct ExecutorConfig {
 pub struct Executor {
     config: Arc<ExecutorConfig>,
     scheduler: Arc<TaskScheduler>,
-    pub retained_outputs: Arc<RetainedOutputs>,
     _revoker: AbortOnDropHandle<()>,
 }
 
@@ -83,7 +80,6 @@ impl Executor {
             scheduler: TaskScheduler::new(config.thread_count, scratch_bytes, config.pool.clone()),
             _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
             config: Arc::new(config),
-            retained_outputs: Arc::default(),
         }
     }
 
@@ -116,9 +112,6 @@ impl Executor {
     ) -> Execution {
         let (stage_members, spill_space) =
             (spec.plan.list_stage_members(), self.config.spill_directory.create_space());
-        spill_space.charge_quota(
-            spec.wave.as_ref().map_or(0, |wave| self.retained_outputs.count_bytes(wave.query_id)),
-        );
         let owner = TaskOwner {
             execution_id: spec.execution_id,
             user_id: spec.user_id,
@@ -134,7 +127,6 @@ impl Executor {
         let state = Arc::new(ExecutionState {
             config: self.config.clone(),
             scheduler: self.scheduler.clone(),
-            retained_outputs: self.retained_outputs.clone(),
             memory,
             spill_space,
             member_resources,
@@ -283,7 +275,6 @@ type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiv
 struct ExecutionState {
     config: Arc<ExecutorConfig>,
     scheduler: Arc<TaskScheduler>,
-    retained_outputs: Arc<RetainedOutputs>,
     spec: ExecutionSpec,
     memory: QueryMemory,
     spill_space: SpillSpace,
@@ -311,9 +302,6 @@ impl ExecutionState {
     fn list_owned_buckets(&self, stage: StageId) -> Result<BucketSet> {
         let (spec, width) = (&self.spec, self.spec.plan.stages[stage].width);
         (spec.routing.list_owned_buckets(spec.partition as usize, width as usize))
-            .map(|owned| {
-                spec.wave.iter().fold(owned, |owned, wave| owned.compute_intersection(&wave.buckets))
-            })
             .ok_or_else(|| error!(Internal, "stage {stage} of width {width} does not follow the bucket map"))
     }
 
@@ -336,7 +324,8 @@ impl ExecutionState {
     }
 
     fn iterate_nodes(&self, stage: StageId) -> impl Iterator<Item = &Node> {
-        self.spec.plan.stages[stage].root.iterate_nodes()
+        let mut nodes = vec![&self.spec.plan.stages[stage].root];
+        std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
     }
 
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.

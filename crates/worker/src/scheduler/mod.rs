@@ -614,7 +614,7 @@ mod tests {
     pub fn create_owner(user_index: u64, execution_index: u64) -> TaskOwner {
         TaskOwner {
             execution_id: ExecutionId(execution_index),
-            user_id: UserId::from_name(&user_index.to_string()),
+            user_id: UserId(user_index),
             user_priority: UserPriority::Normal,
         }
     }

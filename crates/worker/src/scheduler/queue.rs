@@ -180,7 +180,7 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use plimsoll_memory::MemoryPool;
-    use plimsoll_protocol::execution::{Priority, UserId, UserPriority};
+    use plimsoll_protocol::execution::{Priority, UserPriority};
 
     use super::*;
     use crate::scheduler::shares::MAX_DELAY;
@@ -199,7 +199,6 @@ mod tests {
         let owner = match name {
             "ann" => create_owner(1, deadline),
             "bob" => create_owner(2, deadline),
-            "team" => TaskOwner { user_id: UserId::from_group(name, 2), ..create_owner(4, deadline) },
             "high" => TaskOwner { user_priority: UserPriority::High, ..create_owner(3, deadline) },
             _ => create_owner(0, deadline),
         };
@@ -304,7 +303,7 @@ mod tests {
     #[test]
     fn a_burst_gets_the_share_of_one_user() {
         use QueryClass::{Long, Medium, Short};
-        let cases: [(&[_], &[usize]); 9] = [
+        let cases: [(&[_], &[usize]); 8] = [
             (&[("ann", Long), ("bob", Long)], &[1700, 0]),
             (&[("ann", Long), ("ann", Long)], &[1700, 0]),
             (&[("ann", Long), ("ann", Long), ("bob", Long)], &[850, 0, 850]),
@@ -314,7 +313,6 @@ mod tests {
                 &[("ann", Long), ("ann", Long), ("bob", Long), ("bob", Long), ("cy", Long)],
                 &[567, 0, 567, 0, 567],
             ),
-            (&[("team", Long), ("team", Long), ("bob", Long)], &[1275, 0, 425]),
             (&[("high", Long), ("high", Long), ("bob", Long)], &[1600, 0, 100]),
             (&[("ann", Medium), ("ann", Medium), ("ann", Long)], &[850, 0, 850]),
         ];

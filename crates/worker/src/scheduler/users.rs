@@ -52,8 +52,7 @@ impl UserShares {
             *debt > -self.max_credit
         });
         if is_burst {
-            *self.debts.entry(owner.user_id).or_insert(-self.max_credit) +=
-                cost / (1 + i64::from(owner.user_id.extra_share_count));
+            *self.debts.entry(owner.user_id).or_insert(-self.max_credit) += cost;
         }
     }
 }

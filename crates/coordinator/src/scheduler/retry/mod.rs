@@ -8,11 +8,9 @@ mod restart;
 mod tests;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
-use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::execution::{ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
@@ -122,21 +120,12 @@ pub struct Interruption {
     /// How long the fault had lasted by then.
     pub age: Duration,
     pub attempt: Attempt,
-    /// The workers of that attempt.
-    pub connections: Arc<[ConnectionId]>,
 }
 
 impl Interruption {
     pub fn new(symptom: Symptom, error: Error, now: Duration) -> Self {
         let age = error.get_failure().map_or(Duration::ZERO, |failure| failure.age);
-        Self {
-            symptom,
-            error,
-            noticed_at: now,
-            age,
-            attempt: Attempt::default(),
-            connections: Arc::default(),
-        }
+        Self { symptom, error, noticed_at: now, age, attempt: Attempt::default() }
     }
 
     /// Whether this is a further report of the outage that caused `previous`: it has blocked the attempt from its start.
@@ -340,20 +329,6 @@ impl History {
         })
     }
 
-    /// Forgets the faults of workers, once the query's waves have computed all that those had interrupted.
-    pub fn record_net_progress(&mut self) {
-        let offset = self.snapshot_offsets.last().copied().unwrap_or(0);
-        let is_overcome =
-            |entry: &mut Interruption| entry.symptom.causes_restart() && !entry.is_storage_error();
-        self.interruptions.extract_if(offset.., is_overcome).for_each(drop);
-    }
-
-    /// Returns the time for which each attempt had run that a worker's fault has ended.
-    pub fn iterate_lost_durations(&self) -> impl Iterator<Item = Duration> {
-        let losses = self.interruptions.iter().filter(|entry| entry.symptom.causes_restart());
-        losses.map(|entry| entry.attempt.duration.saturating_sub(entry.age))
-    }
-
     pub fn list_crashed_workers(&self) -> impl Iterator<Item = WorkerId> {
         self.interruptions.iter().filter_map(|entry| match entry.symptom {
             Symptom::Crash(worker_id) => Some(worker_id),
@@ -400,12 +375,6 @@ impl History {
         let reporter_ids =
             BTreeSet::from_iter(outage.iter().filter_map(|entry| entry.get_storage_reporter()));
         (reporter_ids.len() > 1).then(|| outage[0].compute_query_age(now))
-    }
-
-    /// Returns the last interruption if it was no fault, and a fault that its attempt had met could be noticed only now.
-    pub fn find_recent_requeue(&self, now: Duration) -> Option<&Interruption> {
-        let last = self.interruptions.last()?;
-        (!last.symptom.is_fault() && now < last.noticed_at + MAX_DETECTION_DURATION).then_some(last)
     }
 
     pub fn find_last_error(&self, predicate: impl Fn(Symptom) -> bool) -> Option<&Error> {

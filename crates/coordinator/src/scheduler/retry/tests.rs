@@ -51,7 +51,7 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
         ..Attempt::default()
     };
     let age = if has_modifier("ongoing") { now } else { Duration::ZERO };
-    Interruption { age, attempt, ..Interruption::new(symptom, error, now) }
+    Interruption { symptom, error, noticed_at: now, age, attempt }
 }
 
 /// Parses interruptions that are a second apart. `N*` repeats one.

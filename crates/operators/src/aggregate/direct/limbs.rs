@@ -2,6 +2,7 @@
 //!
 //! A bit position counts from the smallest positive `f64`, as the shift of an [`ExactSum`] does.
 
+use std::hint::select_unpredictable;
 use std::ops::RangeInclusive;
 
 use plimsoll_expr::{CompactSum, ExactSum, UNIT_EXPONENT};
@@ -25,20 +26,16 @@ pub fn find_bit_positions(column: &Column) -> ValueRange {
         add_terms(&mut masked_values, (values, column.nulls.as_ref()), 0, 0, |bits| bits);
         values = &masked_values;
     }
-    let (min, max_magnitude) = vectorize! {
-        let (mut min, mut max_magnitude) = (i64::MAX, 0);
-        for &bits in values {
-            let (magnitude, significand) = (bits & i64::MAX, bits | 1 << 52);
+    let (min, max) = vectorize! {
+        values.iter().fold((i64::MAX, i64::MIN), |(min, max), &bits| {
+            let (position, significand) = ((bits >> 52 & 0x7ff) - 1, bits | 1 << 52);
             // The exponent of the lowest set bit counts the trailing zeros, with instructions that vectorize.
             let lowest_bit = (significand & significand.wrapping_neg()) as f64;
-            let position = (magnitude >> 52) - 1 + (lowest_bit.to_bits() >> 52) as i64 - 1023;
-            // A zero gets a position above all others. A select would keep the loop scalar.
-            min = min.min(position + ((magnitude - 1) as u64 >> 63 << 16) as i64);
-            max_magnitude = max_magnitude.max(magnitude);
-        }
-        (min, max_magnitude)
+            let bounds = (position + (lowest_bit.to_bits() >> 52) as i64 - 1023, position + 52);
+            let (low, high) = select_unpredictable(bits << 1 == 0, (i64::MAX, i64::MIN), bounds);
+            (min.min(low), max.max(high))
+        })
     };
-    let max = (max_magnitude >> 52) - 1 + 52;
     let range = ValueRange { has_nulls: column.nulls.is_some(), ..ValueRange::EMPTY };
     if min > max { range } else { ValueRange { min: min.into(), max: max.into(), ..range } }
 }
@@ -71,12 +68,8 @@ pub fn create_limb_extractor(position: i64) -> impl Fn(i64) -> u64 + Copy {
 }
 
 /// Returns serialized sums. `limb_sums` has the position of each limb, and its sums over `counts` rows.
-/// A sum whose element of `term_flags` is 0 has no term other than -0.
-pub fn join_limbs(limb_sums: &[(i64, Vec<i64>)], counts: &[i64], term_flags: &[i64]) -> Values {
+pub fn join_limbs(limb_sums: &[(i64, Vec<i64>)], counts: &[i64]) -> Values {
     serialize_sums(counts.iter().enumerate().map(|(row, &count)| {
-        if term_flags[row] == 0 {
-            return Ok(CompactSum(0));
-        }
         let bias = i128::from(count) << LIMB_BITS;
         let terms = limb_sums.iter().map(|(position, sums)| (i128::from(sums[row]) - bias, *position as u16));
         terms.clone().try_fold(CompactSum(0), |sum, (term, shift)| sum.try_add_term(term, shift)).ok_or_else(

@@ -1,11 +1,10 @@
 //! Aggregation before an exchange, which may emit a group more than once.
 //!
-//! A row goes to the first of these that takes it: its batch's [totals], a [direct table](super::direct), a [hash table](hash_tables),
+//! A row goes to the first of these that takes it: a [direct table](super::direct), a [hash table](hash_tables),
 //! or the output. Lanes share all large tables, so neither memory nor output grows with the number of lanes.
 
 mod hash_tables;
 mod repetition;
-mod totals;
 
 use std::sync::Arc;
 
@@ -67,9 +66,6 @@ impl PartialAggregate {
 impl Operator for PartialAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let (lane, emit) = (output.get_lane(), &mut |batch| output.emit(batch));
-        if let Some(totals) = totals::reduce_batch(&self.grouping, &batch) {
-            return self.hash_tables.merge_state_rows(&totals, emit);
-        }
         let tables = self.direct_tables.as_ref().filter(|_| batch.row_count > 0);
         match tables.map_or(Ok(None), |tables| tables.push(&batch, lane, emit))? {
             None => self.hash_tables.push(&batch, lane, emit),

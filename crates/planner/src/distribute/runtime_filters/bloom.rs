@@ -8,8 +8,6 @@ use plimsoll_protocol::scan::ScanSpec;
 use super::trace::Origin;
 use super::{Broadcast, Distributor, FilteringJoin, PlannedFilter};
 use crate::bloom_cost::BloomSize;
-use crate::cost::Size;
-use crate::traffic::{ExchangeRouting, Traffic};
 
 /// Returns the column of `scan` that has the hash of `expr`. Integers of all widths hash alike.
 fn find_hashed_column(expr: &Expr, scan: &ScanSpec) -> Option<usize> {
@@ -77,24 +75,9 @@ impl Distributor<'_> {
         }
         let list_targets =
             |candidates: Vec<Candidate>| candidates.into_iter().map(|candidate| candidate.target).collect();
-        let words = Size {
-            row_count: size.folded_bytes * f64::from(copy_count) / 8.0 + f64::from(join.shard_count),
-            row_bytes: 8.0,
-        };
-        let traffic = Traffic {
-            size: words,
-            relayed_row_count: words.row_count,
-            sender_count: join.shard_count,
-            destination_count: receiver_count,
-            is_broadcast: true,
-        };
-        let is_relayed = receiver_count > 1
-            && model.forced_routing.unwrap_or_else(|| traffic.choose_routing(model.shape.pool_bytes))
-                == ExchangeRouting::Relay;
         let broadcast = (remote.first().map(|first| first.origin.stage)).map(|stage| Broadcast {
             stage,
             shard_count: join.shard_count,
-            relay_count: is_relayed.then_some(receiver_count),
             targets: list_targets(remote),
         });
         let step = FilterStep::Build {

@@ -40,8 +40,6 @@ struct FilteringJoin<'a> {
 struct Broadcast {
     stage: StageId,
     shard_count: u32,
-    /// The width of `stage`, if the shards go through relays.
-    relay_count: Option<u32>,
     targets: Vec<KeyTarget>,
 }
 
@@ -69,10 +67,8 @@ impl Distributor<'_> {
             |filter: &PlannedFilter| (1.0 - filter.gain / self.total_cost).clamp(MIN_KEPT_COST_SHARE, 1.0);
         self.total_cost *=
             filters.iter().flatten().map(get_kept_share).product::<f64>().max(MIN_KEPT_COST_SHARE);
-        let broadcasts = filters.iter().flatten().flat_map(|filter| &filter.broadcast);
-        let sender_count: usize =
-            broadcasts.map(|broadcast| 1 + usize::from(broadcast.relay_count.is_some())).sum();
-        // Senders have no input, so they and their relays can be the first stages.
+        let sender_count = filters.iter().flatten().filter(|filter| filter.broadcast.is_some()).count();
+        // Senders have no input, so they can be the first stages.
         let new_ids =
             Vec::from_iter((0..self.stages.len()).map(|index| StageId::from_index(sender_count + index)));
         let mut inserter = Inserter { filters, new_ids: &new_ids, ..Inserter::default() };
@@ -221,26 +217,20 @@ impl Inserter<'_> {
         }
     }
 
-    fn add_broadcast(&mut self, filter: FilterId, broadcast: Broadcast) {
-        let Broadcast { stage, shard_count, relay_count, targets } = broadcast;
+    fn add_broadcast(&mut self, filter: FilterId, Broadcast { stage, shard_count, targets }: Broadcast) {
         let create_node = |kind| Node { kind, types: SHARD_TYPES.to_vec(), estimated_row_count: 0 };
-        let mut root = create_node(NodeKind::RuntimeFilter { input: None, filter, step: FilterStep::Send });
-        let hops = match relay_count {
-            Some(relay_count) => vec![(Hop::ToRelay, shard_count), (Hop::FromRelay, relay_count)],
-            None => vec![(Hop::Direct, shard_count)],
-        };
-        for (hop, width) in hops {
-            let index = self.senders.len();
-            let consumer =
-                if hop == Hop::ToRelay { StageId::from_index(index + 1) } else { self.new_ids[stage] };
-            let output = Output::Exchange { consumer, distribution: Distribution::Broadcast, hop };
-            self.senders.push(Stage { root, output, width });
-            root = create_node(NodeKind::Receive(StageId::from_index(index)));
-        }
-        self.merges.entry(targets[0].scan).or_default().push(NodeKind::RuntimeFilter {
-            input: Some(root.into()),
+        let input = Some(create_node(NodeKind::Receive(StageId::from_index(self.senders.len()))).into());
+        let merges = self.merges.entry(targets[0].scan).or_default();
+        merges.push(NodeKind::RuntimeFilter {
+            input,
             filter,
             step: FilterStep::Merge { shard_count, targets },
+        });
+        let (consumer, distribution) = (self.new_ids[stage], Distribution::Broadcast);
+        self.senders.push(Stage {
+            root: create_node(NodeKind::RuntimeFilter { input: None, filter, step: FilterStep::Send }),
+            output: Output::Exchange { consumer, distribution, hop: Hop::Direct },
+            width: shard_count,
         });
     }
 

@@ -96,12 +96,6 @@ impl RestCatalog {
         ))
     }
 
-    pub async fn find_table_url(&self, schema_name: &str, name: &str) -> Result<String> {
-        let metadata =
-            self.load_metadata(&TableIdent::new(parse_namespace(schema_name), name.into())).await?;
-        crate::lake::files::convert_absolute_path(metadata.location().trim_end_matches('/'))
-    }
-
     pub(crate) async fn load_metadata(&self, table: &TableIdent) -> Result<Arc<TableMetadata>> {
         match self.send_request(|client| Box::pin(async move { client.load_table(table).await })).await {
             Err(error) if error.kind == ErrorKind::UndefinedTable => Err(build_missing_error(table)),

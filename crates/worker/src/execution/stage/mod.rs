@@ -4,7 +4,6 @@
 mod bucket_loop;
 mod hot_keys;
 mod output;
-mod retention;
 mod runtime_filters;
 
 use std::sync::Arc;
@@ -87,12 +86,8 @@ impl<'a> StageRunner<'a> {
     }
 
     async fn run(&self) -> Result<StageEvent> {
-        let (root, mut context) =
+        let (root, context) =
             (self.create_node_run(&self.stage.root, false), self.create_context("Output", Usage::State));
-        if let Output::Retain(_) = self.stage.output {
-            let settings = Arc::get_mut(&mut context).expect("the context is new");
-            settings.spill_space = settings.spill_space.create_separate_sibling();
-        }
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         *self.execution.get_stage(self.id).progress.lock() = ProgressReporter::new(&contexts);
@@ -122,9 +117,6 @@ impl<'a> StageRunner<'a> {
                 self.close_inputs(&root);
             }
             Output::Cache(fill) => self.fill_cache(&root, &context, fill).await?,
-            Output::Retain(keys) => {
-                sent_row_counts.push(self.retain_rows(&root, &context, keys.as_deref()).await?)
-            }
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
@@ -226,7 +218,6 @@ impl<'a> StageRunner<'a> {
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
                 NodeKind::ReadCache(_) => self.read_cache(run, output).await,
-                NodeKind::ReadRetained(step) => self.read_retained_rows(run, *step, output).await,
                 NodeKind::ForEachBucket { estimated_state_bytes, .. } => {
                     self.run_bucket_loop(run, &run.inputs[0], *estimated_state_bytes, output).await
                 }

@@ -169,7 +169,7 @@ impl<'a> StageRunner<'a> {
         let writer = ResultWriter::new(
             config.store.clone(),
             *attempt_id,
-            spec.partition + spec.wave.as_ref().map_or(0, |wave| wave.first_result_partition),
+            spec.partition,
             result,
             &root.node.types,
             memory,
