@@ -4,6 +4,8 @@
 `released_store_73f8706/`, those of that commit also set rita's priority, restarted, and set walter's.
 For `released_store_edab888/`, those of that commit restarted and ran `released_store_edab888.sql`, as walter
 from its second statement on. The JSON file of that name has their answers: columns, and then rows as text.
+For `released_store_3760657/`, those of that commit migrated edab888's store, and ran their script as walter.
+Its `reserve/`, which is random filler, is omitted.
 """
 
 import json
@@ -32,6 +34,7 @@ DIRECTORY = Path(__file__).parent
         ("released_store", ["normal", "normal"]),
         ("released_store_73f8706", ["low", "high"]),
         ("released_store_edab888", ["low", "normal"]),
+        ("released_store_3760657", ["low", "normal"]),
     ],
 )
 def test_released_store_opens_whole(start_cluster, store, name, priorities):
@@ -71,17 +74,16 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
             if is_first_start:
                 store.wait_for_collection(cluster)
             table_count = cluster.fetch_value("SELECT count(*) FROM system.relations WHERE kind = 'table'")
-            assert len(store.list_table_directories()) == table_count
-            if name == "released_store_edab888":
-                check_answers_of_edab888(cluster)
+            # There, two tables have a second directory from an INSERT, and a truncated one has none.
+            assert len(store.list_table_directories()) == table_count + (name == "released_store_3760657")
+            if name in ("released_store_edab888", "released_store_3760657"):
+                check_released_answers(cluster, name)
             assert b"summary" in store.read_object("checkpoint")
 
 
-def check_answers_of_edab888(cluster):
+def check_released_answers(cluster, name="released_store_edab888"):
     with cluster.connect("walter", password="walter-password") as connection:
-        for sql, (columns, *rows) in json.loads(
-            (DIRECTORY / "released_store_edab888.json").read_text()
-        ).items():
+        for sql, (columns, *rows) in json.loads((DIRECTORY / f"{name}.json").read_text()).items():
             cursor = connection.execute(sql)
             assert [f"{column.name} {column.type_code}" for column in cursor.description] == columns, sql
             values = [
@@ -161,7 +163,7 @@ def test_migration_survives_a_crash_before_each_write(minio, tmp_path, write_cou
     directory.write_object(f"{proxy.held_key}#1", b"plimsoll")
     for store in (bucket, directory):
         with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
-            check_answers_of_edab888(cluster)
+            check_released_answers(cluster)
         assert max(key for key in store.list_keys("catalog") if "#" not in key) == CONTENT_KEY
 
 
@@ -200,7 +202,7 @@ def test_store_that_has_lost_a_version_after_its_checkpoint_is_not_migrated(stor
     store.filesystem.delete_file(lost_key := f"catalog/{lost_version:020}")
     if lost_version < decode_document(store.read_object("checkpoint"))["version"]:
         with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
-            check_answers_of_edab888(cluster)
+            check_released_answers(cluster)
         return
     original = {key: store.read_object(key) for key in store.list_keys("")}
     config = ClusterConfig(store=store.url, environment=store.environment)
