@@ -151,3 +151,18 @@ One projection makes a row of 3.69 MB, which was rounded up to 256 KiB and then 
 - `tests/execution/conftest.py` turns the cache off in 21 modules that measure shuffles and spills. Their limits are unchanged, and `tests/faults` runs with it on.
 - `allocations_stay_within_scratch` once found 4,344 retained bytes, and passed five repetitions. The probable cause is a process-wide table that the calling thread reallocated. It now takes the smaller figure of two new scanners. Nobody else reviewed that.
 - `test_cpu_times_add_up` waited for a sum of rounded-down figures to reach a rounded-down sum, which it need not. A reviewer found its replacement as strict.
+
+## Tests with races of their own
+
+The checks tester (a model), who wrote none of these tests, wrote the first four replacements and proposed the others. No limit, timeout or seed is relaxed.
+
+| Test | Race | Replacement |
+|---|---|---|
+| `test_a_query_returns_to_a_restarted_larger_worker` | The large worker could take the only split in attempt 1 | It joins after attempt 1 has started, and attempt 2 must be running at the kill. Stricter |
+| `test_costly_expression_yields_and_stops`, `test_instruments.py`, `test_hung_worker_mounts.py` | A thread exits, or a descriptor closes, between the listing of `/proc` and the read | Those are omitted |
+| `test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows` | Its wait for the blocker also matched an earlier statement | It waits for the blocker's id |
+| `test_the_members_of_an_interrupted_pass_share_again` | The competing query ran on one worker, which new executions then avoided | It runs on both |
+| `test_stalled_receiver_pushes_no_worker_past_its_cap[4-2]` | A query waits for a paused worker as long as it had run | The set-up is repeated, at most five times, until the pause starts within 2.4 s |
+| `test_burst_of_long_queries_leaves_another_user_half_of_the_cpu` | It read two CPU times in separate queries | One query |
+| `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start` | A background write recreated the removed mount point | The coordinator is killed first. The product's race has its own test |
+| The web page's tests | Chromium refuses port 10080 | Ports start at 10081 |

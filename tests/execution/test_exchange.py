@@ -133,15 +133,25 @@ def test_stalled_receiver_pushes_no_worker_past_its_cap(
     config, tmp_path, routing, pause_seconds, expected_attempt_count
 ):
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
-        rows = executor.submit(cluster.fetch_rows, TWO_SHUFFLES)
-        wait_until_spilling(cluster)
+        # A query waits for a paused worker as long as it had run, so a late pause would cause no retry.
+        for remaining_count in reversed(range(5)):
+            sql, start_time = (
+                TWO_SHUFFLES.replace("SELECT", f"SELECT /* {remaining_count} */", 1),
+                time.monotonic(),
+            )
+            rows = executor.submit(cluster.fetch_rows, sql)
+            wait_until_spilling(cluster)
+            if expected_attempt_count == 1 or time.monotonic() - start_time < 2.4 or remaining_count == 0:
+                break
+            assert rows.result() == EACH_ID_ONCE
+            cluster.wait_until_released()
         cluster.workers[0].pause()
         time.sleep(1.5)
         assert not rows.done()
         time.sleep(pause_seconds - 1.5)
         cluster.workers[0].resume()
         assert rows.result() == EACH_ID_ONCE
-        assert get_attempt_count(cluster, TWO_SHUFFLES) == expected_attempt_count
+        assert get_attempt_count(cluster, sql) == expected_attempt_count
         cluster.check_memory_cap()
 
 

@@ -63,11 +63,15 @@ def test_burst_of_long_queries_leaves_another_user_half_of_the_cpu(tmp_path):
         def fetch_cpu_ms(user_name):
             return dict(cluster.fetch_rows(cpu_sql)).get(user_name, 0)
 
+        def fetch_cpu_difference_ms():
+            cpu_ms = dict(cluster.fetch_rows(cpu_sql))
+            return cpu_ms["ann"] - cpu_ms["bob"]
+
         for _ in range(3):
             submit_query("ann")
         wait_until(lambda: fetch_cpu_ms("ann") > 2000, "the burst has used its credit")
         submit_query("bob")
         wait_until(lambda: fetch_cpu_ms("bob") > 100, "the other query runs", 20)
-        start_cpu_ms = fetch_cpu_ms("ann") - fetch_cpu_ms("bob")
+        start_cpu_ms = fetch_cpu_difference_ms()
         wait_until(lambda: fetch_cpu_ms("bob") > 4000, "the other query continues")
-        assert abs(fetch_cpu_ms("ann") - fetch_cpu_ms("bob") - start_cpu_ms) < 1500
+        assert abs(fetch_cpu_difference_ms() - start_cpu_ms) < 1500

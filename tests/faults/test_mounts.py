@@ -180,6 +180,8 @@ def test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start(
         [coordinator] = cluster.coordinators
         cluster.execute("CREATE VIEW earlier AS SELECT 1")
         mounting_command = list(coordinator.command)
+        # Removing the mount point unmounts it, and a write that is then in progress would recreate it.
+        coordinator.kill()
         if local_content == "a file":
             (mount_point / "NOT_MOUNTED").touch()
         elif local_content == "no directory":
