@@ -7,6 +7,7 @@ use plimsoll_protocol::expr::{
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, build_equality_key, build_named_call, build_text_literal};
+use crate::SqlType;
 use crate::kernels::cast;
 use crate::projection::evaluate_constant;
 use crate::types::{
@@ -21,6 +22,19 @@ use crate::values::zone::Zone;
 pub(super) fn build_decimal_literal<C: ColumnReference>(unscaled: i128, scale: i8) -> Expr<C> {
     let digits = count_digits(unscaled.unsigned_abs()) as i32 - i32::from(scale);
     Expr::Literal(Scalar::Integer(unscaled), build_decimal_type(digits, scale))
+}
+
+/// Returns the `comparison_type` of `types` with `real` for each `double precision` part that none of them has.
+fn prefer_real(comparison_type: &SqlType, types: Vec<&SqlType>) -> SqlType {
+    if *comparison_type == SqlType::Double && !types.contains(&comparison_type) {
+        return SqlType::Real;
+    }
+    let parts = Vec::from_iter(types.into_iter().map(SqlType::list_parts));
+    let convert_part = |(index, part)| {
+        prefer_real(part, parts.iter().filter_map(|parts| parts.get::<usize>(index).copied()).collect())
+    };
+    comparison_type
+        .replace_parts(comparison_type.list_parts().into_iter().enumerate().map(convert_part).collect())
 }
 
 impl Binder<'_> {
@@ -138,7 +152,10 @@ impl Binder<'_> {
         let has_other_scale =
             |other: &DataType| !other.is_null() && get_static_scale(other) != get_static_scale(&common_type);
         Ok(match common_type {
-            Float64 if !types.contains(&Float64) => Float32,
+            _ if common_type == Float64 || is_nested_type(&common_type) => {
+                let types = types.iter().map(SqlType::from_arrow).collect::<Result<Vec<_>>>()?;
+                prefer_real(&SqlType::from_arrow(&common_type)?, types.iter().collect()).get_physical_type()
+            }
             _ if is_any_numeric(&common_type) && types.iter().any(has_other_scale) => build_numeric_type(),
             _ => common_type,
         })

@@ -179,8 +179,12 @@ impl Binder<'_> {
                     mut tests => tests.pop().unwrap_or_else(|| test(get(0))),
                 }
             }
-            ("subscript of", [Array(element_type), _]) => {
-                build_part(get(0), self.coerce_subscript(get(1))?, element_type)
+            ("subscript of", [array_type @ Array(_), _, ..]) => {
+                self.bind_array_subscripts(get(0), array_type, &arguments[1..])?
+            }
+            ("subscript of", [_, _, _, ..]) => {
+                let part = self.bind_call(name, arguments[..2].to_vec())?;
+                self.bind_call(name, [&[part], &arguments[2..]].concat())?
             }
             ("element_at", [Array(element_type), _]) => {
                 let position = self.coerce_subscript(get(1))?;
@@ -194,7 +198,7 @@ impl Binder<'_> {
             }
             ("subscript of" | "element_at", [Map(parts), _]) => {
                 let keys = Expr::Literal(Scalar::Null, build_array_type(&parts[0]));
-                let key = self.unify_with_elements(keys, &arguments[1..])?.remove(1);
+                let key = self.unify_arrays(self.wrap_elements(keys, &arguments[1..])?, "=")?.remove(1);
                 let map_type =
                     Map([self.get_sql_type(&key)?.list_parts()[0].clone(), parts[1].clone()].into());
                 build_named_call(
@@ -282,7 +286,9 @@ impl Binder<'_> {
             | ("array_cat", [Array(_), Array(_) | Unknown] | [Unknown, Array(_)]) => {
                 let [left, right] = [0, 1].map(|index| types[index].split_dimensions().1);
                 match left == right || types.contains(&Unknown) {
-                    true => build_same_type("concatenate_arrays", self.unify_arrays(arguments, "||")?),
+                    true => {
+                        build_same_type("concatenate_arrays", self.convert_to_common_array(arguments, "||")?)
+                    }
                     false => self.bind_nested_call(
                         if left > right { "array_append" } else { "array_prepend" },
                         arguments,
@@ -382,6 +388,33 @@ impl Binder<'_> {
         )
     }
 
+    /// The result is NULL unless each dimension has one subscript. Further `subscripts` apply to a struct or map element.
+    fn bind_array_subscripts<C: ColumnReference>(
+        &self,
+        mut value: Expr<C>,
+        mut value_type: &SqlType,
+        mut subscripts: &[Expr<C>],
+    ) -> Result<Expr<C>> {
+        while let SqlType::Array(element_type) = value_type
+            && let Some(subscript) = subscripts.split_off_first()
+        {
+            value = build_part(value, self.coerce_subscript(subscript.clone())?, element_type);
+            value_type = element_type;
+        }
+        match (value_type.split_dimensions(), subscripts) {
+            ((_, 0), []) => Ok(value),
+            ((SqlType::Struct(_) | SqlType::Map(_), 0), _) => {
+                self.bind_call("subscript of", [&[value], subscripts].concat())
+            }
+            ((base_type, _), _) => {
+                subscripts
+                    .iter()
+                    .try_for_each(|subscript| self.coerce_subscript(subscript.clone()).map(drop))?;
+                Ok(Expr::Literal(Scalar::Null, base_type.get_physical_type()))
+            }
+        }
+    }
+
     fn coerce_subscript<C: ColumnReference>(&self, subscript: Expr<C>) -> Result<Expr<C>> {
         match self.get_known_type(&subscript)? {
             data_type if data_type.is_integer() => Ok(subscript),
@@ -428,8 +461,28 @@ impl Binder<'_> {
         self.convert_all(arrays, &common_type)
     }
 
-    /// Returns `array`, and an array of each of `elements`, in one type.
+    /// Unlike [`Self::unify_arrays`], converts integers and numerics beside a `real` to that type.
+    fn convert_to_common_array<C: ColumnReference>(
+        &self,
+        arrays: Vec<Expr<C>>,
+        operator: &str,
+    ) -> Result<Vec<Expr<C>>> {
+        // A mismatch is reported as an undefined operator.
+        self.find_comparison_type(&arrays, operator)?;
+        let common_type = self.find_common_type(&arrays, operator)?;
+        self.convert_all(arrays, &common_type)
+    }
+
     fn unify_with_elements<C: ColumnReference>(
+        &self,
+        array: Expr<C>,
+        elements: &[Expr<C>],
+    ) -> Result<Vec<Expr<C>>> {
+        self.convert_to_common_array(self.wrap_elements(array, elements)?, "=")
+    }
+
+    /// Returns `array`, and an array of each of `elements`.
+    fn wrap_elements<C: ColumnReference>(
         &self,
         array: Expr<C>,
         elements: &[Expr<C>],
@@ -447,7 +500,7 @@ impl Binder<'_> {
                 element
             }])?);
         }
-        self.unify_arrays(arrays, "=")
+        Ok(arrays)
     }
 
     /// Binds `operand operator ANY (array)`, or the same with ALL.
@@ -473,7 +526,8 @@ impl Binder<'_> {
             }
             _ => array,
         };
-        let mut arguments = self.unify_with_elements(self.flatten_array(array)?, &[operand])?;
+        let mut arguments =
+            self.unify_arrays(self.wrap_elements(self.flatten_array(array)?, &[operand])?, "=")?;
         arguments.push(build_integer((index + 1) ^ if is_all { 0b111 } else { 0 }));
         let has_match = build_named_call("compare_any", arguments, Boolean);
         Ok(if is_all { Expr::build_call(Function::Not, vec![has_match], Boolean) } else { has_match })

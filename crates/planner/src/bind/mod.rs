@@ -16,6 +16,7 @@ mod ordered;
 mod protection;
 mod regression;
 mod subquery;
+mod union;
 mod unnest;
 mod window;
 
@@ -55,6 +56,7 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         guard: vec![],
         inlined_columns: HashMap::new(),
         volatile_conditions: ColumnSet::new(),
+        operand_counts: HashMap::new(),
         needs_both_inputs: false,
         is_in_subquery: false,
         partial_shared_indexes: HashSet::new(),
@@ -84,7 +86,7 @@ struct Bound {
     columns: Vec<ColumnId>,
     /// An ORDER BY that no operator has used yet.
     order: Vec<SortKey>,
-    /// The order of the rows that tie in `order`, as VALUES or a set-returning function produced them.
+    /// The order of the rows that tie in `order`, as VALUES, UNION ALL or a set-returning function produced them.
     /// Only aggregates and windows follow it.
     source_order: Vec<SortKey>,
 }
@@ -124,6 +126,8 @@ struct Binder<'a> {
     inlined_columns: HashMap<ColumnId, InlinedColumn>,
     /// The columns that hold a volatile term of a guard.
     volatile_conditions: ColumnSet,
+    /// The number of operands of each UNION ALL, by the column that holds a row's operand index.
+    operand_counts: HashMap<ColumnId, i64>,
     /// Whether a subquery in the outer join condition being bound, or a guard that it needs, reads both inputs.
     needs_both_inputs: bool,
     /// Whether the plan being bound is part of an expression.
@@ -257,26 +261,6 @@ impl Binder<'_> {
         let mut relation = Relation::new(Operator::Scan(scan), vec![]);
         let columns = self.types.compute_columns(&mut relation, values);
         Ok(Bound::new(relation, columns))
-    }
-
-    fn bind_union(&mut self, union: &logical::Union) -> Result<Bound> {
-        let mut inputs = Vec::new();
-        for input in &union.inputs {
-            let mut bound = self.bind_plan(input)?;
-            let columns = self.convert_columns(&mut bound, &union.schema)?;
-            inputs.push(Bound::new(bound.relation, columns));
-        }
-        Ok(self.build_union(inputs))
-    }
-
-    /// Concatenates `inputs`, whose columns have equal types.
-    fn build_union(&mut self, inputs: Vec<Bound>) -> Bound {
-        let columns: Vec<_> =
-            inputs[0].columns.iter().map(|&column| self.types.copy_column(column)).collect();
-        let sources =
-            (0..columns.len()).map(|index| inputs.iter().map(|input| input.columns[index]).collect());
-        let operator = Operator::Union(columns.iter().copied().zip(sources).collect());
-        Bound::new(Relation::new(operator, inputs.into_iter().map(|input| input.relation).collect()), columns)
     }
 
     /// Replaces `relation` by a read of a new shared relation, unless it is correlated.

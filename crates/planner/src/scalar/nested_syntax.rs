@@ -74,16 +74,19 @@ fn apply_subscripts(mut array: Expr, subscripts: Vec<Subscript>) -> Result<Expr>
                 upper_bound.unwrap_or(build_number(i32::MAX)),
             ]),
             Subscript::Index { index } if has_slice => bounds.extend([build_number(1), index]),
-            Subscript::Index { ref index } if is_aggregated_element(&array, index) => {
-                array = Expr::CompoundFieldAccess {
+            Subscript::Index { ref index } if bounds.is_empty() && is_aggregated_element(&array, index) => {
+                let element = Expr::CompoundFieldAccess {
                     root: Box::new(array),
                     access_chain: vec![AccessExpr::Subscript(subscript)],
-                }
+                };
+                // This has as many dimensions as the aggregated array.
+                array = build_call("build array", [element]);
+                bounds.push(build_number(1));
             }
-            Subscript::Index { index } => array = build_call("subscript of", [array, index]),
+            Subscript::Index { index } => bounds.push(index),
         }
     }
-    Ok(if has_slice { build_call("slice array", [array].into_iter().chain(bounds)) } else { array })
+    Ok(build_call(if has_slice { "slice array" } else { "subscript of" }, [array].into_iter().chain(bounds)))
 }
 
 /// DataFusion turns `(array_agg(...))[n]` into an aggregate `nth_value`, whose group can have any size.
