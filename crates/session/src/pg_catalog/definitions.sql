@@ -221,6 +221,8 @@ CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 
     WHEN 1028 THEN 'oid[]' WHEN 1021 THEN 'real[]' WHEN 1022 THEN 'double precision[]' WHEN 1015 THEN 'character varying[]'
     WHEN 1182 THEN 'date[]' WHEN 1183 THEN 'time without time zone[]' WHEN 1115 THEN 'timestamp without time zone[]'
     WHEN 1185 THEN 'timestamp with time zone[]' WHEN 1187 THEN 'interval[]' WHEN 1231 THEN 'numeric[]'
+    WHEN 1014 THEN 'character[]' WHEN 2205 THEN 'regclass' WHEN 2210 THEN 'regclass[]' WHEN 2206 THEN 'regtype'
+    WHEN 2211 THEN 'regtype[]' WHEN 4089 THEN 'regnamespace' WHEN 4090 THEN 'regnamespace[]'
     WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
         THEN '(' || (($2::int - 4) / 65536)::text || ',' || (($2::int - 4) % 65536)::text || ')' ELSE '' END
 END;
@@ -252,17 +254,25 @@ CREATE FUNCTION "$find_relation" RETURN (
         OR "$parse_name"($1::text) IN ("$name", CASE WHEN "$is_folded" THEN lower("$name") END)
         AND "$parse_schema"($1::text) IN ("$schema", CASE WHEN "$is_visible" THEN '' END)
 );
--- A type's name without its schema and modifiers. That of float decides the type.
+-- A type's name without its schema, quotes, modifiers and array bounds. The modifier of float decides the type.
 CREATE FUNCTION "$parse_type" RETURN
 CASE WHEN $1::text ~* '^\s*float\s*\(\s*(1?\d|2[0-4])\s*\)' THEN 'real'
-    ELSE trim(regexp_replace(lower($1::text), '^\s*pg_catalog\.|\s*\([0-9, ]*\)', '', 'g'))
+    WHEN $1::text ~* '^\s*interval\s+(year|month|day|hour|minute|second)' THEN 'interval'
+    ELSE trim(regexp_replace(
+        lower($1::text), '(^\s*"?pg_catalog"?\s*\.|\([-0-9, ]*\)|\[[0-9 ]*\]|\sarray|"|\s)+', ' ', 'g'
+    ))
 END;
 CREATE FUNCTION "$find_type" RETURN (
-    SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type UNION ALL SELECT 1042, 'bpchar')
-        AS "$t" ("$id", "$name")
-    WHERE "$parse_type"($1) IN ("$name", format_type("$id", -1), "$id"::text,
-        CASE "$name" WHEN 'int4' THEN 'int' WHEN 'numeric' THEN 'decimal' WHEN 'float8' THEN 'float'
-            WHEN 'bpchar' THEN 'char' END)
+    SELECT max("$id") FROM (
+        SELECT type.*, oid, typname FROM (
+            SELECT oid, typname, typarray FROM pg_catalog.pg_type
+            UNION ALL VALUES (23, 'int', 1007), (1700, 'decimal', 1231), (1700, 'dec', 1231), (701, 'float', 1022),
+                (1042, 'bpchar', 1014), (1042, 'char', 1014), (1043, 'char varying', 1015), (2205, 'regclass', 2210),
+                (2206, 'regtype', 2211), (4089, 'regnamespace', 4090)
+        ) AS names, unnest(ARRAY[oid, nullif(typarray, 0)], ARRAY[false, true]) AS type (id, is_array)
+    ) AS "$t" ("$id", "$is_array", "$base_id", "$name")
+    WHERE "$parse_type"($1) IN ("$name", format_type("$base_id", -1), "$base_id"::text)
+        AND "$is_array" = ($1::text ~* '(\]|\sarray)\s*$')
 );
 CREATE FUNCTION regnamespaceout RETURN (
     SELECT max("$name") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -198,9 +198,12 @@ impl Expander {
             let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).ok()?;
             parser.parse_data_type().ok().filter(|_| parser.consume_token(&Token::EOF))
         };
-        let Some(data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {
+        let Some(mut data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {
             bail!(Syntax, "invalid type name \"{text}\"")
         };
+        while let DataType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)) = data_type {
+            data_type = *element_type;
+        }
         // The planner refuses this cast if it does not know the type.
         let test = Expr::IsNull(Box::new(build_cast(Expr::value(Value::Null), data_type)));
         Ok(Some(build_call("case", [test, id, Expr::value(Value::Null)])))
