@@ -134,7 +134,7 @@ def test_catalog_expression(connection, expression, expected):
         "SELECT 'float(10)[]'::regtype, 'char(2)[]'::regtype, 'regclass'::regtype, 'int[]'::regtype = 1007",
         """SELECT name, to_regtype(name) FROM (VALUES ('bool array'), ('dec(3, 1) ARRAY[2]'), ('"int2"[]'),
             ('timestamp(3)  with time zone[]'), ('interval day to second'), ('char varying'), ('missing[]'),
-            ('pg_catalog.timestamptz[]'), ('integer[]')) AS names (name) ORDER BY length(name), ascii(name)""",
+            ('pg_catalog.timestamptz[]'), ('integer[]')) AS t (name) ORDER BY length(name), ascii(name)""",
         "SELECT 'float(10)'::regtype, 'float(30)'::regtype, 'char'::regtype",
         "SELECT 'text'::regtype, * FROM generate_series(1, 1) AS n UNION SELECT 'text'::regtype, 1",
         "SELECT oid::regtype, oid::regtype::text FROM pg_type WHERE typname = 'int4'",

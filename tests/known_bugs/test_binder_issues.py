@@ -65,10 +65,6 @@ def test_internal_char_casts_to_its_character_code(compare_results):
     compare_results("""SELECT '1'::"char"::int, 65::"char" """)
 
 
-def test_array_type_name_casts_to_regtype(compare_results):
-    compare_results("SELECT 'int[]'::regtype")
-
-
 def test_grouping_keys_of_different_types_are_distinct(compare_results):
     compare_results(
         """SELECT x, l.x FROM (SELECT code::varchar(2) AS x FROM items) AS l
@@ -101,10 +97,6 @@ def test_literal_in_any_array_has_element_type(compare_results):
 
 def test_real_array_keeps_its_type_when_integer_is_appended(compare_results):
     compare_results("SELECT ARRAY[0.1::real] || 1")
-
-
-def test_sum_of_negative_zero_keeps_its_sign(compare_results):
-    compare_results("SELECT sum('-0'::float8)")
 
 
 def test_boolean_aggregate_accepts_quoted_literal(compare_results):

@@ -95,3 +95,23 @@ def test_exists_compares_only_distinct_floats(connection):
         WHERE EXISTS (SELECT 1 FROM readings b WHERE abs(b.threshold - a.measured) < 0.5)"""
     assert sorted(connection.execute(sql)) == [(1,), (2,), (3,), (4,)]
     assert "encode_identity" in str(connection.execute(f"EXPLAIN {sql}").fetchall())
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum('-0'::float8)::text, sum('-0'::real)::text, avg('-0'::float8)::text",
+        "SELECT sum(z)::text, (sum(z) FILTER (WHERE n % 3 = 0))::text FROM terms",
+        "SELECT n, sum(z)::text, sum(z::real)::text, avg(z)::text, var_pop(z * 0) FROM terms GROUP BY n",
+        "SELECT n, sum(z)::text, min(m::text) FROM terms GROUP BY n",
+        "SELECT n % 3, n, sum(z)::text FROM terms GROUP BY ROLLUP (n % 3, n)",
+        "SELECT n, m, (sum(z) OVER (ORDER BY n, m))::text, (sum(z) OVER (PARTITION BY n))::text FROM terms",
+        "SELECT n, m, (sum(z) OVER (PARTITION BY n ORDER BY m ROWS 1 PRECEDING))::text FROM terms",
+    ],
+)
+def test_sum_is_negative_zero_only_if_all_terms_are(connection, postgres, sql):
+    terms = """WITH terms AS (SELECT a.n, b.n AS m, CASE WHEN a.n % 3 = 1 AND b.n = 5 THEN 0
+        WHEN a.n % 3 = 2 AND b.n IN (5, 6) THEN 5.5 - b.n ELSE '-0'::float8 END AS z FROM days a, days b) """
+    assert sorted(connection.execute(terms + sql), key=repr) == sorted(
+        postgres.execute(terms + sql), key=repr
+    )

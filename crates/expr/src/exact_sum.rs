@@ -3,9 +3,11 @@
 //! Every finite `f64` is an integer multiple of 2^-1074, so a sum is an integer in that unit. It is kept as
 //! a 128-bit mantissa and a shift while that is enough, and as a 2,176-bit integer afterwards.
 //!
-//! A [`CompactSum`] is the same in 16 bytes, for sums that need at most 116 bits.
+//! A [`CompactSum`] is the same in 16 bytes, for sums that need at most 115 bits.
 //!
-//! The serialized form is the non-finite flags (1 byte), the shift (2 bytes) and the mantissa in two's
+//! As in IEEE 754, a sum is -0 until it has any other term.
+//!
+//! The serialized form is the flags (1 byte), the shift (2 bytes) and the mantissa in two's
 //! complement, all little-endian.
 
 use std::hint::select_unpredictable;
@@ -22,6 +24,8 @@ const HAS_POSITIVE_INFINITY: u8 = 1;
 const HAS_NEGATIVE_INFINITY: u8 = 2;
 /// A NaN has the same effect as both infinities.
 const HAS_NAN: u8 = HAS_POSITIVE_INFINITY | HAS_NEGATIVE_INFINITY;
+/// Set by every finite term except -0.
+const IS_NOT_NEGATIVE_ZERO: u8 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExactSum {
@@ -43,6 +47,10 @@ impl ExactSum {
                 if value.is_nan() { HAS_NAN } else { HAS_POSITIVE_INFINITY << (value.to_bits() >> 63) };
             return;
         };
+        if is_negative_zero(value) {
+            return;
+        }
+        self.flags |= IS_NOT_NEGATIVE_ZERO;
         let distance = shift.wrapping_sub(self.shift);
         match (distance <= 73).then(|| self.mantissa.checked_add(term << distance)).flatten() {
             Some(sum) => self.mantissa = sum,
@@ -50,8 +58,9 @@ impl ExactSum {
         }
     }
 
-    /// Adds `term << shift` units.
+    /// Adds `term << shift` units. A `term` of 0 counts as +0.
     pub fn add_term(&mut self, term: i128, shift: u16) {
+        self.flags |= IS_NOT_NEGATIVE_ZERO;
         if term == 0 {
             return;
         }
@@ -77,6 +86,9 @@ impl ExactSum {
     pub fn merge_serialized(&mut self, bytes: &[u8]) {
         let (flags, mut shift, mut mantissa) = split_serialized(bytes);
         self.flags |= flags;
+        if flags & IS_NOT_NEGATIVE_ZERO == 0 {
+            return;
+        }
         while mantissa.len() > size_of::<i128>() {
             let (limb, rest) = mantissa.split_first_chunk().expect("more than 16 bytes remain");
             self.add_term(u64::from_le_bytes(*limb).into(), shift);
@@ -101,6 +113,15 @@ impl ExactSum {
     }
 }
 
+#[inline(always)]
+pub fn is_negative_zero(value: f64) -> bool {
+    value.to_bits() == (-0.0f64).to_bits()
+}
+
+pub(crate) fn is_sum_negative_zero(serialized: &[u8]) -> bool {
+    split_serialized(serialized).0 == 0
+}
+
 /// Returns a finite `value` as `term << shift` units.
 #[inline(always)]
 fn split_float(value: f64) -> Option<(i128, u16)> {
@@ -110,15 +131,17 @@ fn split_float(value: f64) -> Option<(i128, u16)> {
     (exponent < 0x7ff).then_some((((magnitude ^ sign) - sign).into(), exponent.max(1) - 1))
 }
 
-/// A finite sum, as a mantissa above [`Self::SHIFT_BITS`] bits of shift. All bits are 0 for an empty sum.
+/// A finite sum, as a mantissa above [`Self::LOW_BITS`] bits for a flag and the shift. All bits are 0 for an empty sum.
 #[derive(Clone, Copy)]
 pub struct CompactSum(pub i128);
 
 impl CompactSum {
     const SHIFT_BITS: u32 = 12;
+    const IS_NOT_NEGATIVE_ZERO: i128 = 1 << Self::SHIFT_BITS;
+    const LOW_BITS: u32 = Self::SHIFT_BITS + 1;
     /// It also bounds an [`ExactSum`] that has no heap bytes.
     pub const MAX_SERIALIZED_BYTES: usize = 19;
-    /// No sum has this shift. A value with it refuses every term but 0, so it can mark other data.
+    /// No sum has this shift. A value with it refuses every term, so it can mark other data.
     pub const INVALID_SHIFT: u16 = (1 << Self::SHIFT_BITS) - 1;
     /// The length of a new mantissa, which leaves room for both smaller and larger terms.
     const INITIAL_BITS: u16 = 80;
@@ -128,14 +151,38 @@ impl CompactSum {
         self.0 as u16 & Self::INVALID_SHIFT
     }
 
+    /// Applies `try_add` to the sum without its flag, and sets the flag again unless all terms are -0.
+    #[inline(always)]
+    fn try_update(
+        self,
+        is_term_negative_zero: bool,
+        try_add: impl FnOnce(Self) -> Option<Self>,
+    ) -> Option<Self> {
+        if self.get_shift() == Self::INVALID_SHIFT {
+            return None;
+        }
+        let flag =
+            self.0 & Self::IS_NOT_NEGATIVE_ZERO | i128::from(!is_term_negative_zero) << Self::SHIFT_BITS;
+        Some(Self(try_add(Self(self.0 & !Self::IS_NOT_NEGATIVE_ZERO))?.0 | flag))
+    }
+
     /// Returns `None` if the result does not fit, or is not finite.
     #[inline(always)]
     pub fn try_add(self, value: f64) -> Option<Self> {
+        self.try_update(
+            is_negative_zero(value),
+            #[inline(always)]
+            |sum| sum.try_add_unflagged(value),
+        )
+    }
+
+    #[inline(always)]
+    fn try_add_unflagged(self, value: f64) -> Option<Self> {
         let (term, shift) = split_float(value)?;
         let initial = i128::from(shift.saturating_sub(Self::INITIAL_BITS - f64::MANTISSA_DIGITS as u16));
         let sum = Self(self.0 | select_unpredictable(self.0 == 0, initial, 0));
         match select_unpredictable(term == 0, 0, u32::from(shift.wrapping_sub(sum.get_shift())))
-            + Self::SHIFT_BITS
+            + Self::LOW_BITS
         {
             // One widening multiplication is quicker than a shift of 128 bits.
             distance @ ..=72 => sum
@@ -151,29 +198,30 @@ impl CompactSum {
     #[inline]
     pub fn try_merge_serialized(self, bytes: &[u8]) -> Option<Self> {
         let (mantissa, shift) = parse_narrow(bytes)?;
-        self.try_add_term(mantissa, shift)
+        self.try_update(is_sum_negative_zero(bytes), |sum| sum.try_add_term_unflagged(mantissa, shift))
     }
 
     /// Like [`Self::try_add`], for `term << shift` units.
     #[inline]
     pub fn try_add_term(self, term: i128, shift: u16) -> Option<Self> {
+        self.try_update(false, |sum| sum.try_add_term_unflagged(term, shift))
+    }
+
+    #[inline]
+    fn try_add_term_unflagged(self, term: i128, shift: u16) -> Option<Self> {
         let free_bits = term.unsigned_abs().leading_zeros();
         let initial_shift = shift.min((shift + 128 - free_bits as u16).saturating_sub(Self::INITIAL_BITS));
         let sum = if self.0 == 0 && term != 0 { Self(initial_shift.into()) } else { self };
-        let distance = u32::from(shift.wrapping_sub(sum.get_shift())) + Self::SHIFT_BITS;
+        let distance = u32::from(shift.wrapping_sub(sum.get_shift())) + Self::LOW_BITS;
         let total = (distance < free_bits).then(|| sum.0.checked_add(term << distance)).flatten();
         total.map(Self).or_else(|| self.try_align_and_add(term, shift))
     }
 
     fn try_align_and_add(self, term: i128, shift: u16) -> Option<Self> {
-        if self.get_shift() == Self::INVALID_SHIFT {
-            return None;
-        }
-        let terms =
-            [(self.0 >> Self::SHIFT_BITS, self.get_shift()), (term, shift)].map(|(mantissa, shift)| {
-                let zero_count = mantissa.trailing_zeros() % 128;
-                (mantissa >> zero_count, if mantissa == 0 { u32::MAX } else { u32::from(shift) + zero_count })
-            });
+        let terms = [(self.0 >> Self::LOW_BITS, self.get_shift()), (term, shift)].map(|(mantissa, shift)| {
+            let zero_count = mantissa.trailing_zeros() % 128;
+            (mantissa >> zero_count, if mantissa == 0 { u32::MAX } else { u32::from(shift) + zero_count })
+        });
         let get_end = |(mantissa, shift): (i128, u32)| {
             mantissa.unsigned_abs().checked_ilog2().map_or(0, |log| shift + log + 1)
         };
@@ -183,7 +231,7 @@ impl CompactSum {
         let [left, right] = terms.map(|(mantissa, shift)| match mantissa {
             0 => Some(0),
             _ => {
-                let distance = shift - common_shift + Self::SHIFT_BITS;
+                let distance = shift - common_shift + Self::LOW_BITS;
                 (distance < mantissa.unsigned_abs().leading_zeros()).then(|| mantissa << distance)
             }
         });
@@ -191,14 +239,23 @@ impl CompactSum {
         Some(Self(if total == 0 { 0 } else { total | i128::from(common_shift) }))
     }
 
+    fn get_flags(self) -> u8 {
+        if self.0 & Self::IS_NOT_NEGATIVE_ZERO == 0 { 0 } else { IS_NOT_NEGATIVE_ZERO }
+    }
+
     pub fn widen(self) -> ExactSum {
-        ExactSum { mantissa: self.0 >> Self::SHIFT_BITS, shift: self.get_shift(), ..ExactSum::default() }
+        ExactSum {
+            mantissa: self.0 >> Self::LOW_BITS,
+            shift: self.get_shift(),
+            flags: self.get_flags(),
+            limbs: None,
+        }
     }
 
     /// Returns the serialized sum, padded, and its length.
     #[inline]
     pub fn serialize(self) -> ([u8; 32], usize) {
-        serialize_narrow(0, self.get_shift(), self.0 >> Self::SHIFT_BITS)
+        serialize_narrow(self.get_flags(), self.get_shift(), self.0 >> Self::LOW_BITS)
     }
 }
 
@@ -232,7 +289,7 @@ fn read_mantissa(bytes: &[u8]) -> i128 {
 #[inline]
 pub(crate) fn parse_narrow(bytes: &[u8]) -> Option<(i128, u16)> {
     let (flags, shift, mantissa) = split_serialized(bytes);
-    (flags == 0 && mantissa.len() <= size_of::<i128>()).then(|| (read_mantissa(mantissa), shift))
+    (flags & HAS_NAN == 0 && mantissa.len() <= size_of::<i128>()).then(|| (read_mantissa(mantissa), shift))
 }
 
 /// Adds `term << shift` to an integer in two's complement.
@@ -282,10 +339,11 @@ pub(crate) enum SumValue {
 
 impl SumValue {
     pub fn parse(bytes: &[u8]) -> Self {
-        match split_serialized(bytes) {
-            (0, shift, mantissa) => Self::Finite { mantissa: BigInt::from_signed_bytes_le(mantissa), shift },
-            (HAS_POSITIVE_INFINITY, ..) => Self::NonFinite(f64::INFINITY),
-            (HAS_NEGATIVE_INFINITY, ..) => Self::NonFinite(f64::NEG_INFINITY),
+        let (flags, shift, mantissa) = split_serialized(bytes);
+        match flags & HAS_NAN {
+            0 => Self::Finite { mantissa: BigInt::from_signed_bytes_le(mantissa), shift },
+            HAS_POSITIVE_INFINITY => Self::NonFinite(f64::INFINITY),
+            HAS_NEGATIVE_INFINITY => Self::NonFinite(f64::NEG_INFINITY),
             _ => Self::NonFinite(f64::NAN),
         }
     }

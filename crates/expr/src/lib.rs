@@ -29,7 +29,7 @@ mod types;
 mod values;
 
 pub use bind::{Binder, DateInput, LiteralSource, build_equality_key, list_function_names};
-pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
+pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT, is_negative_zero};
 pub use functions::clear_pattern_cache;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use numeric_extent::{NumericExtent, convert_from_numerics, convert_to_numerics};

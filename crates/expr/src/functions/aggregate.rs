@@ -12,7 +12,9 @@ use super::Type::{Bigint, Boolean, Bytes, Fixed, Float, Interval as IntervalType
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
-use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, parse_narrow, round_narrow_ratio, round_ratio};
+use crate::exact_sum::{
+    ExactSum, SumValue, UNIT_EXPONENT, is_sum_negative_zero, parse_narrow, round_narrow_ratio, round_ratio,
+};
 use crate::kernels::arithmetic::check_float;
 use crate::kernels::cast::parse_or_null;
 use crate::operand::Call;
@@ -22,7 +24,11 @@ use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_float("finish_float_sum", &[Bytes], |row| divide_sum(row.get_bytes(0), 1)).mark_overflowing(),
+    define_float("finish_float_sum", &[Bytes], |row| match row.get_bytes(0) {
+        sum if is_sum_negative_zero(sum) => Ok(-0.0),
+        sum => divide_sum(sum, 1),
+    })
+    .mark_overflowing(),
     define_float("finish_float_avg", &[Bytes, Bigint], |row| match row.get_integer(1) {
         0 => row.return_null(),
         count => divide_sum(row.get_bytes(0), count),

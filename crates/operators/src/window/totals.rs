@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type, i256};
-use plimsoll_expr::{ExactSum, Numeric};
+use plimsoll_expr::{ExactSum, Numeric, is_negative_zero};
 use plimsoll_page::{Column, StringsBuilder, Values, match_values};
 use plimsoll_protocol::{Result, error};
 
@@ -23,6 +23,7 @@ struct Total {
     /// Wider than the result, because only the final sum may overflow.
     integer_sum: i256,
     float_sum: ExactSum,
+    negative_zero_count: i64,
     numeric_sum: Numeric,
     /// How many terms of `numeric_sum` have its scale.
     max_scale_count: i64,
@@ -166,6 +167,7 @@ impl SlidingTotal {
             let value =
                 f64::from_bits(match_values!(&column.values, bits => widen(bits[row]) as u64, _ => 0));
             match value.is_finite() {
+                true if is_negative_zero(value) => total.negative_zero_count += sign,
                 true => total.float_sum.add(value * sign as f64),
                 false => total.add_non_finite(value, sign),
             }
@@ -174,7 +176,9 @@ impl SlidingTotal {
         let push_sum = |total: Option<&Total>| {
             bytes.clear();
             sums.append_option(total.map(|total| {
-                let mut sum = total.float_sum.clone();
+                // Terms that have left the frame cancel to +0 in `float_sum`.
+                let is_negative_zero = total.negative_zero_count == total.valid_count;
+                let mut sum = if is_negative_zero { ExactSum::default() } else { total.float_sum.clone() };
                 total.list_non_finite_values().for_each(|value| sum.add(value));
                 sum.serialize(&mut bytes);
                 &bytes

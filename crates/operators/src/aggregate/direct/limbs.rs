@@ -68,8 +68,12 @@ pub fn create_limb_extractor(position: i64) -> impl Fn(i64) -> u64 + Copy {
 }
 
 /// Returns serialized sums. `limb_sums` has the position of each limb, and its sums over `counts` rows.
-pub fn join_limbs(limb_sums: &[(i64, Vec<i64>)], counts: &[i64]) -> Values {
+/// A sum whose element of `term_flags` is 0 has no term other than -0.
+pub fn join_limbs(limb_sums: &[(i64, Vec<i64>)], counts: &[i64], term_flags: &[i64]) -> Values {
     serialize_sums(counts.iter().enumerate().map(|(row, &count)| {
+        if term_flags[row] == 0 {
+            return Ok(CompactSum(0));
+        }
         let bias = i128::from(count) << LIMB_BITS;
         let terms = limb_sums.iter().map(|(position, sums)| (i128::from(sums[row]) - bias, *position as u16));
         terms.clone().try_fold(CompactSum(0), |sum, (term, shift)| sum.try_add_term(term, shift)).ok_or_else(

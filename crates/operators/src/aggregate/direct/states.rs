@@ -10,6 +10,7 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
+use plimsoll_expr::is_negative_zero;
 use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{Column, Integer, ValueRange, match_values, vectorize};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
@@ -58,6 +59,8 @@ enum FieldKind {
     Sum,
     /// Adds the [limb](super::limbs) of a float whose unit is at position `base`.
     Limb,
+    /// Whether such a row has a float other than -0, which has the same limbs as +0.
+    TermFlag,
     /// The greatest `value - base`, which is positive.
     Max,
     /// The greatest `base - value`, which is positive.
@@ -76,6 +79,10 @@ struct Field {
 }
 
 impl Field {
+    fn is_flag(&self) -> bool {
+        matches!(self.kind, FieldKind::Flag | FieldKind::TermFlag)
+    }
+
     fn is_extreme(&self) -> bool {
         matches!(self.kind, FieldKind::Max | FieldKind::Min)
     }
@@ -84,7 +91,7 @@ impl Field {
 /// The fields from which one aggregate is decoded, as indexes of [`StateLayout::fields`].
 #[derive(Clone)]
 struct AggregateFields {
-    /// One field, or all limbs.
+    /// One field, or a [`FieldKind::TermFlag`] and all limbs.
     values: Range<usize>,
     /// For a sum, a field that is 0 if the sum is NULL. It is a count if the sum has a base or limbs.
     presence: Option<usize>,
@@ -152,6 +159,7 @@ impl StateLayout {
                 let (start, kind) = (self.fields.len(), FieldKind::Limb);
                 let create_limb =
                     |base| Field { kind, argument: column, base, word: 0, shift: 0, width: MAX_FIELD_BITS };
+                self.fields.push(Field { kind: FieldKind::TermFlag, width: 1, ..create_limb(0) });
                 self.fields.extend(plan_limbs(&self.ranges[column?])?.into_iter().map(create_limb));
                 let values = start..self.fields.len();
                 return Some(AggregateFields {
@@ -187,7 +195,9 @@ impl StateLayout {
         let (base, width) = match kind {
             FieldKind::Count => (0, self.headroom_bits + 1),
             FieldKind::Flag => (0, 1),
-            FieldKind::Limb => unreachable!("the limbs of a sum are added together"),
+            FieldKind::Limb | FieldKind::TermFlag => {
+                unreachable!("the fields of a float sum are added together")
+            }
             FieldKind::Sum => {
                 let base = range.get_base_and_width()?.0.min(0).checked_mul(2)?;
                 let operand_bits = count_bits(range.max.max(0) - i128::from(base));
@@ -219,10 +229,10 @@ impl StateLayout {
             self.fields.iter_mut().filter(|field| field.word == word).partition(|field| field.is_extreme());
         let fields: Vec<_> = others.into_iter().chain(extremes).collect();
         let mut spare_bits = 64 - fields.iter().map(|field| field.width).sum::<u32>();
-        let mut remaining_count = fields.iter().filter(|field| field.kind != FieldKind::Flag).count() as u32;
+        let mut remaining_count = fields.iter().filter(|field| !field.is_flag()).count() as u32;
         let mut shift = 0;
         for field in fields {
-            if field.kind != FieldKind::Flag {
+            if !field.is_flag() {
                 let added_bits = (spare_bits / remaining_count).min(MAX_FIELD_BITS - field.width);
                 (field.width, spare_bits, remaining_count) =
                     (field.width + added_bits, spare_bits - added_bits, remaining_count - 1);
@@ -230,7 +240,7 @@ impl StateLayout {
             (field.shift, shift) = (shift, shift + field.width);
             let mask = get_bit_mask(field.width) << field.shift;
             match field.kind {
-                FieldKind::Flag => self.masks.flags[word] |= mask,
+                FieldKind::Flag | FieldKind::TermFlag => self.masks.flags[word] |= mask,
                 FieldKind::Count | FieldKind::Sum | FieldKind::Limb => {
                     self.masks.sums[word] |= mask;
                     self.masks.guards[word] |= 1 << (shift - 1);
@@ -256,7 +266,7 @@ impl StateLayout {
             };
             range.min > range.max
                 || match field.kind {
-                    FieldKind::Count | FieldKind::Flag => true,
+                    FieldKind::Count | FieldKind::Flag | FieldKind::TermFlag => true,
                     FieldKind::Limb => [range.min, range.max].into_iter().all(|position| {
                         let mut limbs = self
                             .fields
@@ -315,10 +325,15 @@ impl StateLayout {
                 add_terms(words, (&vec![(); rows.end], nulls), rows.start, 0, move |()| 1 << shift);
                 continue;
             }
-            if kind == FieldKind::Limb {
-                let (floats, get_limb) = (i64::unwrap_values(&column.values), create_limb_extractor(base));
-                let floats = (floats.expect("the argument has floats"), nulls);
-                add_terms(words, floats, rows.start, 0, move |bits| get_limb(bits) << shift);
+            if matches!(kind, FieldKind::Limb | FieldKind::TermFlag) {
+                let floats = (i64::unwrap_values(&column.values).expect("the argument has floats"), nulls);
+                if kind == FieldKind::Limb {
+                    let get_limb = create_limb_extractor(base);
+                    add_terms(words, floats, rows.start, 0, move |bits| get_limb(bits) << shift);
+                } else {
+                    let get_flag = |bits: i64| u64::from(!is_negative_zero(f64::from_bits(bits as u64)));
+                    add_terms(words, floats, rows.start, 0, move |bits| get_flag(bits) << shift);
+                }
                 continue;
             }
             // `base - value` equals `!value - !base`.
@@ -354,10 +369,15 @@ impl StateLayout {
             let is_nullable = aggregate.function.get_merge_function() != AggregateFunction::SumCounts
                 && aggregate.column.is_some_and(|argument| self.ranges[argument].has_nulls);
             let nulls = is_nullable.then(|| find_nulls(presence.as_ref().unwrap_or(&values)));
-            if let Some(counts) = presence.as_ref().filter(|_| field.kind == FieldKind::Limb) {
-                let limb_sums: Vec<_> =
-                    fields.values.clone().map(|index| (self.fields[index].base, read_field(index))).collect();
-                return Column { values: join_limbs(&limb_sums, counts), nulls }.into_array(data_type);
+            if let Some(counts) = presence.as_ref().filter(|_| field.kind == FieldKind::TermFlag) {
+                let limb_sums: Vec<_> = fields
+                    .values
+                    .clone()
+                    .skip(1)
+                    .map(|index| (self.fields[index].base, read_field(index)))
+                    .collect();
+                return Column { values: join_limbs(&limb_sums, counts, &values), nulls }
+                    .into_array(data_type);
             } else if field.is_extreme() {
                 let sign = if field.kind == FieldKind::Max { 1 } else { -1 };
                 values.iter_mut().for_each(|value| *value = base.wrapping_add(sign * *value));
