@@ -65,40 +65,6 @@ def test_internal_char_casts_to_its_character_code(compare_results):
     compare_results("""SELECT '1'::"char"::int, 65::"char" """)
 
 
-def test_grouping_keys_of_different_types_are_distinct(compare_results):
-    compare_results(
-        """SELECT x, l.x FROM (SELECT code::varchar(2) AS x FROM items) AS l
-            LEFT JOIN (SELECT 'a'::text AS x) AS r USING (x)
-            GROUP BY GROUPING SETS (x, l.x) ORDER BY 1, 2"""
-    )
-
-
-@pytest.mark.parametrize(
-    ("sql", "values"),
-    [
-        pytest.param(
-            "SELECT $1 BETWEEN date '2024-01-01' AND timestamp '2024-01-01 06:00'",
-            ["2024-01-01 12:00"],
-            id="between",
-        ),
-        pytest.param("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"], id="compared_with_parameter"),
-        pytest.param("SELECT $1::regtype, $1", ["int4"], id="regtype"),
-        pytest.param("SELECT 'a'::char(2) = $1, $1 || 'x'", ["a "], id="char"),
-        pytest.param("SELECT $1::timestamp IN (SELECT $1::date)", ["2024-01-01 12:00"], id="in_subquery"),
-    ],
-)
-def test_repeated_untyped_parameter_has_inferred_type(compare_results, sql, values):
-    compare_results(sql, [(None, value) for value in values])
-
-
-def test_literal_in_any_array_has_element_type(compare_results):
-    compare_results("SELECT timestamp '2024-01-01 12:00' = ANY(ARRAY[date '2024-01-02', '2024-01-01 12:00'])")
-
-
-def test_real_array_keeps_its_type_when_integer_is_appended(compare_results):
-    compare_results("SELECT ARRAY[0.1::real] || 1")
-
-
 def test_boolean_aggregate_accepts_quoted_literal(compare_results):
     compare_results("SELECT bool_and('t')")
 

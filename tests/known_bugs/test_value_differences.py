@@ -44,15 +44,3 @@ def test_keywords_are_listed_as_for_jdbc(empty_cluster):
 )
 def test_no_false_overflow(empty_cluster, postgres, sql):
     assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-@pytest.mark.parametrize("value", ["unbounded", "first_value(bounded) OVER ()", "(ARRAY[bounded])[1]"])
-def test_varchar_ignores_trailing_spaces_beside_char(empty_cluster, postgres, value):
-    results = []
-    with empty_cluster.connect() as connection:
-        for server in (connection, postgres):
-            server.execute("CREATE TABLE IF NOT EXISTS spaced (unbounded varchar, bounded varchar(3))")
-            server.execute("INSERT INTO spaced VALUES ('a ', 'a ')")
-            results.append(server.execute(f"SELECT {value} = 'a'::char(3) FROM spaced").fetchone())
-    assert results[0] == results[1]

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from harness.postgres import run_statement
+from harness.postgres import fetch_text_or_sqlstate, run_statement
 from harness.session import raises_sqlstate
 
 DEFINITIONS = [
@@ -12,12 +12,26 @@ DEFINITIONS = [
     "CREATE TABLE b (x varchar(5), duration interval)",
     "INSERT INTO a VALUES ('a ', 'a '), ('b', 'b'), (NULL, NULL)",
     "INSERT INTO b SELECT x, interval '1 day' FROM a",
+    "CREATE TABLE c (x varchar)",
+    "INSERT INTO c SELECT x FROM a",
     "CREATE VIEW v AS SELECT x, x::text AS y FROM a",
 ]
 RELATIONS = [
     "a",
     "b",
+    "c",
     "v",
+    "(SELECT first_value(x) OVER (PARTITION BY x) AS x FROM a) q",
+    "(SELECT lag(x, 1, 'a  ') OVER (ORDER BY x) AS x FROM c) q",
+    "(SELECT first_value('a'::char) OVER () AS x) q",
+    "(SELECT max('a'::char) AS x) q",
+    "(SELECT mode() WITHIN GROUP (ORDER BY x) AS x FROM a) q",
+    "(SELECT (ARRAY[x])[1] AS x FROM a) q",
+    "(SELECT (ARRAY[y, x])[2] AS x FROM a) q",
+    "(SELECT (ARRAY[x] || x)[2] AS x FROM a) q",
+    "(SELECT unnest(array_agg(x)) AS x FROM a) q",
+    "(SELECT (array_agg(x ORDER BY x))[1] AS x FROM a) q",
+    "unnest(ARRAY['a'::char]) x",
     "(SELECT y AS x FROM v) q",
     "(SELECT 'a '::varchar(3) x) q",
     "(SELECT 'a ' x) q",
@@ -139,3 +153,39 @@ def test_converted_using_column_is_another_grouping_key(connection, postgres, jo
                 {join} (SELECT '2026-01-05'::{right_type} AS x) r USING (x)
                 GROUP BY CUBE (x, l.x, r.x)"""
             assert Counter(connection.execute(sql)) == Counter(postgres.execute(sql)), sql
+
+
+def test_using_column_and_its_varchar_input_are_separate_sort_keys(connection):
+    sql = """SELECT x, l.x FROM (VALUES ('a '::varchar(2)), ('a'::varchar(2))) AS l (x)
+        LEFT JOIN (SELECT 'a'::text AS x) AS r USING (x) GROUP BY GROUPING SETS (x, l.x) ORDER BY 1, 2"""
+    # PostgreSQL 15 has these rows, but omits the second sort key.
+    assert connection.execute(sql).fetchall() == [("a", None), ("a ", None), (None, "a"), (None, "a ")]
+
+
+@pytest.mark.parametrize(
+    ("sql", "values"),
+    [
+        ("SELECT $1 BETWEEN date '2024-01-01' AND timestamp '2024-01-01 06:00'", ["2024-01-01 12:00"]),
+        (
+            "SELECT $1 BETWEEN SYMMETRIC date '2024-01-01' AND timestamp '2024-01-01 06:00'",
+            ["2024-01-01 12:00"],
+        ),
+        ("SELECT $1 NOT BETWEEN 1 AND 2.5", ["1.5"]),
+        ("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"]),
+        ("SELECT 1.5 = $1, $2 = coalesce($1, NULL)", ["1.5", "1.50"]),
+        ("SELECT $1::regtype, $1", ["int4"]),
+        ("SELECT $1::regclass, $1", ["public.a"]),
+        ("SELECT 'a'::char(2) = $1, $1 || 'x'", ["a "]),
+        ("SELECT $1::timestamp IN (SELECT $1::date)", ["2024-01-01 12:00"]),
+        ("SELECT timestamp '2024-01-01 12:00' = ANY(ARRAY[date '2024-01-02', '2024-01-01 12:00'])", []),
+        ("SELECT timestamp '2024-01-01' <> ALL(ARRAY[$1, date '2024-01-02'])", ["2024-01-01 12:00"]),
+        ("SELECT timestamp '2024-01-01' = ANY(ARRAY[$1, date '2024-01-02']), $1", ["2024-01-01 12:00"]),
+        ("SELECT 1.5 = ANY(ARRAY[1, '1.5'])", []),
+        ("SELECT 1.25 = ANY(ARRAY[1.5, '1.25', NULL]), 'a' = ANY(ARRAY['a', NULL])", []),
+    ],
+)
+def test_untyped_value_gets_the_type_of_its_first_use(connection, postgres, sql, values):
+    parameters = [(None, value) for value in values]
+    assert fetch_text_or_sqlstate(connection, sql, parameters) == fetch_text_or_sqlstate(
+        postgres, sql, parameters
+    )

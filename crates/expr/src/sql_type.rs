@@ -36,6 +36,10 @@ pub enum SqlType {
     Text,
     /// It differs from `text` only in that a cast between the two is not dropped.
     Varchar,
+    /// `char(n)`, whose comparisons ignore trailing spaces.
+    Bpchar,
+    /// `"char"`, which is one character.
+    Char,
     Bytes,
     Date,
     Time,
@@ -109,6 +113,8 @@ impl SqlType {
             Interval(_) | Duration(_) => Self::Interval,
             Utf8 | Utf8View => Self::Text,
             LargeUtf8 => Self::Varchar,
+            Dictionary(..) if *data_type == Self::Bpchar.get_logical_type() => Self::Bpchar,
+            Dictionary(..) if *data_type == Self::Char.get_logical_type() => Self::Char,
             Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => Self::Bytes,
             _ if let Some(id_type) = IdType::from_arrow(data_type) => Self::Id(id_type),
             Dictionary(_, value_type) => Self::from_arrow(value_type)?,
@@ -139,7 +145,7 @@ impl SqlType {
             Self::Numeric { scale } => scale.map_or_else(build_numeric_type, build_scaled_numeric_type),
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
-            Self::Text | Self::Varchar => DataType::Utf8View,
+            Self::Text | Self::Varchar | Self::Bpchar | Self::Char => DataType::Utf8View,
             Self::Bytes => DataType::BinaryView,
             Self::Date => DataType::Date32,
             Self::Time => TIME,
@@ -148,6 +154,9 @@ impl SqlType {
             Self::Interval => INTERVAL,
             Self::Array(_) if self.get_element_id_type().is_some() => {
                 Self::Array(Self::Bigint.into()).get_physical_type()
+            }
+            Self::Array(ref element) if element.is_text_variant() => {
+                Self::Array(Self::Text.into()).get_physical_type()
             }
             Self::Json | Self::Jsonb | Self::Array(_) | Self::Struct(_) | Self::Map(_) => {
                 build_tagged_type(self.to_string())
@@ -160,12 +169,19 @@ impl SqlType {
         let build_id_type = |key_type| DataType::Dictionary(Box::new(key_type), Box::new(DataType::Int64));
         match self {
             Self::Varchar => DataType::LargeUtf8,
+            Self::Bpchar => DataType::Dictionary(DataType::UInt64.into(), DataType::Utf8View.into()),
+            Self::Char => DataType::Dictionary(DataType::UInt64.into(), DataType::LargeUtf8.into()),
             Self::Id(IdType::Relation) => build_id_type(DataType::UInt8),
             Self::Id(IdType::Type) => build_id_type(DataType::UInt16),
             Self::Id(IdType::Schema) => build_id_type(DataType::UInt32),
             Self::Array(_) => build_tagged_type(self.to_string()),
             _ => self.get_physical_type(),
         }
+    }
+
+    /// Returns whether only the planner distinguishes this type from `text`.
+    pub fn is_text_variant(&self) -> bool {
+        matches!(self, Self::Varchar | Self::Bpchar | Self::Char)
     }
 
     /// Returns `None` unless this is a one-dimensional array of object ids.
@@ -195,6 +211,8 @@ impl SqlType {
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
             Self::Varchar => "character varying",
+            Self::Bpchar => "character",
+            Self::Char => "\"char\"",
             Self::Id(IdType::Relation) => "regclass",
             Self::Id(IdType::Type) => "regtype",
             Self::Id(IdType::Schema) => "regnamespace",

@@ -14,7 +14,7 @@ use crate::sql_type::{IdType, SqlType};
 /// The characters that are escaped in a field's name.
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_');
 
-static SIMPLE_TYPES: [(&str, SqlType); 21] = [
+static SIMPLE_TYPES: [(&str, SqlType); 23] = [
     ("unknown", SqlType::Unknown),
     ("bool", SqlType::Boolean),
     ("int2", SqlType::Smallint),
@@ -25,6 +25,8 @@ static SIMPLE_TYPES: [(&str, SqlType); 21] = [
     ("float8", SqlType::Double),
     ("text", SqlType::Text),
     ("varchar", SqlType::Varchar),
+    ("bpchar", SqlType::Bpchar),
+    ("char", SqlType::Char),
     ("bytea", SqlType::Bytes),
     ("date", SqlType::Date),
     ("time", SqlType::Time),

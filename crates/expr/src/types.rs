@@ -23,8 +23,11 @@ pub fn build_timestamptz_type() -> DataType {
 
 /// Returns the type in which the engine computes on values of `data_type`.
 pub fn get_engine_type(data_type: &DataType) -> Result<DataType> {
-    // Of the nested types, only an array of object ids has another physical type. The others need no parsing.
-    if is_nested_type(data_type) && !get_type_tag(data_type).is_some_and(|tag| tag.starts_with("array<reg")) {
+    // Of the nested types, only an array of object ids or of a variant of `text` has another physical type.
+    // The others need no parsing.
+    if is_nested_type(data_type)
+        && !get_type_tag(data_type).is_some_and(|tag| tag.starts_with("array<reg") || tag.ends_with("char>"))
+    {
         return Ok(data_type.clone());
     }
     Ok(SqlType::from_arrow(data_type)?.get_physical_type())

@@ -98,9 +98,13 @@ fn write_binary(formatter: &mut TextFormatter, value: Value, sql_type: &SqlType)
             output.push(JSONB_VERSION);
             formatter.write_text(value, sql_type)?;
         }
-        SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Bytes | SqlType::Json => {
-            output.extend_from_slice(&value.get_bytes())
-        }
+        SqlType::Unknown
+        | SqlType::Text
+        | SqlType::Varchar
+        | SqlType::Bpchar
+        | SqlType::Char
+        | SqlType::Bytes
+        | SqlType::Json => output.extend_from_slice(&value.get_bytes()),
     }
     Ok(())
 }

@@ -144,7 +144,9 @@ fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u
         Type::BOOL => output.extend(if take_bytes(content)? == [0] { "false" } else { "true" }.bytes()),
         Type::INT2 => format::write_integer(output, take_i16(content)?.into()),
         Type::INT4 => format::write_integer(output, take_i32(content)?.into()),
-        Type::OID => format::write_integer(output, u32::from_be_bytes(take_bytes(content)?).into()),
+        Type::OID | Type::REGCLASS | Type::REGTYPE | Type::REGNAMESPACE => {
+            format::write_integer(output, u32::from_be_bytes(take_bytes(content)?).into())
+        }
         Type::INT8 => format::write_integer(output, take_i64(content)?),
         Type::FLOAT4 => format::write_real(output, f32::from_be_bytes(take_bytes(content)?)),
         Type::FLOAT8 => format::write_double(output, f64::from_be_bytes(take_bytes(content)?)),

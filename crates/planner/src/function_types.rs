@@ -10,19 +10,22 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{Binder, SqlType, get_engine_type, get_type_name, is_exact_number, is_number};
+use plimsoll_expr::{Binder, SqlType, get_type_name, is_exact_number, is_number};
 use plimsoll_protocol::error;
 use plimsoll_protocol::expr::{Expr, build_numeric_type};
 
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES, derive_sum_type};
-use crate::id_arrays::build_id_array_type;
+use crate::logical_types::restore_result_type;
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
 const AGGREGATES: &[(&str, &[usize])] = &[
+    ("any_value", &[1]),
     ("array_agg", &[1]),
     ("avg", &[1]),
     ("every", &[1]),
+    ("max", &[1]),
     ("median", &[1]),
+    ("min", &[1]),
     ("mode", &[1]),
     ("percentile_cont", &[2]),
     ("percentile_disc", &[2]),
@@ -69,26 +72,29 @@ impl Declaration {
 
     fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
         let wrap_error = |error| DataFusionError::External(Box::new(error));
-        let id_type = argument_type
-            .and_then(|data_type| SqlType::from_arrow(data_type).ok())
-            .filter(|sql_type| matches!(sql_type.split_dimensions().0, SqlType::Id(_)));
-        let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
+        let logical_type = argument_type.unwrap_or(&DataType::Null);
+        let sql_type = SqlType::from_arrow(logical_type).map_err(wrap_error)?;
+        let argument_type = sql_type.get_physical_type();
         let is_number = is_number(&argument_type) || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
         Ok(match (self.name, is_exact_number(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
-            ("array_agg", _) if let Some(id_type) = &id_type => {
-                build_id_array_type(id_type.clone()).map_err(wrap_error)?
-            }
             ("array_agg", _) => {
                 let array = Binder::new(std::slice::from_ref(&argument_type), "UTC")
                     .bind_call("build array", vec![Expr::Column(0)]);
-                array.map_err(wrap_error)?.get_type(&[])
+                let array_type = array.map_err(wrap_error)?.get_type(&[]);
+                restore_result_type("build array", std::slice::from_ref(logical_type), &[None], array_type)
+                    .map_err(wrap_error)?
             }
             ("ntile", _) => DataType::Int32,
-            ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
-                id_type.map_or(argument_type, |id_type| id_type.get_logical_type())
+            ("min" | "max", _) if matches!(sql_type, SqlType::Varchar | SqlType::Char | SqlType::Id(_)) => {
+                argument_type
             }
+            (
+                "min" | "max" | "any_value" | "lag" | "lead" | "first_value" | "last_value" | "nth_value"
+                | "mode" | "percentile_disc",
+                _,
+            ) => sql_type.get_logical_type(),
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
             ("sum", true) => derive_sum_type(&argument_type),

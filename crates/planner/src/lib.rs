@@ -18,8 +18,8 @@ mod expression;
 mod format_1_scale;
 mod function_types;
 mod guard;
-mod id_arrays;
 mod lineage;
+mod logical_types;
 mod merge;
 mod optimize;
 mod projection;
@@ -61,7 +61,7 @@ pub use sql::{
     derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
 };
 pub use sql::{check_nesting, lower_inserted_value};
-pub use table::{ListingObserver, ParquetTable, observe_listing, reopen_tables};
+pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
 use tokio::runtime::Handle;
 
 use crate::cost::CostModel;

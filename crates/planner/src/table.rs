@@ -24,6 +24,9 @@ use crate::format_1_scale::restore_numeric;
 use crate::relation::{self, ColumnSet, Operator, Query, Relation};
 use crate::{convert_error, normalize_name, run_planning_task};
 
+/// The maximum length of a column that is declared `varchar` without one.
+pub const UNLIMITED_LENGTH: u32 = u32::MAX;
+
 /// A logical plan that scans this provider keeps its snapshot, so every attempt reads the same files until
 /// [`reopen_tables`] is called.
 #[derive(Debug)]
@@ -61,7 +64,7 @@ impl ParquetTable {
     pub fn with_type_modifiers(mut self, type_modifiers: Vec<Option<u32>>) -> Self {
         self.type_modifiers = type_modifiers;
         let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            match field.data_type().is_string() && self.get_type_modifier(index).is_some() {
+            match field.data_type().is_string() && matches!(self.type_modifiers.get(index), Some(Some(_))) {
                 true => field.as_ref().clone().with_data_type(SqlType::Varchar.get_logical_type()),
                 false => field.as_ref().clone(),
             }
@@ -70,7 +73,7 @@ impl ParquetTable {
     }
 
     pub(crate) fn get_type_modifier(&self, index: usize) -> Option<u32> {
-        *self.type_modifiers.get(index)?
+        self.type_modifiers.get(index)?.filter(|&length| length != UNLIMITED_LENGTH)
     }
 
     pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {

@@ -77,10 +77,22 @@ pub fn count_parameters(tree: &impl ast::Visit) -> usize {
     parameter_count
 }
 
+/// BETWEEN is two comparisons, which share an operand.
+fn repeats_parameter(expr: &Expr) -> bool {
+    match expr {
+        Expr::Between { expr: value, .. } => count_parameters(value) > 0,
+        Expr::Function(call) => {
+            call.name.to_string() == "\"between symmetric\"" && count_parameters(&call.args) > 0
+        }
+        _ => false,
+    }
+}
+
 pub fn has_repeated_parameter(tree: &impl ast::Visit) -> bool {
     let mut numbers = HashSet::new();
     let search = ast::visit_expressions(tree, |expr| match get_parameter_number(expr) {
         Some(number) if !numbers.insert(number) => ControlFlow::Break(()),
+        None if repeats_parameter(expr) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     search.is_break()
@@ -425,7 +437,10 @@ fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
         _ if let Kind::Array(element_type) = value_type.kind() => DataType::Array(
             ArrayElemTypeDef::SquareBracket(convert_parameter_type(element_type)?.into(), None),
         ),
-        Type::BPCHAR => DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new()),
+        Type::REGCLASS => DataType::Regclass,
+        Type::BPCHAR | Type::REGTYPE | Type::REGNAMESPACE => {
+            DataType::Custom(vec![Ident::new(value_type.name())].into(), Vec::new())
+        }
         Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR => DataType::Text,
         Type::BOOL => DataType::Boolean,
         Type::JSON => DataType::JSON,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableFactor, Visit, Visitor};
+use plimsoll_expr::{IdType, SqlType};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
@@ -121,13 +122,15 @@ impl Session {
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
         {
-            let (data_type, is_padded) = inferred
-                .remove(&format!("${number}"))
-                .map_or((DataType::Utf8View, false), |inferred| (inferred.data_type, inferred.is_padded));
-            *value_type = match array_numbers.contains(&number) {
-                true => get_postgres_type(&DataType::new_list(data_type, true)),
-                false if is_padded => Type::BPCHAR,
-                false => get_postgres_type(&data_type),
+            let data_type = inferred.remove(&format!("${number}")).unwrap_or(DataType::Utf8View);
+            *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
+                (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
+                (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
+                (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
+                (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
+                (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
+                (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,
+                _ => get_postgres_type(&data_type),
             };
         }
         Ok(())

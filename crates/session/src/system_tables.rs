@@ -312,6 +312,7 @@ fn list_field_columns(relations: &[RelationInfo]) -> Columns {
     let fields: Vec<_> = fields.collect();
     let types = Vec::from_iter(fields.iter().map(|(.., field, column)| {
         match column.and_then(|column| column.max_length) {
+            Some(plimsoll_planner::UNLIMITED_LENGTH) => (Type::VARCHAR, -1),
             Some(max_length) => (Type::VARCHAR, get_varchar_modifier(max_length)),
             None => (get_postgres_type(field.data_type()), get_type_modifier(field.data_type())),
         }

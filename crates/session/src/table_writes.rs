@@ -65,7 +65,7 @@ pub fn list_constraints(columns: &[Column]) -> Vec<ColumnConstraint> {
         column_index,
         column_name: column.name.clone(),
         is_not_null: column.is_not_null,
-        max_length: column.max_length,
+        max_length: column.max_length.filter(|&length| length != plimsoll_planner::UNLIMITED_LENGTH),
     });
     constraints.filter(|constraint| constraint.is_not_null || constraint.max_length.is_some()).collect()
 }

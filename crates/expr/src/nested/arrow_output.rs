@@ -25,9 +25,13 @@ pub fn get_arrow_type(sql_type: &SqlType) -> DataType {
             DataType::Map(Arc::new(Field::new_struct("key_value", fields, false)), false)
         }
         SqlType::Bytes => DataType::Binary,
-        SqlType::Text | SqlType::Varchar | SqlType::Numeric { .. } | SqlType::Json | SqlType::Jsonb => {
-            DataType::Utf8
-        }
+        SqlType::Text
+        | SqlType::Varchar
+        | SqlType::Bpchar
+        | SqlType::Char
+        | SqlType::Numeric { .. }
+        | SqlType::Json
+        | SqlType::Jsonb => DataType::Utf8,
         _ => sql_type.get_physical_type(),
     }
 }

@@ -67,7 +67,12 @@ impl TextFormatter<'_> {
                 self.check_length(value.details.len())?;
                 self.output.extend_from_slice(plimsoll_page::split_details(value.details).1)
             }
-            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Json => {
+            SqlType::Unknown
+            | SqlType::Text
+            | SqlType::Varchar
+            | SqlType::Bpchar
+            | SqlType::Char
+            | SqlType::Json => {
                 self.check_length(value.key.len())?;
                 self.output.extend_from_slice(&value.get_bytes())
             }

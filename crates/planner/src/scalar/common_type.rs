@@ -12,9 +12,10 @@ use plimsoll_protocol::expr::{Expr as EngineExpr, get_static_scale};
 
 use super::lower::convert_argument;
 use super::operators::build_cast;
+use super::padding::check_common_type;
 use super::parameters::get_placeholder;
 use super::wrap_error;
-use crate::id_arrays::find_id_array;
+use crate::logical_types::restore_common_type;
 use crate::projection::build_projection;
 
 /// A value whose type is to be unified with others: its type, and the value itself if it is a literal.
@@ -68,26 +69,16 @@ pub fn find_common_id_type(candidates: &[Candidate]) -> Option<IdType> {
     preceding.filter_map(|(data_type, _)| IdType::from_arrow(data_type)).next()
 }
 
-/// Of `text` and `varchar`, the first is the common type.
-pub(super) fn starts_with_varchar<'a>(mut types: impl Iterator<Item = &'a DataType>) -> bool {
-    types.find(|data_type| !matches!(data_type, DataType::Null | DataType::Utf8))
-        == Some(&SqlType::Varchar.get_logical_type())
-}
-
 /// A column of only NULLs stays untyped.
 fn find_column_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
+    check_common_type(candidates)?;
     match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
         true => Ok(DataType::Null),
         false => Ok(match (find_common_type(candidates, construct)?, find_common_id_type(candidates)) {
             (DataType::Int64, Some(id_type)) => SqlType::Id(id_type).get_logical_type(),
-            (DataType::Utf8View, _)
-                if starts_with_varchar(candidates.iter().map(|candidate| &candidate.0)) =>
-            {
-                SqlType::Varchar.get_logical_type()
+            (common_type, _) => {
+                restore_common_type(candidates.iter().map(|candidate| &candidate.0), common_type)
             }
-            (common_type, _) => find_id_array(candidates.iter().map(|candidate| &candidate.0))
-                .filter(|array_type| array_type.get_physical_type() == common_type)
-                .map_or(common_type, |array_type| array_type.get_logical_type()),
         }),
     }
 }

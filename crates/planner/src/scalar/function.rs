@@ -16,13 +16,11 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, error};
 
-use super::common_type::starts_with_varchar;
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
 use super::resolve::get_time_zone;
 use super::wrap_error;
-use crate::id_arrays::{find_id_array, restore_id_type};
-use crate::lineage::list_choices;
+use crate::logical_types::{find_logical_array, restore_result_type};
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
 pub const RANGE_OFFSETS: &str = "range offsets";
@@ -229,26 +227,24 @@ impl ScalarUDFImpl for SqlFunction {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let engine_types = Vec::from_iter(types.iter().map(|data_type| {
-            find_id_array([data_type])
+            find_logical_array([data_type])
                 .map_or_else(|| data_type.clone(), |array_type| array_type.get_physical_type())
         }));
         let expr = self.bind_for_types(call.scalar_arguments, &engine_types).map_err(wrap_error)?;
         if let ("cast", [_, Some(ScalarValue::Utf8(Some(target)))]) =
             (self.name.as_str(), call.scalar_arguments)
             && let Ok(target) = SqlType::from_arrow(&target.parse()?)
-            && matches!(target.split_dimensions(), (SqlType::Varchar, 0) | (SqlType::Id(_), _))
+            && (target.get_logical_type() != target.get_physical_type()
+                || matches!(target.split_dimensions().0, SqlType::Id(_)))
         {
             return Ok(Arc::new(Field::new(&self.name, target.get_logical_type(), true)));
         }
-        let data_type =
-            restore_id_type(&self.name, &types, call.scalar_arguments, expr.get_type(&engine_types))
-                .map_err(wrap_error)?;
-        // NULLIF returns the operand of its `=`, which is `text`.
-        let is_varchar = matches!(self.name.as_str(), BPCHAR_MARK | CHAR_CAST)
-            || data_type.is_string()
-                && self.name != "nullif"
-                && starts_with_varchar(list_choices(&self.name, &types).into_iter());
-        let data_type = if is_varchar { SqlType::Varchar.get_logical_type() } else { data_type };
+        let data_type = match self.name.as_str() {
+            BPCHAR_MARK => SqlType::Bpchar.get_logical_type(),
+            CHAR_CAST => SqlType::Char.get_logical_type(),
+            name => restore_result_type(name, &types, call.scalar_arguments, expr.get_type(&engine_types))
+                .map_err(wrap_error)?,
+        };
         Ok(Arc::new(Field::new(&self.name, data_type, true)))
     }
 

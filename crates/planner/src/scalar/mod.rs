@@ -41,12 +41,13 @@ pub use function::{
     ARRAY_ELEMENT, AS_OF_MARK, COUNT_OFFSETS, RANGE_OFFSETS, WITH_TIES, build_call as build_logical_call,
 };
 pub use implicit_casts::add_implicit_casts;
-pub use in_list::type_in_list;
+pub use in_list::{type_array_elements, type_in_list};
 pub use literals::type_integer;
 pub use lower::{convert_argument, lower_expr};
 pub use nested_syntax::convert_nested_syntax;
 pub use operators::build_cast as build_logical_cast;
-pub use parameters::{contains_parameter, infer_parameter_types, prepend_ctes};
+pub use padding::{has_char_type, is_char_cast, resolve_char_operands};
+pub use parameters::{contains_parameter, get_placeholder, infer_parameter_types, prepend_ctes};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use row_comparison::{bind_shared_operands, share_volatile_operand};

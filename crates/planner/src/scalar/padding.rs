@@ -1,7 +1,7 @@
 //! `char(n)` and `bpchar`, whose trailing spaces are shown but not compared.
 //!
 //! The engine has no such type. A cast to one becomes text where its consumer ignores the spaces, and is
-//! refused elsewhere, unless it is of a literal that has none. [`resolve_char_types`] completes its comparisons.
+//! refused elsewhere, unless it is of a literal that has none. [`resolve_char_operands`] completes its comparisons.
 
 mod resolution;
 
@@ -10,15 +10,13 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, Value, ValueWithSpan,
 };
 use plimsoll_protocol::{Result, bail};
-pub(super) use resolution::resolve_char_types;
+pub use resolution::{check_common_type, has_char_type, is_char_cast, resolve_char_operands};
 
 use super::function::BPCHAR_MARK;
 use super::literals::is_parameter;
-use super::parameters::PARAMETER;
+
 use super::sql_types::{build_named_cast, get_length};
-use super::syntax::{
-    build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
-};
+use super::syntax::{build_call, build_null, get_function_name, list_arguments, remove_parentheses};
 use crate::sql::build_number;
 
 /// The functions that convert their arguments to `text`, or count without the spaces.
@@ -53,7 +51,13 @@ pub(super) fn check_padded_cast(operand: &Expr, sql_type: &SqlType) -> Result<()
     let Some(length) = get_padded_length(sql_type) else { return Ok(()) };
     match operand {
         Expr::Value(ValueWithSpan { value: Value::Null, .. }) => Ok(()),
-        _ if is_parameter(operand) => Ok(()),
+        Expr::Function(cast)
+            if let Some([value, _]) = list_arguments(cast).as_deref()
+                && is_parameter(remove_parentheses(value))
+                && *operand == build_bpchar_cast(value.clone()) =>
+        {
+            Ok(())
+        }
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
             if !text.ends_with(' ') && length.is_none_or(|length| length == text.chars().count() as u64) =>
         {
@@ -64,6 +68,10 @@ pub(super) fn check_padded_cast(operand: &Expr, sql_type: &SqlType) -> Result<()
             "type {sql_type} is supported only in a comparison, a concatenation or a cast: use text or varchar(n)"
         ),
     }
+}
+
+fn build_bpchar_cast(operand: Expr) -> Expr {
+    build_named_cast(operand, &plimsoll_expr::SqlType::Bpchar.get_logical_type().to_string())
 }
 
 fn is_padded(expr: &Expr) -> bool {
@@ -78,8 +86,8 @@ fn is_untyped(expr: &Expr) -> bool {
 /// to `bpchar` that its value is bound with.
 fn rewrite_padded_operand(operand: &mut Expr) {
     match remove_parentheses(operand) {
-        Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) => {
-            *operand = build_call(PARAMETER, [build_text(name.as_str()), build_text("bpchar")])
+        Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }) => {
+            *operand = build_bpchar_cast(operand.clone())
         }
         Expr::Cast { expr: value, data_type, .. }
             if is_untyped(value) && get_padded_length(data_type) == Some(None) =>

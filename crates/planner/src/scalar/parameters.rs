@@ -20,15 +20,15 @@ use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
 use super::function::{RANGE_OFFSETS, SqlFunction};
 use super::literals::is_parameter;
-use super::operators::convert_operator;
+use super::operators::{build_cast, convert_operator};
 use super::wrap_error;
 use crate::bind::PAIR_AGGREGATES;
 
-/// Its argument is the placeholder's text, such as `$1`. A second argument marks the operand of a cast to `char(n)`.
+/// Its argument is the placeholder's text, such as `$1`.
 pub(super) const PARAMETER: &str = "parameter";
 
 /// Returns the placeholder's text, if `expr` is a parameter.
-pub(super) fn get_placeholder(expr: &Expr) -> Option<&str> {
+pub fn get_placeholder(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Alias(alias) => get_placeholder(&alias.expr),
         Expr::ScalarFunction(call) if call.name() == PARAMETER => {
@@ -77,16 +77,8 @@ pub fn prepend_ctes(plan: LogicalPlan, ctes: &[Arc<LogicalPlan>]) -> Result<Logi
     .data()
 }
 
-pub struct ParameterType {
-    pub data_type: DataType,
-    /// Whether it is `bpchar`, which has no `DataType` of its own.
-    pub is_padded: bool,
-}
-
 /// Returns types by the placeholder's text. As in PostgreSQL, the first use that implies a type decides.
-pub fn infer_parameter_types(
-    plan: &LogicalPlan,
-) -> plimsoll_protocol::Result<HashMap<String, ParameterType>> {
+pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<HashMap<String, DataType>> {
     let mut inference = Inference::default();
     inference.visit_plan(plan).map_err(crate::convert_error)?;
     Ok(inference.types)
@@ -94,7 +86,7 @@ pub fn infer_parameter_types(
 
 #[derive(Default)]
 struct Inference {
-    types: HashMap<String, ParameterType>,
+    types: HashMap<String, DataType>,
     /// The targets, keys, aggregates and window functions that no visited expression has read yet, with their input schemas.
     definitions: HashMap<Column, (Expr, DFSchemaRef)>,
 }
@@ -103,11 +95,19 @@ impl Inference {
     fn record_type<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>, data_type: &DataType) {
         for expr in exprs.into_iter().filter(|_| !data_type.is_null()) {
             let Some(placeholder) = get_placeholder(expr) else { continue };
-            self.types.entry(placeholder.into()).or_insert_with(|| ParameterType {
-                data_type: data_type.clone(),
-                is_padded: matches!(expr, Expr::ScalarFunction(call) if call.args.len() == 2),
-            });
+            self.types.entry(placeholder.into()).or_insert_with(|| data_type.clone());
         }
+    }
+
+    /// Casts the parameters in `expr` that an earlier use has typed. A `text` is bound as a quoted literal, and needs no cast.
+    fn apply_known_types(&self, expr: Expr) -> Result<Expr> {
+        let apply_type = |expr| {
+            Ok(match get_placeholder(&expr).and_then(|placeholder| self.types.get(placeholder)) {
+                Some(data_type) if !data_type.is_string() => Transformed::yes(build_cast(expr, data_type)),
+                _ => Transformed::no(expr),
+            })
+        };
+        expr.transform_up(apply_type).data()
     }
 
     /// Visits FROM, the SELECT list, WHERE and then the keys, which is PostgreSQL's order.
@@ -168,16 +168,18 @@ impl Inference {
         {
             return self.visit_expr(&definition, &input_schema);
         }
+        if let Some(subquery) = crate::sql::get_subquery(expr) {
+            self.visit_plan(&subquery.subquery)?;
+        }
         let mut has_parameter_operand = false;
         expr.apply_children(|operand| {
             has_parameter_operand |= get_placeholder(operand).is_some();
             self.visit_expr(operand, schema)
         })?;
-        if let Some(subquery) = crate::sql::get_subquery(expr) {
-            self.visit_plan(&subquery.subquery)?;
-        }
+
         if has_parameter_operand || matches!(expr, Expr::WindowFunction(_)) {
-            self.type_operands(&convert_operator(expr.clone()), schema)?;
+            // If the types conflict, binding the values reports that.
+            _ = self.type_operands(&convert_operator(self.apply_known_types(expr.clone())?), schema);
         }
         Ok(TreeNodeRecursion::Continue)
     }
@@ -187,6 +189,9 @@ impl Inference {
             // With the target type, an invalid value would fail before the cast.
             Expr::ScalarFunction(call) if call.name() == "try cast" => {
                 self.record_type(&call.args, &DataType::Utf8View)
+            }
+            Expr::ScalarFunction(call) if call.name() == "cast" => {
+                self.record_type(&call.args, &expr.get_type(schema)?)
             }
             Expr::ScalarFunction(call) => self.type_arguments(call, schema)?,
             Expr::BinaryExpr(conjunction) => {

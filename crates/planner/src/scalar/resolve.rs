@@ -37,14 +37,12 @@ pub struct SessionTimes {
 }
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = super::padding::resolve_char_types(plan)?;
     super::coercion::coerce_plan(Resolver::new(state).resolve_plan(plan)?)
 }
 
 /// Applies the settings of `state` to the calls in `plan`, which is a view. Those that already have settings keep them,
 /// and its `literal_zone` does not apply to the views that it reads.
 pub fn resolve_calls(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = super::padding::resolve_char_types(plan)?;
     let resolver = Resolver::new(state);
     let times = Arc::new(SessionTimes { literal_zone: None, ..*resolver.times });
     let nested_resolver = Resolver { times, ..Resolver::new(state) };

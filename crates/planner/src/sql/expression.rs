@@ -20,7 +20,10 @@ use super::scope::{
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
-use crate::scalar::{ARRAY_ELEMENT, convert_nested_syntax, type_in_list, unify_default, wrap_error};
+use crate::scalar::{
+    ARRAY_ELEMENT, convert_nested_syntax, has_char_type, is_char_cast, resolve_char_operands,
+    type_array_elements, type_in_list, unify_default, wrap_error,
+};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -53,9 +56,11 @@ impl Planner<'_> {
         let converted =
             self.state.create_logical_expr_from_sql_expr(ast::ExprWithAlias { expr, alias: None }, &schema);
         let mut copied_bytes = 0;
+        let mut has_char_operands = schema.fields().iter().any(|field| has_char_type(field.data_type()));
         let complete = |expr| {
             plimsoll_budget::check_budget();
             let expr = self.convert_ids(expr).map_err(wrap_error)?;
+            has_char_operands |= is_char_cast(&expr);
             let expr = match expr {
                 Expr::Column(column) => {
                     let leaf = &leaves[schema.index_of_column(&column)?];
@@ -68,11 +73,13 @@ impl Planner<'_> {
                 Expr::ScalarFunction(ref call) if call.name() == ARRAY_ELEMENT => {
                     self.add_set_call(expr).map_err(wrap_error)?
                 }
+                Expr::ScalarFunction(call) if call.name() == "in array" => type_array_elements(call)?,
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
                 _ => expr,
             };
+            let expr = if has_char_operands { resolve_char_operands(expr)? } else { expr };
             let state = self.state;
             match &mut self.get_level().key_forms {
                 Some(forms) => forms.normalize_node(state, expr).map(Transformed::yes),

@@ -17,6 +17,7 @@ use super::clauses::refuse_clauses;
 use super::query::{NamedPlan, Planner, VIEW_MARK, apply_column_aliases};
 use super::scope::{NamedValue, Scope, format_case_hint};
 use super::spellings::Spellings;
+use super::subqueries::build_equality;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::declared_scale::is_declared;
@@ -95,7 +96,7 @@ impl Planner<'_> {
             let right_value = take_column(&mut right.scope, &name, &self.spellings)?.value;
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
             let sides = [value, right_value];
-            equalities.push(build_logical_call("=", sides.to_vec()));
+            equalities.push(build_equality(sides[0].clone(), sides[1].clone())?);
             let value = merge_values(sides, [&left.plan, &right.plan], join_type).map_err(convert_error)?;
             merged_columns.push(NamedValue { name, value: self.convert_ids(value)? });
         }

@@ -20,8 +20,10 @@ use super::scope::{NamedValue, Scope};
 use super::subqueries::build_subquery;
 use super::syntax::fill_template;
 use crate::convert_error;
-use crate::id_arrays::find_id_array;
-use crate::scalar::{build_logical_call, build_logical_cast, build_values, find_common_id_type};
+
+use crate::scalar::{
+    build_logical_call, build_logical_cast, build_values, find_common_id_type, get_placeholder,
+};
 
 /// The column by which an [`IdConversion`] reads its operand.
 pub const CONVERSION_OPERAND: &str = "$operand";
@@ -99,8 +101,10 @@ fn is_quoted(expr: &Expr) -> bool {
 impl Planner<'_> {
     /// Returns `query` with a name for each id in its result.
     pub fn convert_output_ids(&mut self, query: NamedPlan) -> Result<NamedPlan> {
-        let has_ids =
-            |data_type| IdType::from_arrow(data_type).is_some() || find_id_array([data_type]).is_some();
+        let has_ids = |data_type| {
+            SqlType::from_arrow(data_type)
+                .is_ok_and(|sql_type| matches!(sql_type.split_dimensions().0, SqlType::Id(_)))
+        };
         match query.plan.schema().fields().iter().any(|field| has_ids(field.data_type())) {
             true => self.convert_outputs(query, Self::convert_to_name),
             false => Ok(query),
@@ -236,7 +240,11 @@ impl Planner<'_> {
     fn convert_to_id(&mut self, value: Expr, id_type: IdType) -> Result<Expr> {
         let target = SqlType::Id(id_type);
         let id = match get_type(&value)? {
-            _ if value.as_literal().is_some_and(ScalarValue::is_null) => value,
+            _ if value.as_literal().is_some_and(ScalarValue::is_null)
+                || get_placeholder(&value).is_some() =>
+            {
+                value
+            }
             SqlType::Id(_) | SqlType::Smallint | SqlType::Integer | SqlType::Bigint => value,
             SqlType::Text | SqlType::Varchar | SqlType::Unknown => {
                 let name = build_logical_cast(value, &DataType::Utf8View);

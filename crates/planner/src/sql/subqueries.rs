@@ -14,7 +14,7 @@ use super::query::{NamedPlan, Planner, mark_repeated};
 use super::scope::{is_volatile, list_references};
 use super::syntax::take_expr;
 use crate::convert_error;
-use crate::scalar::build_logical_call;
+use crate::scalar::{build_logical_call, resolve_char_operands};
 
 /// A row-valued IN copies its operands and its subquery, so nesting it grows a plan exponentially.
 const MAX_QUERY_COUNT: usize = 10_000;
@@ -38,6 +38,10 @@ fn convert_comparison(operator: &BinaryOperator) -> Result<Operator> {
         BinaryOperator::GtEq => Operator::GtEq,
         _ => bail!(Unsupported, "operator {operator} with ANY or ALL is not supported"),
     })
+}
+
+pub fn build_equality(left: Expr, right: Expr) -> Result<Expr> {
+    resolve_char_operands(build_logical_call("=", vec![left, right])).map_err(convert_error)
 }
 
 fn build_null_test(values: &[Expr]) -> Expr {
@@ -105,7 +109,7 @@ impl Planner<'_> {
                 return Ok(None);
             }
         };
-        Ok(Some(planned))
+        resolve_char_operands(planned).map(Some).map_err(convert_error)
     }
 
     /// Returns the value of `query`, and the name of its column.
@@ -158,7 +162,9 @@ impl Planner<'_> {
             let (rows, columns) = planner.add_relation(source)?;
             let elements: Vec<_> = columns.into_iter().map(|column| column.value).collect();
             let pairs = operands.iter().cloned().zip(elements.iter().cloned());
-            let equalities = pairs.map(|(operand, element)| build_logical_call("=", vec![operand, element]));
+            let equalities = pairs
+                .map(|(operand, element)| build_equality(operand, element))
+                .collect::<Result<Vec<_>>>()?;
             let is_equal = conjunction(equalities).unwrap_or(lit(true));
             let is_unknown = is_equal.clone().is_null();
             // The DISTINCT makes this a filter of the outer rows, which precedes their join with `rows`.

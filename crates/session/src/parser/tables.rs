@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use plimsoll_planner::UNLIMITED_LENGTH;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::check_not_repeated;
@@ -174,7 +175,7 @@ pub fn is_plain_type(text: &str) -> bool {
     text.len() <= MAX_NAME_BYTES
         && parse_type(text).is_ok_and(|data_type| {
             !matches!(data_type, DataType::Custom(..) | DataType::Array(_) | DataType::Uuid)
-                && check_column_type(&data_type) == Ok(None)
+                && matches!(check_column_type(&data_type), Ok(None | Some(UNLIMITED_LENGTH)))
         })
 }
 
@@ -190,10 +191,11 @@ fn check_column_type(data_type: &DataType) -> Result<Option<u32>> {
             }
             return Ok(Some(length as u32));
         }
+        Varchar(None) | CharacterVarying(None) | CharVarying(None) => return Ok(Some(UNLIMITED_LENGTH)),
         Array(datafusion::sql::sqlparser::ast::ArrayElemTypeDef::SquareBracket(element_type, _)) => {
             match check_column_type(element_type)? {
+                None | Some(UNLIMITED_LENGTH) => return Ok(None),
                 Some(_) => "text[]",
-                None => return Ok(None),
             }
         }
         Interval { fields: Some(_), .. } | Interval { precision: Some(..6), .. } => "interval",

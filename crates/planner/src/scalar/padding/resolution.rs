@@ -1,21 +1,19 @@
-//! The rules of `char(n)` and `"char"` that depend on the types of columns. Both have the logical type of `varchar`,
-//! so a column is traced to the call that defines it.
+//! The rules of `char(n)` and `"char"` that depend on the types of other operands.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InList, InSubquery, SetComparison};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Between, Expr, LogicalPlan, Subquery, lit};
+use datafusion::logical_expr::{Between, Expr, Subquery, lit};
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::error;
 
-use crate::lineage::{Source, list_choices, test_sources};
+use crate::lineage::list_choices;
 use crate::projection::build_projection;
+use crate::scalar::common_type::{Candidate, describe_expr};
 use crate::scalar::function::{BPCHAR_MARK, CHAR_CAST, build_call};
-use crate::scalar::{is_column_conversion, wrap_error};
+use crate::scalar::{build_logical_cast, get_placeholder, wrap_error};
 
 #[derive(Clone, Copy, PartialEq)]
 enum StringType {
@@ -27,66 +25,35 @@ enum StringType {
     Unknown {
         has_trailing_space: bool,
     },
+    /// A parameter that has no type yet, or a column of untyped NULLs.
+    Parameter,
     /// `text`, or not a string.
     Other,
 }
 
-use StringType::{Bpchar, Char, Other, Unknown, Varchar};
+use StringType::{Bpchar, Char, Other, Parameter, Unknown, Varchar};
 
-pub fn resolve_char_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let stop_at_mark = |expr: &Expr| {
-        Ok(match expr {
-            Expr::ScalarFunction(call) if matches!(call.name(), BPCHAR_MARK | CHAR_CAST) => {
-                TreeNodeRecursion::Stop
-            }
-            _ => TreeNodeRecursion::Continue,
-        })
-    };
-    let search = plan.apply_with_subqueries(|node| {
-        plimsoll_budget::check_budget();
-        node.apply_expressions(|expr| expr.apply(stop_at_mark))
-    })?;
-    if search == TreeNodeRecursion::Stop { resolve_plan(plan, &[]).data() } else { Ok(plan) }
+/// Returns whether `data_type` is `char(n)`, `"char"`, or an array of either.
+pub fn has_char_type(data_type: &DataType) -> bool {
+    SqlType::from_arrow(data_type)
+        .is_ok_and(|sql_type| matches!(sql_type.split_dimensions().0, SqlType::Bpchar | SqlType::Char))
 }
 
-/// `outer_inputs` have the columns of the enclosing queries.
-fn resolve_plan(plan: LogicalPlan, outer_inputs: &[&LogicalPlan]) -> Result<Transformed<LogicalPlan>> {
-    plimsoll_budget::check_budget();
-    // A LATERAL subquery can read the input to its left.
-    let mut own_inputs = Vec::new();
-    let resolve_input = |input| {
-        let visible = Vec::from_iter(own_inputs.iter().chain(outer_inputs.iter().copied()));
-        let input = resolve_plan(input, &visible)?;
-        own_inputs.push(input.data.clone());
-        Ok(input)
-    };
-    let node = plan.map_children(resolve_input)?.data;
-    if matches!(node, LogicalPlan::Union(_) | LogicalPlan::Values(_) | LogicalPlan::Join(_)) {
-        for index in 0..node.schema().fields().len() {
-            find_column_type(&node, index, outer_inputs)?;
-        }
-    }
-    let inputs = Vec::from_iter(own_inputs.iter().chain(outer_inputs.iter().copied()));
-    let names = NamePreserver::new(&node);
-    let node = node.map_subqueries(|subquery| resolve_plan(subquery, &inputs))?.data;
-    let node = node.map_expressions(|expr| {
-        let name = names.save(&expr);
-        let resolved = expr.transform_up(|expr| resolve_expr(expr, &inputs).map(Transformed::yes))?;
-        Ok(resolved.update_data(|expr| name.restore(expr)))
-    });
-    node.data().map(Transformed::yes)
+pub fn is_char_cast(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), BPCHAR_MARK | CHAR_CAST))
 }
 
-fn resolve_expr(mut expr: Expr, inputs: &[&LogicalPlan]) -> Result<Expr> {
+/// Converts the operands of the root of `expr`, whose columns are references that carry their types.
+pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
     match &mut expr {
-        Expr::Between(Between { expr: value, low, high, .. }) => {
-            resolve_pairs(value, vec![low, high], inputs)?
-        }
-        Expr::InList(InList { expr: value, list, .. }) => resolve_list(value, list.len() > 1, list, inputs)?,
+        Expr::Between(Between { expr: value, low, high, .. }) => resolve_pairs(value, vec![low, high])?,
+        Expr::InList(InList { expr: value, list, .. }) => resolve_list(value, list.len() > 1, list)?,
         Expr::InSubquery(InSubquery { expr: value, subquery: Subquery { subquery, .. }, .. })
         | Expr::SetComparison(SetComparison { expr: value, subquery: Subquery { subquery, .. }, .. }) => {
-            let (value_type, column_type) =
-                (find_type(value, inputs)?, find_column_type(subquery, 0, inputs)?);
+            let (value_type, column_type) = (
+                find_type(value)?,
+                classify_candidate(&(subquery.schema().field(0).data_type().clone(), None)),
+            );
             if needs_trim(value_type, column_type) {
                 trim_operand(value);
             } else if needs_trim(column_type, value_type) {
@@ -95,7 +62,7 @@ fn resolve_expr(mut expr: Expr, inputs: &[&LogicalPlan]) -> Result<Expr> {
             }
         }
         Expr::ScalarFunction(call) => {
-            find_common_type(&list_types(list_choices(call.name(), &call.args), inputs)?)?;
+            check_string_types(&list_types(list_choices(call.name(), &call.args))?)?;
             match (call.func.name(), &mut call.args[..]) {
                 (
                     "="
@@ -110,20 +77,20 @@ fn resolve_expr(mut expr: Expr, inputs: &[&LogicalPlan]) -> Result<Expr> {
                     | "between symmetric"
                     | "in each",
                     [value, others @ ..],
-                ) => resolve_pairs(value, others.iter_mut().collect(), inputs)?,
+                ) => resolve_pairs(value, others.iter_mut().collect())?,
                 // CASE converts a quoted operand to `text`.
                 ("simple case", [value, branches @ .., _]) if value.as_literal().is_none() => {
-                    resolve_pairs(value, branches.iter_mut().step_by(2).collect(), inputs)?
+                    resolve_pairs(value, branches.iter_mut().step_by(2).collect())?
                 }
-                ("in", [value, list @ ..]) => resolve_list(value, list.len() > 1, list, inputs)?,
-                ("in array", [value, list @ ..]) => resolve_list(value, false, list, inputs)?,
+                ("in", [value, list @ ..]) => resolve_list(value, list.len() > 1, list)?,
+                ("in array", [value, list @ ..]) => resolve_list(value, false, list)?,
                 ("nullif", [left, right]) => {
-                    let (left, right) = (find_type(left, inputs)?, find_type(right, inputs)?);
+                    let (left, right) = (find_type(left)?, find_type(right)?);
                     if needs_trim(left, right) || needs_trim(right, left) {
                         return refuse_bpchar("in NULLIF");
                     }
                 }
-                ("cast", [value, target]) if find_type(value, inputs)? == Char => {
+                ("cast", [value, target]) if find_type(value)? == Char => {
                     let target = target.as_literal().and_then(|name| name.try_as_str()??.parse().ok());
                     match target {
                         Some(DataType::Int32) => return Ok(build_first_byte(value.clone())),
@@ -137,7 +104,7 @@ fn resolve_expr(mut expr: Expr, inputs: &[&LogicalPlan]) -> Result<Expr> {
                         _ => {}
                     }
                 }
-                ("numeric", [value]) if find_type(value, inputs)? == Char => {
+                ("numeric", [value]) if find_type(value)? == Char => {
                     return Err(wrap_error(error!(CannotCoerce, "cannot cast type \"char\" to numeric")));
                 }
                 _ => {}
@@ -160,10 +127,10 @@ fn build_first_byte(text: Expr) -> Expr {
 }
 
 /// Resolves a separate comparison of `value` with each of `others`.
-fn resolve_pairs(value: &mut Expr, others: Vec<&mut Expr>, inputs: &[&LogicalPlan]) -> Result<()> {
-    let (value_type, mut trim_flags) = (find_type(value, inputs)?, Vec::new());
+fn resolve_pairs(value: &mut Expr, others: Vec<&mut Expr>) -> Result<()> {
+    let (value_type, mut trim_flags) = (find_type(value)?, Vec::new());
     for other in others {
-        let other_type = find_type(other, inputs)?;
+        let other_type = find_type(other)?;
         trim_flags.push(needs_trim(value_type, other_type));
         if needs_trim(other_type, value_type) {
             trim_operand(other);
@@ -178,13 +145,8 @@ fn resolve_pairs(value: &mut Expr, others: Vec<&mut Expr>, inputs: &[&LogicalPla
 }
 
 /// Resolves a comparison of `value` with `list`, which has one type. With `includes_value`, `value` can decide it.
-fn resolve_list(
-    value: &mut Expr,
-    includes_value: bool,
-    list: &mut [Expr],
-    inputs: &[&LogicalPlan],
-) -> Result<()> {
-    let (value_type, types) = (find_type(value, inputs)?, list_types(&*list, inputs)?);
+fn resolve_list(value: &mut Expr, includes_value: bool, list: &mut [Expr]) -> Result<()> {
+    let (value_type, types) = (find_type(value)?, list_types(&*list)?);
     let mut candidates = includes_value.then_some(value_type).into_iter().chain(types.iter().copied());
     let list_type = candidates.find(is_known).unwrap_or(value_type);
     if list_type == Bpchar || needs_trim(list_type, value_type) {
@@ -202,98 +164,55 @@ fn resolve_list(
 
 /// A quoted literal or a `varchar` takes the type of the `bpchar` that it is compared with. A `text` does not.
 fn needs_trim(own_type: StringType, other_type: StringType) -> bool {
-    other_type == Bpchar && matches!(own_type, Varchar | Unknown { has_trailing_space: true })
+    other_type == Bpchar && matches!(own_type, Varchar | Parameter | Unknown { has_trailing_space: true })
 }
 
 fn trim_operand(operand: &mut Expr) {
+    if get_placeholder(operand).is_some() {
+        *operand = build_logical_cast(std::mem::take(operand), &SqlType::Bpchar.get_logical_type());
+    }
     *operand = build_call(BPCHAR_MARK, vec![build_call("rtrim", vec![std::mem::take(operand)])]);
 }
 
 fn is_known(string_type: &StringType) -> bool {
-    !matches!(string_type, Unknown { .. })
+    !matches!(string_type, Parameter | Unknown { .. })
 }
 
 fn refuse_bpchar<T>(context: &str) -> Result<T> {
     Err(wrap_error(error!(Unsupported, "type char(n) is not supported {context}: use text or varchar(n)")))
 }
 
-fn list_types<'a>(
-    exprs: impl IntoIterator<Item = &'a Expr>,
-    inputs: &[&LogicalPlan],
-) -> Result<Vec<StringType>> {
-    exprs.into_iter().map(|expr| find_type(expr, inputs)).collect()
+fn list_types<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Result<Vec<StringType>> {
+    exprs.into_iter().map(find_type).collect()
 }
 
 /// Fails if the result would be a `bpchar` that can have trailing spaces.
-fn find_common_type(types: &[StringType]) -> Result<StringType> {
+pub fn check_common_type(candidates: &[Candidate]) -> Result<()> {
+    check_string_types(&Vec::from_iter(candidates.iter().map(classify_candidate)))
+}
+
+fn check_string_types(types: &[StringType]) -> Result<()> {
     let common_type = types.iter().copied().find(is_known).unwrap_or(Other);
     if common_type == Bpchar
-        && !types.iter().all(|own| matches!(own, Bpchar | Unknown { has_trailing_space: false }))
+        && !types.iter().all(|own| matches!(own, Bpchar | Parameter | Unknown { has_trailing_space: false }))
     {
         return refuse_bpchar("as the common type of values that can have trailing spaces");
     }
-    Ok(common_type)
+    Ok(())
 }
 
-fn find_type(expr: &Expr, inputs: &[&LogicalPlan]) -> Result<StringType> {
-    let varchar = SqlType::Varchar.get_logical_type();
-    Ok(match expr {
-        Expr::Alias(alias) => find_type(&alias.expr, inputs)?,
-        Expr::Literal(ScalarValue::Null, _) => Unknown { has_trailing_space: false },
-        Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
-            Unknown { has_trailing_space: text.ends_with(' ') }
-        }
-        _ if let Some((input, index)) = find_input(expr, inputs) => find_column_type(input, index, inputs)?,
-        Expr::OuterReferenceColumn(field, _) if *field.data_type() == varchar => Varchar,
-        Expr::ScalarSubquery(subquery) => find_column_type(&subquery.subquery, 0, inputs)?,
-        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            (BPCHAR_MARK, _) => Bpchar,
-            (CHAR_CAST, _) => Char,
-            ("cast", [_, target]) if *target == lit(varchar.to_string()) => Varchar,
-            ("nullif", [value, _]) if find_type(value, inputs)? == Varchar => Other,
-            (name, arguments) => find_common_type(&list_types(list_choices(name, arguments), inputs)?)?,
-        },
+fn find_type(expr: &Expr) -> Result<StringType> {
+    Ok(classify_candidate(&describe_expr(expr, &DFSchema::empty())?))
+}
+
+fn classify_candidate((data_type, literal): &Candidate) -> StringType {
+    match (SqlType::from_arrow(data_type), literal) {
+        (_, Some(ScalarValue::Utf8(Some(text)))) => Unknown { has_trailing_space: text.ends_with(' ') },
+        (Ok(SqlType::Unknown), Some(_)) => Unknown { has_trailing_space: false },
+        (Ok(SqlType::Unknown), None) => Parameter,
+        (Ok(SqlType::Bpchar), _) => Bpchar,
+        (Ok(SqlType::Char), _) => Char,
+        (Ok(SqlType::Varchar), _) => Varchar,
         _ => Other,
-    })
-}
-
-/// If `expr` is a column, returns the first of `inputs` that has it, and its index there.
-fn find_input<'a>(expr: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a LogicalPlan, usize)> {
-    let (Expr::Column(column) | Expr::OuterReferenceColumn(_, column)) = expr else { return None };
-    inputs.iter().find_map(|&input| Some((input, input.schema().maybe_index_of_column(column)?)))
-}
-
-fn find_column_type(plan: &LogicalPlan, index: usize, outer_inputs: &[&LogicalPlan]) -> Result<StringType> {
-    if *plan.schema().field(index).data_type() != SqlType::Varchar.get_logical_type() {
-        return Ok(Other);
     }
-    let mut types = Vec::new();
-    collect_source_types(plan, index, outer_inputs, &mut types);
-    find_common_type(&types.into_iter().collect::<Result<Vec<_>>>()?)
-}
-
-fn collect_source_types(
-    plan: &LogicalPlan,
-    index: usize,
-    outer_inputs: &[&LogicalPlan],
-    types: &mut Vec<Result<StringType>>,
-) {
-    test_sources(plan, index, &mut |source| {
-        match source {
-            // A set operation has converted this operand.
-            Source::Expr(Expr::Alias(alias), input)
-                if is_column_conversion(alias)
-                    && let Expr::ScalarFunction(cast) = &*alias.expr
-                    && let Some((input, index)) = find_input(&cast.args[0], &[input]) =>
-            {
-                collect_source_types(input, index, outer_inputs, types)
-            }
-            Source::Expr(expr, input) => types.push(find_type(expr, &[&[input], outer_inputs].concat())),
-            Source::Table(table, index) => {
-                types.push(Ok(table.get_type_modifier(index).map_or(Other, |_| Varchar)))
-            }
-            Source::Other => types.push(Ok(Other)),
-        }
-        true
-    });
 }
