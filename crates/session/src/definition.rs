@@ -298,7 +298,12 @@ impl Execution<'_> {
         let schema = self.describe_plan(plan).await?;
         let (names, source) = (get_column_names(&schema, column_names)?, plan.clone());
         run_planning_task(&self.resolver.state, move |_, _| {
-            build_columns(&names, &schema, |index| has_declared_scale(&source, index))
+            let mut columns = build_columns(&names, &schema, |index| has_declared_scale(&source, index))?;
+            for (column, field) in columns.iter_mut().zip(source.schema().fields()) {
+                let is_varchar = *field.data_type() == plimsoll_expr::SqlType::Varchar.get_logical_type();
+                column.max_length = is_varchar.then_some(plimsoll_planner::UNLIMITED_LENGTH);
+            }
+            Ok(columns)
         })
         .await
     }

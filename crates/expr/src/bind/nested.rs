@@ -212,7 +212,8 @@ impl Binder<'_> {
                     .map(|index| self.coerce_subscript(get(index)))
                     .collect::<Result<Vec<_>>>()?;
                 if bounds.len() > 2 * array_type.split_dimensions().1 {
-                    bounds = vec![build_integer(1), build_integer(0)];
+                    // The result is empty, or NULL if a bound is.
+                    bounds.splice(..0, [build_integer(1), build_integer(0)]);
                 }
                 build_same_type("slice_array", [vec![get(0)], bounds].concat())
             }

@@ -46,7 +46,18 @@ pub fn is_char_cast(expr: &Expr) -> bool {
 /// Converts the operands of the root of `expr`, whose columns are references that carry their types.
 pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
     match &mut expr {
-        Expr::Between(Between { expr: value, low, high, .. }) => resolve_pairs(value, vec![low, high])?,
+        Expr::Between(Between { expr: value, negated, low, high }) => {
+            let value_type = find_type(value)?;
+            // Only the comparison with the `char(n)` ignores trailing spaces.
+            if needs_trim(value_type, find_type(low)?) != needs_trim(value_type, find_type(high)?) {
+                let compare = |operator, bound: &Expr| {
+                    resolve_char_operands(build_call(operator, vec![(**value).clone(), bound.clone()]))
+                };
+                let test = compare(">=", low)?.and(compare("<=", high)?);
+                return Ok(if *negated { !test } else { test });
+            }
+            resolve_pairs(value, vec![low, high])?
+        }
         Expr::InList(InList { expr: value, list, .. }) => resolve_list(value, list.len() > 1, list)?,
         Expr::InSubquery(InSubquery { expr: value, subquery: Subquery { subquery, .. }, .. })
         | Expr::SetComparison(SetComparison { expr: value, subquery: Subquery { subquery, .. }, .. }) => {
