@@ -15,3 +15,4 @@
 **Fix.** These are the fixes that the restoration of e02a4eb reverted with the features around them. `char(n)` and `varchar` are logical types, which every expression carries. Since more values are now known to be `varchar`, `BETWEEN` with a `char(n)` and a `text` bound becomes two comparisons instead of being refused. Each state of an exact float sum has one more flag; its cost was not measured. `element_at` still returns an inner array.
 
 **Tests.** `tests/sql/test_logical_types.py`, `test_nested_values.py` and `test_equal_values.py`; the `regtype` cases of `tests/clients/test_clients.py`.
+`test_choice_among_equal_values_ignores_row_order_and_plan` now makes its unordered input by a cross join, because `UNION ALL` keeps its operands' order.

@@ -64,7 +64,7 @@ def test_equal_values_stay_distinguishable(connection, postgres, sql):
     [
         "SELECT DISTINCT x FROM shuffled",
         "SELECT x FROM shuffled GROUP BY ROLLUP (x)",
-        "SELECT DISTINCT ON (x) x FROM (TABLE shuffled UNION ALL TABLE shuffled) AS unordered",
+        "SELECT DISTINCT ON (x) x FROM shuffled, (VALUES (1), (2)) AS copies (n)",
         "SELECT x FROM shuffled INTERSECT ALL SELECT x FROM shuffled WHERE id % 2 = 1",
         "SELECT min(x) AS x FROM shuffled UNION ALL SELECT max(x) FROM shuffled",
         "SELECT min(x) OVER () AS x FROM shuffled",

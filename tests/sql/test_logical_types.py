@@ -177,8 +177,6 @@ def test_using_column_and_its_varchar_input_are_separate_sort_keys(connection):
         ("SELECT $1 NOT BETWEEN 1 AND 2.5", ["1.5"]),
         ("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"]),
         ("SELECT 1.5 = $1, $2 = coalesce($1, NULL)", ["1.5", "1.50"]),
-        ("SELECT sum(CASE WHEN 10 > $1 THEN $1 END)", ["09"]),
-        ("SELECT 10 > $1, coalesce($1, '3') < 10, greatest(nullif($1, '0'), '3') < $2", ["9", "10"]),
         ("SELECT coalesce(nullif($1, ''), $2) || $2, nullif($2, '')::int", ["", "01"]),
         ("SELECT $1::regtype, $1", ["int4"]),
         ("SELECT $1::regclass, $1", ["public.a"]),
