@@ -35,7 +35,7 @@ impl StoreConfig {
                  move it to a disk, or pass --allow-memory-store"
             );
         }
-        load_mount_points(store.get_url()).await;
+        load_mount_points().await?;
         Ok(store)
     }
 }

@@ -15,7 +15,9 @@ use std::time::SystemTime;
 use plimsoll_protocol::{Error, Result, bail, error};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::mounts::has_mount_point_name;
+use crate::mounts::{
+    check_file_mounts, check_removed_mounts, has_mount_point_name, list_removed_mount_names,
+};
 use crate::{
     Entries, FILE_SCHEME, FileEntry, Preview, check_mount, is_local, limit_request, name_file,
     run_file_access,
@@ -103,7 +105,7 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
         if path.to_string_lossy().contains(char::REPLACEMENT_CHARACTER) && !path.exists() {
             bail!(InvalidEncoding, "the name is not valid UTF-8");
         }
-        return Ok(None);
+        return check_removed_mounts(path).map(|()| None);
     };
     let is_link = path.is_symlink();
     if is_link {
@@ -114,13 +116,28 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
         }
     }
     let mut entries = Entries { is_atomic: true, ..Default::default() };
+    // The files that may be on another mount than their directory.
+    let mut foreign_paths = Vec::new();
     for entry in reader {
         let Some(entry) = allow_missing(entry)? else { return Ok(None) };
+        let (file_count, link_count) = (entries.files.len(), entries.links.len());
         entries.is_atomic &= add_entry(&mut entries, &entry, examines_links)?;
+        if examines_links
+            && entries.files.len() > file_count
+            && (entries.links.len() > link_count || has_mount_point_name(entry.file_name().as_ref())?)
+        {
+            foreign_paths.push(entry.path());
+        }
     }
-    if entries.files.is_empty() && entries.directories.is_empty() || is_link || has_mount_point_name(path) {
+    if entries.files.is_empty() && entries.directories.is_empty() || is_link || has_mount_point_name(path)? {
         check_mount(path)?;
     }
+    check_file_mounts(&foreign_paths)?;
+    let removed_names = list_removed_mount_names(path, is_link, |name| {
+        entries.directories.iter().chain(&entries.links).any(|other| other == name)
+            || entries.files.iter().any(|file| &*file.name == name)
+    })?;
+    entries.directories.extend(removed_names);
     let Some(after) = allow_missing(fs::metadata(path))? else { return Ok(None) };
     entries.change_times = [&before, &after].map(get_change_time);
     entries.is_atomic &= entries.change_times[0] == entries.change_times[1];

@@ -18,6 +18,7 @@ mod mount_record;
 mod mount_table;
 mod mounts;
 mod response;
+mod state_directory;
 mod throttle;
 mod timer;
 
@@ -50,7 +51,7 @@ pub use crate::health::{Health, TRIAL_TIMEOUT};
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 use crate::mount_table::remove_parent_components;
-pub use crate::mounts::{check_mount, load_mount_points, replace_recorded_mounts};
+pub use crate::mounts::{check_mount, enable_mount_recording, load_mount_points, replace_recorded_mounts};
 pub use crate::response::{WriteAttempts, send_request};
 pub use crate::timer::{limit_running_time, sleep_while_running};
 

@@ -22,7 +22,7 @@ pub struct FileEntry {
 pub struct Entries {
     /// Sorted by name.
     pub files: Vec<FileEntry>,
-    /// Sorted. An entry that cannot be examined, such as a dangling link, is here too, and listing it fails.
+    /// Sorted. An entry that cannot be examined, such as a dangling link or a removed mount point, is here too, and listing it fails.
     pub directories: Vec<String>,
     /// The names of the entries that are symbolic links.
     pub links: Vec<String>,

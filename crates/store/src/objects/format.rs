@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, RetryError};
-use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{check_mount, replace_recorded_mounts};
+use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_storage::{check_mount, enable_mount_recording, replace_recorded_mounts};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -65,11 +65,12 @@ impl Store {
             )
         })?;
         Format::decode(&content, FORMAT_KEY)?;
+        enable_mount_recording();
         // A backup may have been restored to the local disk, in place of a file system that was lost.
         if let Some(directory) = &self.directory
             && self.is_certain_backup().await?
         {
-            replace_recorded_mounts(directory);
+            replace_recorded_mounts(directory).map_err(|cause| self.build_refusal(cause))?;
         }
         self.prepare_directory().await?;
         self.sync_directory(FORMAT_KEY).await?;
@@ -124,10 +125,13 @@ impl Store {
         .await?
     }
 
+    fn build_refusal(&self, cause: impl std::fmt::Display) -> Error {
+        error!(InvalidArgument, "cannot use store {}: {cause}", self.url)
+    }
+
     async fn prepare_directory(&self) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
-        check_mount(directory)
-            .map_err(|cause| error!(InvalidArgument, "cannot use store {}: {cause}", self.url))?;
+        check_mount(directory).map_err(|cause| self.build_refusal(cause))?;
         for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
             // It holds every user's results, and the password hashes.
             let mut builder = tokio::fs::DirBuilder::new();
