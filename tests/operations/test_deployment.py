@@ -1,5 +1,6 @@
 """The container image, the Helm chart and the alert rules. No Kubernetes or container runtime takes part."""
 
+import configparser
 import json
 import os
 import re
@@ -123,3 +124,9 @@ def test_alert_rules_use_existing_metrics_and_notice_a_lost_worker(tmp_path):
 
 if __name__ == "__main__":
     run_chart(Path(sys.argv[1]))
+
+
+@pytest.mark.parametrize("name", ["coordinator", "worker"])
+def test_systemd_never_stops_restarting_a_unit(name):
+    (unit := configparser.ConfigParser()).read(DEPLOY_DIRECTORY / f"plimsoll-{name}.service")
+    assert (unit["Service"]["Restart"], unit["Unit"]["StartLimitIntervalSec"]) == ("always", "0")

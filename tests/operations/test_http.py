@@ -8,14 +8,17 @@ import signal
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from types import SimpleNamespace
 
 import psycopg
 import pytest
 import trustme
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-from harness.cluster import Cluster, ClusterConfig
+from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import run_plimsoll, wait_until
+from harness.proxy import Proxy
 from harness.session import run_in_background
 from harness.workload import ENDLESS_SQL
 
@@ -51,6 +54,21 @@ def test_readiness_follows_the_workers(tmp_path):
         assert send_request(cluster, "/readyz") == (200, "ready\n")
         cluster.workers[0].kill()
         wait_until(lambda: send_request(cluster, "/readyz")[0] == 503, "the coordinator is not ready")
+
+
+def test_health_checks_answer_while_the_start_waits_for_the_store(minio, tmp_path):
+    with Proxy(minio.port) as proxy:
+        proxy.cut()
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=minio.get_url("late-store"), environment=environment)
+        with closing(Coordinator(config, tmp_path, 0)) as coordinator:
+            coordinator.wait_for_port(coordinator.http_port)
+            cluster = SimpleNamespace(coordinators=[coordinator])
+            assert send_request(cluster, "/healthz") == (200, "ok\n")
+            assert send_request(cluster, "/readyz") == (503, "waiting for storage\n")
+            proxy.heal()
+            wait_until(lambda: send_request(cluster, "/readyz")[1] == "no active worker\n", "it has started")
+            assert send_request(cluster, "/metrics")[0] == 200
 
 
 def test_metrics_count_queries_and_workers(freight_cluster):

@@ -52,7 +52,8 @@ fn is_service_link(variable_name: &str) -> bool {
         && std::env::var(variable_name).is_ok_and(|value| value.starts_with("tcp://"))
 }
 
-/// Makes each value in the file the default of its option.
+/// Makes each value in the file the default of its option. A default neither triggers nor satisfies clap's
+/// `requires`, so each command checks the relations between its options after parsing.
 fn apply_file(mut command: Command, path: &Path) -> anyhow::Result<Command> {
     let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
     let mut seen_ids = Vec::new();

@@ -50,11 +50,11 @@ pub struct CoordinatorConfig {
     pub shutdown_timeout: humantime::Duration,
 
     /// PEM certificate chain for clients, which must then use TLS
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    #[arg(long, value_name = "FILE")]
     pub tls_certificate: Option<PathBuf>,
 
     /// PEM private key of --tls-certificate
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    #[arg(long, value_name = "FILE")]
     pub tls_key: Option<PathBuf>,
 
     #[command(flatten)]
@@ -92,6 +92,20 @@ impl CoordinatorConfig {
 
     pub(crate) fn is_tls_required(&self) -> bool {
         (self.tls_certificate.is_some() || !self.listen.is_loopback()) && !self.link.allow_plaintext
+    }
+
+    /// clap's `requires` ignores the values of the configuration file, which are defaults to it.
+    pub(crate) fn check_required_options(&self) -> Result<()> {
+        let certificate = ("--tls-certificate", self.tls_certificate.is_some());
+        let key = ("--tls-key", self.tls_key.is_some());
+        let properties = ("--iceberg-properties-file", self.service.iceberg_properties_file.is_some());
+        let catalog = ("--iceberg-catalog", self.service.iceberg_catalog.is_some());
+        for pair in [(certificate, key), (key, certificate), (properties, catalog)] {
+            if let ((option, true), (required_option, false)) = pair {
+                bail!(InvalidArgument, "{option} needs {required_option}");
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn check_security(&self) -> Result<()> {

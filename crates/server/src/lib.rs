@@ -11,6 +11,7 @@ mod response_memory;
 mod store;
 mod tls;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::config::{CoordinatorConfig, Endpoint};
 use crate::connection_limits::ConnectionLimits;
-use crate::http::HttpServer;
+use crate::http::{HttpServer, StartedServer};
 use crate::postgres::PostgresServer;
 pub use crate::store::StoreConfig;
 
@@ -47,13 +48,14 @@ pub struct Coordinator {
     sql_listener: TcpListener,
     sql_address: SocketAddr,
     http: Arc<HttpServer>,
-    _http_task: AbortOnDropHandle<()>,
+    _http_task: AbortOnDropHandle<Infallible>,
     flight_listener: TcpListener,
     flight_address: SocketAddr,
 }
 
 impl Coordinator {
     pub async fn bind(config: CoordinatorConfig) -> Result<Self> {
+        config.check_required_options()?;
         config.check_security()?;
         let limits = ConnectionLimits::raise_and_divide(config.max_connections.into())?;
         let certificates = tls::watch_certificate(&config).await?;
@@ -62,6 +64,15 @@ impl Coordinator {
         let (flight_listener, flight_address) =
             bind_listener(config.get_address(Endpoint::Flight), "--flight-port")?;
 
+        let started_http = StartedServer::default();
+        let scheme = if certificates.is_some() { "https" } else { "http" };
+        tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
+        let _http_task = AbortOnDropHandle::new(tokio::spawn(started_http.clone().serve(
+            http_listener,
+            certificates.clone(),
+            limits.http_connection_count,
+        )));
+
         let storage = TableStorage::new(Handle::current(), || ());
         let store = config.store.open_store(&storage).await?;
         wait_for_storage(|| store.attach_and_verify()).await?;
@@ -69,13 +80,7 @@ impl Coordinator {
         let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;
         let http = HttpServer::new(service.clone());
-        let scheme = if certificates.is_some() { "https" } else { "http" };
-        tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
-        let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(
-            http_listener,
-            certificates.clone(),
-            limits.http_connection_count,
-        )));
+        started_http.set_server(&http);
         let postgres = Arc::new(PostgresServer::new(service.clone(), &config, limits, certificates.clone()));
         Ok(Self {
             config,

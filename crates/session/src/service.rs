@@ -47,7 +47,7 @@ pub struct ServiceConfig {
     pub iceberg_catalog: Option<String>,
 
     /// File of NAME=VALUE lines for --iceberg-catalog, such as warehouse, token, credential and scope
-    #[arg(long, value_name = "FILE", requires = "iceberg_catalog")]
+    #[arg(long, value_name = "FILE")]
     pub iceberg_properties_file: Option<PathBuf>,
 
     /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]

@@ -7,23 +7,27 @@ mod memory_history;
 mod metrics;
 mod queries;
 
+use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::Listener;
 use axum::{Json, Router, middleware};
 use hyper::server::conn::http1;
+use hyper::service::Service as _;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use plimsoll_session::Service;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -71,34 +75,12 @@ impl HttpServer {
         self.is_accepting_sql.store(is_accepting, Ordering::Relaxed);
     }
 
-    /// Never completes. Dropping the future closes all connections.
-    pub async fn serve(
-        self: Arc<Self>,
-        mut listener: TcpListener,
-        tls: Option<CertificateSource>,
-        max_connection_count: usize,
-    ) {
-        let router = self.build_router();
-        let mut connections = JoinSet::new();
+    async fn sample_memory(&self) -> Infallible {
         let mut samples = tokio::time::interval(SAMPLE_INTERVAL);
         loop {
-            tokio::select! {
-                _ = samples.tick() => {
-                    let workers = self.service.get_cluster().list_workers();
-                    self.memory_history.lock().record_samples(&workers);
-                }
-                Some(_) = connections.join_next() => {}
-                (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
-                    let router = router.clone();
-                    let tls = tls.as_ref().map(|source| source.borrow().build_acceptor("http/1.1"));
-                    connections.spawn(async move {
-                        let Some(tls) = tls else { return serve_connection(stream, router).await };
-                        if let Ok(Ok(stream)) = timeout(READ_TIMEOUT, tls.accept(stream)).await {
-                            serve_connection(stream, router).await;
-                        }
-                    });
-                }
-            }
+            samples.tick().await;
+            let workers = self.service.get_cluster().list_workers();
+            self.memory_history.lock().record_samples(&workers);
         }
     }
 
@@ -115,10 +97,55 @@ impl HttpServer {
             .route("/api/queries/{query_id}/cancel", post(queries::cancel_query))
             .layer(middleware::from_fn_with_state(self.service.clone(), access::check_access))
             .layer(middleware::map_response_with_state(self.service.clone(), limit_response))
-            .route("/healthz", get("ok\n"))
-            .route("/readyz", get(check_readiness))
             .with_state(self.clone())
     }
+}
+
+/// Is set once the coordinator has opened its storage. Until then only the health checks answer.
+#[derive(Clone, Default)]
+pub struct StartedServer(Arc<SetOnce<(Arc<HttpServer>, Router)>>);
+
+impl StartedServer {
+    pub fn set_server(&self, server: &Arc<HttpServer>) {
+        _ = self.0.set((server.clone(), server.build_router()));
+    }
+
+    /// Dropping the future closes all connections.
+    pub async fn serve(
+        self,
+        mut listener: TcpListener,
+        tls: Option<CertificateSource>,
+        max_connection_count: usize,
+    ) -> Infallible {
+        let router = Router::new()
+            .route("/healthz", get("ok\n"))
+            .route("/readyz", get(check_readiness))
+            .fallback(forward_request)
+            .with_state(self.clone());
+        let mut sampling = pin!(async { self.0.wait().await.0.sample_memory().await });
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                never = &mut sampling => return never,
+                Some(_) = connections.join_next() => {}
+                (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
+                    let router = router.clone();
+                    let tls = tls.as_ref().map(|source| source.borrow().build_acceptor("http/1.1"));
+                    connections.spawn(async move {
+                        let Some(tls) = tls else { return serve_connection(stream, router).await };
+                        if let Ok(Ok(stream)) = timeout(READ_TIMEOUT, tls.accept(stream)).await {
+                            serve_connection(stream, router).await;
+                        }
+                    });
+                }
+            }
+        }
+    }
+}
+
+async fn forward_request(State(started): State<StartedServer>, request: Request) -> impl IntoResponse {
+    let (_, router) = started.0.wait().await;
+    TowerToHyperService::new(router.clone()).call(request).await
 }
 
 async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
@@ -139,7 +166,10 @@ async fn list_cached_segments(State(server): State<Arc<HttpServer>>) -> impl Int
     Json(server.service.get_cluster().list_cached_segments())
 }
 
-async fn check_readiness(State(server): State<Arc<HttpServer>>) -> Response {
+async fn check_readiness(State(started): State<StartedServer>) -> Response {
+    let Some((server, _)) = started.0.get() else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "waiting for storage\n").into_response();
+    };
     let obstacle = if !server.is_accepting_sql.load(Ordering::Relaxed) {
         "waiting for --min-workers, or shutting down\n"
     } else if count_active_workers(server.service.get_cluster()) == 0 {
