@@ -1,7 +1,9 @@
-"""A log that cannot be written changes nothing else."""
+"""A log has no SQL text, and one that cannot be written changes nothing else."""
 
 import os
 from contextlib import closing
+
+import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
@@ -56,3 +58,18 @@ def test_cluster_works_after_its_logs_are_closed(tmp_path):
         cluster.coordinators[0].start()
         cluster.coordinators[0].wait_for_port(cluster.port)
         cluster.wait_for_workers(cluster.workers[1:])
+
+
+@pytest.mark.parametrize("log_filter", ["debug", "trace", "info,sqlparser=debug"])
+def test_no_level_logs_a_literal_or_a_parameter(tmp_path, log_filter):
+    config = ClusterConfig(worker_count=1, environment={"PLIMSOLL_LOG_LEVEL": log_filter})
+    with Cluster(config, tmp_path) as cluster:
+        with cluster.connect() as connection:
+            connection.execute("CREATE TABLE accounts AS SELECT 'private-1' AS token")
+            connection.execute("INSERT INTO accounts VALUES ('private-2'), (%s)", ["private-3"])
+            sql = "SELECT count(*) FROM accounts WHERE token IN ('private-2', %s)"
+            assert connection.execute(sql, ["private-3"]).fetchall() == [(2,)]
+        assert [process.stop() for process in reversed(cluster.processes)] == [0, 0]
+        log = "".join(process.read_log() for process in cluster.processes)
+    assert "query_id" in log
+    assert "private-" not in log

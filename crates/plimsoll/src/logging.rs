@@ -7,7 +7,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use tracing::Level;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 /// A worker's queue takes unreserved memory, about 300 bytes for each line.
 pub const WORKER_QUEUE_LENGTH: usize = 1 << 10;
@@ -41,9 +44,11 @@ impl LogConfig {
         let writer = Arc::new(LogWriter(queue.0.clone()));
         let builder =
             tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).log_internal_errors(false);
+        // Below `info`, libraries log SQL text, plans and HTTP headers.
+        let max_levels = Targets::new().with_default(Level::INFO).with_target("plimsoll", Level::TRACE);
         match self.log_format {
-            LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),
-            LogFormat::Json => builder.json().flatten_event(true).init(),
+            LogFormat::Text => builder.with_ansi(stderr().is_terminal()).finish().with(max_levels).init(),
+            LogFormat::Json => builder.json().flatten_event(true).finish().with(max_levels).init(),
         }
         Ok(queue)
     }
