@@ -52,6 +52,38 @@ def test_copy_to_stdout_names_the_alternative(run_sql):
     assert "--format csv" in result.stderr
 
 
+def test_copy_from_stdin_names_the_alternative(run_sql):
+    assert "use psql's \\copy" in run_sql("COPY notes FROM stdin", check=False).stderr
+
+
+def test_csv_quotes_the_end_of_data_marker(run_sql):
+    assert run_sql("--format=csv", r"SELECT '\.' AS note").stdout == 'note\n"\\."\n'
+
+
+def test_output_follows_a_link_and_keeps_the_permissions(run_sql, tmp_path):
+    (target := tmp_path / "report.csv").touch(0o600)
+    (link := tmp_path / "latest.csv").symlink_to(target.name)
+    run_sql("--format=csv", f"--output={link}", "SELECT 2 AS total")
+    assert (link.is_symlink(), target.read_text(), target.stat().st_mode & 0o777) == (
+        True,
+        "total\n2\n",
+        0o600,
+    )
+
+
+def test_output_is_written_into_a_named_pipe(run_sql, tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK)) as pipe:
+        run_sql("--format=csv", f"--output={path}", "SELECT 2 AS total")
+        assert pipe.read() == "total\n2\n"
+
+
+def test_json_format_runs_statements_that_only_start_like_queries(run_sql):
+    script = """CREATE TEMP TABLE notes (note text); SELECT set_config('TimeZone', 'CET', false) AS zone;
+        WITH new AS (SELECT 'a') INSERT INTO notes SELECT * FROM new RETURNING note"""
+    assert run_sql("--format=json", script).stdout == '{"zone":"CET"}\n{"note":"a"}\n'
+
+
 @pytest.mark.parametrize("expression", [r"E'\xc3\xa9'", "'é' ||/* a; b */ ''"])
 def test_script_is_split_as_the_coordinator_reads_it(run_sql, expression):
     script = f"SELECT {expression} AS a; SELECT 2 AS b"
@@ -276,6 +308,30 @@ def test_shell_does_not_continue_a_lost_transaction_or_session(tmp_path):
             type_and_expect(keys, "Error.*plimsoll> ")
             type_and_expect("DROP VIEW totals;\r", "Error.*until ROLLBACK.*plimsoll> ")
             type_and_expect("ROLLBACK;\r", "rows in.*plimsoll> ")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT pg_catalog.set_config('search_path', 'staging', false)",
+        "CREATE TEMP VIEW totals AS SELECT 2",
+        "CREATE VIEW pg_temp.totals AS SELECT 2",
+        "SET search_path = staging; BEGIN",
+    ],
+)
+def test_first_statement_after_the_loss_of_session_state_fails(tmp_path, sql):
+    with (
+        Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster,
+        open_shell(cluster.port, tmp_path) as type_and_expect,
+    ):
+        [coordinator] = cluster.coordinators
+        cluster.execute("CREATE SCHEMA staging; CREATE VIEW totals AS SELECT 1")
+        type_and_expect(f"{sql};\r", "rows? in.*plimsoll> ")
+        coordinator.kill()
+        coordinator.start()
+        coordinator.wait_for_port(cluster.port)
+        type_and_expect("ROLLBACK; DROP VIEW totals;\r", "Error.*settings were lost.*plimsoll> ")
+        assert cluster.fetch_value("SELECT count(*) FROM pg_views WHERE viewname = 'totals'") == 1
 
 
 def test_statement_finishes_while_its_coordinator_shuts_down(freight, tmp_path):

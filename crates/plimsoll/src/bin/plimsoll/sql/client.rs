@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use futures::{FutureExt, TryStreamExt};
 use indicatif::ProgressBar;
@@ -15,7 +15,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::connection::{ConnectionConfig, ServerError, describe_error, open_connection};
 use super::output::ResultWriter;
-use super::statement_kind::{StatementKind, classify_statement};
+use super::statement_kind::{StatementKind, changes_session_state, classify_statement};
 use crate::progress::create_progress_bar;
 
 const QUERY_ID_PREFIX: &str = "query id: ";
@@ -61,7 +61,10 @@ pub struct Client {
     query_id: watch::Receiver<Option<String>>,
     tls: MakeRustlsConnect,
     transaction_state: TransactionState,
-    has_changed_settings: bool,
+    /// Whether the session has settings or temporary relations that a new one would lack.
+    has_session_state: bool,
+    /// Whether a previous session had such state, and no statement has yet failed for its loss.
+    has_lost_session_state: bool,
     /// Whether `connection` may still run a statement that could not be cancelled.
     is_abandoned: bool,
 }
@@ -82,12 +85,13 @@ impl Client {
             query_id,
             tls,
             transaction_state: TransactionState::Idle,
-            has_changed_settings: false,
+            has_session_state: false,
+            has_lost_session_state: false,
             is_abandoned: false,
         })
     }
 
-    /// Starts a new session if the current one has ended. Fails if that discards the user's settings.
+    /// Starts a new session if the current one has ended.
     pub async fn reconnect_if_closed(&mut self, config: &ConnectionConfig) -> Result<()> {
         if !self.connection.is_closed() && !self.is_abandoned {
             return Ok(());
@@ -96,9 +100,8 @@ impl Client {
         eprintln!("The connection was lost. This is a new session, with default settings.");
         if previous.transaction_state != TransactionState::Idle {
             self.transaction_state = TransactionState::Lost;
-        } else if previous.has_changed_settings {
-            bail!("the statement was not run, because the session's settings were lost");
         }
+        self.has_lost_session_state = previous.has_session_state || previous.has_lost_session_state;
         Ok(())
     }
 
@@ -128,15 +131,25 @@ impl Client {
             "the transaction lost its connection or failed to begin; statements are refused until ROLLBACK"
         );
         ensure!(
+            ends_transaction || !std::mem::take(&mut self.has_lost_session_state),
+            "the statement was not run, because the session's temporary relations and settings were lost"
+        );
+        ensure!(
+            kind != StatementKind::CopyFromClient,
+            "plimsoll sql cannot run COPY FROM STDIN; use psql's \\copy"
+        );
+        ensure!(
             kind != StatementKind::CopyToClient,
             "plimsoll sql cannot run COPY TO STDOUT; run its query with --format csv, or use psql"
         );
         let outcome = self.run_statement(sql, kind, writer, interrupt).await;
-        self.has_changed_settings |= kind == StatementKind::Set && outcome.is_ok();
+        // A statement can take effect although its output fails.
+        let is_refused = outcome.as_ref().is_err_and(|error| error.is::<ServerError>());
+        self.has_session_state |= !is_refused && changes_session_state(sql);
         self.transaction_state = match (kind, &outcome) {
             _ if ends_transaction => Idle,
             (StatementKind::Begin | StatementKind::RollbackToSavepoint, Ok(_)) => Open,
-            (_, Err(error)) if previous_state == Open && error.is::<ServerError>() => Failed,
+            _ if previous_state == Open && is_refused => Failed,
             _ => previous_state,
         };
         let summary = outcome?;

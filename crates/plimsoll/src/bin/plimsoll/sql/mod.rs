@@ -6,7 +6,7 @@ pub mod output;
 mod parquet_output;
 mod statement_kind;
 
-use std::fs::Permissions;
+use std::fs::{File, Permissions};
 use std::io::{BufWriter, IsTerminal, stdin, stdout};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -35,7 +35,7 @@ pub struct SqlConfig {
     #[arg(long, short, default_value = "table")]
     format: Format,
     /// Writes the output to this file, which appears only once it is complete
-    #[arg(long, short, value_name = "FILE", required_if_eq("format", "parquet"))]
+    #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
     /// The most rows that a table shows
     #[arg(long, value_name = "N", default_value_t = 1_000)]
@@ -43,6 +43,7 @@ pub struct SqlConfig {
 }
 
 pub async fn run_sql(config: SqlConfig) -> Result<()> {
+    ensure!(config.format != Format::Parquet || config.output.is_some(), "--format parquet needs --output");
     let script = match &config.statements {
         Some(script) => script.clone(),
         None if stdin().is_terminal() => return run_shell(&config).await,
@@ -73,8 +74,14 @@ async fn run_script(client: &mut Client, config: &SqlConfig, script: &str) -> Re
     };
     let Some(path) = &config.output else { return run_statements(&mut stdout()).await };
     let describe_failure = || format!("cannot write {}", path.display());
+    let metadata = path.metadata().ok();
+    if metadata.as_ref().is_some_and(|metadata| !metadata.is_file()) {
+        // A rename would replace the pipe or the device.
+        return run_statements(&mut File::create(path).with_context(describe_failure)?).await;
+    }
+    let path = if path.is_symlink() { &path.canonicalize().with_context(describe_failure)? } else { path };
     let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(metadata.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions()))
         .tempfile_in(path.parent().unwrap_or(Path::new(".")))
         .with_context(describe_failure)?;
     run_statements(&mut file).await?;

@@ -110,7 +110,8 @@ impl ResultWriter for CsvWriter<'_> {
                 self.output.write_all(b",")?;
             }
             match value {
-                Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+                // Without quotes, `\.` ends the data for psql and `COPY FROM`.
+                Some(text) if ["", "\\."].contains(text) || text.contains([',', '"', '\n', '\r']) => {
                     write!(self.output, "\"{}\"", text.replace('"', "\"\""))?;
                 }
                 _ => self.output.write_all(value.unwrap_or_default().as_bytes())?,
