@@ -77,6 +77,44 @@ def test_cancel_button_stays_with_its_query(page, freight_cluster, device):
         assert not futures[2].done()
 
 
+def test_cancel_button_does_not_move_when_many_queries_above_it_end(page, tmp_path):
+    messages = []
+    page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
+    with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster, ExitStack() as stack:
+        sql = "SELECT count(*) FROM generate_series(1, 1000) a, generate_series(1, 1000) b, generate_series(1, 1000) c"
+        connections = [stack.enter_context(cluster.connect(f"user_{index}")) for index in range(20)]
+        query_ids = [stack.enter_context(run_in_background(client, sql))[0] for client in connections]
+        page.set_viewport_size({"width": 1280, "height": 1400})
+        page.goto(get_url(cluster))
+        buttons = page.get_by_role("button", name="Cancel")
+        expect(buttons).to_have_count(20)
+        box = buttons.nth(18).bounding_box()
+        page.mouse.move(box["x"] + box["width"] / 2, box["y"] + box["height"] - 2)
+        for connection in connections[:18]:
+            connection.cancel_safe()
+        expect(buttons).to_have_count(2)
+        assert buttons.first.bounding_box()["y"] == pytest.approx(box["y"], abs=0.1)
+        page.mouse.down()
+        page.mouse.up()
+        [message] = messages
+        assert query_ids[18] in message
+
+
+def test_lost_worker_is_listed_first_and_found_in_any_letter_case(page, freight_cluster):
+    def add_workers(route):
+        document = route.fetch().json()
+        workers = [document["workers"][0] | {"address": f"worker-{index}"} for index in range(12)]
+        workers[11] |= {"state": "lost", "rss_bytes": 0}
+        route.fulfill(json=document | {"workers": workers})
+
+    page.route("**/api/workers", add_workers)
+    page.goto(get_url(freight_cluster))
+    expect(page.locator("#workers td").first).to_have_text("worker-11")
+    page.get_by_label("Filter workers").fill("Lost")
+    expect(page.locator("#workers tr")).to_have_count(2)
+    page.unroute_all(behavior="wait")
+
+
 def test_history_and_plan_survive_a_restart_and_stay_text(page, freight, tmp_path):
     sql = f"SELECT count(*) FROM parcels JOIN routes USING (route_id) WHERE region <> '{MARKUP}'"
     requested_urls = []
@@ -249,6 +287,7 @@ def test_history_row_stays_under_the_pointer(page, tmp_path):
         run_failing_queries(cluster, 3)
         cluster.add_worker()
         expect(page.locator("#summary")).to_contain_text("2 active workers")
+        expect(page.locator("#history-status")).to_contain_text("paused")
         page.mouse.down()
         page.mouse.up()
         expect(page.locator("#details-title")).to_contain_text(short_id)

@@ -84,13 +84,13 @@ function fixSectionHeights() {
 }
 
 async function cancelQuery({ query_id, user_name, sql }) {
-  if (!confirm(`Cancel this query of ${user_name}?\n\n${sql}`)) return;
+  if (!confirm(`Cancel this query of ${user_name}?\n\n${query_id}\n${sql}`)) return;
   const options = { method: "POST", headers: { "X-Plimsoll-Request": "1" } };
   await request(`api/queries/${query_id}/cancel`, options).catch((error) => alert(error.message));
 }
 
 function renderWorkers({ workers, sample_count, period_seconds }) {
-  const filter = getElement("worker-filter").value;
+  const filter = getElement("worker-filter").value.trim().toLowerCase();
   const matches = workers.filter(({ address, state }) => `${address} ${state}`.includes(filter));
   // A coordinator that has just started shows a shorter period.
   const firstIndexes = workers.map((worker) => worker.rss_percents.findIndex((percent) => percent !== null));
@@ -104,10 +104,11 @@ function renderWorkers({ workers, sample_count, period_seconds }) {
     workersPerRow > 1 ? `Each row is the highest of ${workersPerRow} workers. Filter to see fewer.` : "One row a worker.";
 
   const getUsage = (worker) => worker.rss_bytes / worker.memory_cap_bytes;
-  const shown = matches.length > SHOWN_WORKER_COUNT ? matches.toSorted((left, right) => getUsage(right) - getUsage(left)) : matches;
+  const compareWorkers = (left, right) => (left.state === "active") - (right.state === "active") || getUsage(right) - getUsage(left);
+  const shown = matches.length > SHOWN_WORKER_COUNT ? matches.toSorted(compareWorkers) : matches;
   renderTable("workers", WORKER_COLUMNS, shown.slice(0, SHOWN_WORKER_COUNT), "No workers");
   getElement("workers-caption").textContent =
-    matches.length > SHOWN_WORKER_COUNT ? `The ${SHOWN_WORKER_COUNT} of ${matches.length} workers that are nearest their cap.` : "";
+    matches.length > SHOWN_WORKER_COUNT ? `The ${SHOWN_WORKER_COUNT} of ${matches.length} workers that are not active, or nearest their cap.` : "";
 }
 
 function renderQueries({ live, ended, ended_count }) {
@@ -119,7 +120,9 @@ function renderQueries({ live, ended, ended_count }) {
   renderTable("live-queries", LIVE_COLUMNS, shownLiveQueries, "No queries");
   // While the history has the pointer, only another search or page changes it.
   const { dataset } = getElement("ended-queries");
-  if (getElement("ended-queries").matches(":hover:has(a)") && dataset.selection === formatHistorySelection()) return;
+  const isPaused = getElement("ended-queries").matches(":hover:has(a)") && dataset.selection === formatHistorySelection();
+  getElement("history-status").textContent = isPaused ? "paused while the pointer is on it" : "";
+  if (isPaused) return;
   dataset.selection = formatHistorySelection();
   renderTable("ended-queries", ENDED_COLUMNS, ended, "No queries");
   const endOffset = historyOffset + ended.length;
