@@ -10,6 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
 
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import find_free_port
 from harness.session import ENDLESS_QUERY
 
 
@@ -147,3 +149,27 @@ def test_list_of_only_nulls_has_no_type(flight_client):
     with flight_client.cursor() as cursor:
         cursor.execute("SELECT 1 = ANY($1)", pa.record_batch([pa.array([[None, None]])], ["1"]))
         assert cursor.fetchall() == [(None,)]
+
+
+@pytest.mark.parametrize("decimal_type", [pa.decimal32, pa.decimal64, pa.decimal128, pa.decimal256])
+def test_decimal_parameter_of_any_width_is_numeric(flight_client, decimal_type):
+    values = pa.array([Decimal("9.00"), Decimal("10.00")], decimal_type(9, 2))
+    parameters = pa.record_batch(
+        [values[:1], values[1:], pa.ListArray.from_arrays([0, 2], values)], ["1", "2", "3"]
+    )
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT $1 < $2, 9 = ANY($3)", parameters)
+        assert cursor.fetchall() == [(True, True)]
+
+
+def test_rows_of_a_query_that_gives_a_warning_before_it_reaches_the_workers(tmp_path):
+    unreachable_catalog = f"--iceberg-catalog=http://127.0.0.1:{find_free_port()}"
+    with Cluster(
+        ClusterConfig(worker_count=1, coordinator_arguments=[unreachable_catalog]), tmp_path
+    ) as cluster:
+        columns = ", ".join(f"column_{index} integer" for index in range(1000))
+        cluster.execute("; ".join(f"CREATE TABLE table_{index} ({columns})" for index in range(51)))
+        url = f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}"
+        with flight_sql.connect(url, autocommit=True) as client, client.cursor() as cursor:
+            cursor.execute("SELECT column_name FROM information_schema.columns WHERE table_schema = 'public'")
+            assert cursor.fetch_arrow_table().num_rows == 51_000

@@ -278,6 +278,15 @@ def test_reports_have_the_fields_of_postgres_15(connection):
     assert raised.value.diag.severity_nonlocalized == "ERROR"
 
 
+def test_startup_parameters_override_options(cluster, monkeypatch):
+    monkeypatch.setenv("PGDATESTYLE", "ISO, DMY")
+    with cluster.connect(
+        options="-c DateStyle=ISO,MDY -c application_name=a", application_name="b"
+    ) as connection:
+        sql = "SELECT '03/04/2024'::date::text, current_setting('application_name')"
+        assert connection.execute(sql).fetchall() == [("2024-04-03", "b")]
+
+
 def test_startup_options_are_the_defaults_of_the_session(cluster):
     with cluster.connect(options="-c statement_timeout=90s -c TimeZone=America/New_York") as connection:
         connection.execute("SET statement_timeout = 0; RESET ALL")

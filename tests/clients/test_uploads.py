@@ -2,7 +2,9 @@
 
 import asyncio
 import csv
+import gzip
 import io
+import struct
 import subprocess
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
@@ -11,6 +13,7 @@ import adbc_driver_postgresql.dbapi as adbc_postgresql
 import asyncpg
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import sqlalchemy
 
@@ -89,6 +92,48 @@ def test_error_names_the_line_and_loads_nothing(cities, content, sqlstate, messa
     assert cities.execute("TABLE cities").fetchall() == []
 
 
+@pytest.mark.parametrize(
+    ("options", "content", "sqlstate"),
+    [
+        ("FORMAT text", b"a\\.b\n", "22P04"),
+        ("FORMAT text", b"a\\.\nb\n", "22P04"),
+        ("FORMAT text", b"\\.b\n", "22P04"),
+        ("ENCODING 'WIN1252'", b"a\x81\n", "22P05"),
+        ("FORMAT binary", b"PGCOPY\n\xff\r\n" + bytes(9) + b"\0\1\0\0\0\2a\0\xff\xff", "22021"),
+    ],
+)
+def test_text_that_postgres_does_not_load_is_refused(connection, options, content, sqlstate):
+    connection.execute("CREATE TEMP TABLE notes (note text)")
+    with raises_sqlstate(sqlstate):
+        copy_bytes(connection, f"COPY notes FROM STDIN ({options})", content)
+
+
+@pytest.mark.parametrize(
+    ("element_oid", "lower_bound", "sqlstate"), [(20, 1, "42804"), (701, 0, "0A000"), (701, 2, "0A000")]
+)
+def test_binary_array_with_another_header_is_refused(connection, element_oid, lower_bound, sqlstate):
+    def copy_array(element_oid, lower_bound):
+        array = struct.pack("!6id", 1, 0, element_oid, 1, lower_bound, 8, 1.5)
+        content = b"PGCOPY\n\xff\r\n" + bytes(9) + struct.pack("!hi", 1, len(array)) + array + b"\xff\xff"
+        copy_bytes(connection, "COPY readings FROM STDIN (FORMAT binary)", content)
+
+    connection.execute("CREATE TEMP TABLE readings (samples double precision[])")
+    copy_array(701, 1)
+    with raises_sqlstate(sqlstate):
+        copy_array(element_oid, lower_bound)
+    assert connection.execute("TABLE readings").fetchall() == [([1.5],)]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [SPREADSHEET.encode("utf-16-le"), gzip.compress(SPREADSHEET.encode(), mtime=0)],
+    ids=["UTF-16", "gzip"],
+)
+def test_file_of_which_psql_sends_only_a_prefix_is_refused(cluster, cities, tmp_path, content):
+    (path := tmp_path / "cities.csv").write_bytes(content)
+    assert "incomplete header" in run_psql(cluster, f"\\copy cities FROM '{path}' csv header").stderr
+
+
 def test_row_size_error_names_the_line(connection):
     connection.execute("CREATE TEMP TABLE notes (note text)")
     with raises_sqlstate("54000", "line 2: a row of"):
@@ -101,12 +146,13 @@ def test_empty_binary_input_is_refused(cities):
 
 
 @pytest.mark.parametrize("prepare", [False, True])
-def test_failed_delivery_of_returned_rows_inserts_nothing(cities, prepare):
-    cities.execute("CREATE TEMP TABLE notes (note text)")
-    with cities.cursor().copy("COPY notes FROM STDIN (FORMAT binary)") as copy:
-        copy.write_row([b"\0"])
+def test_failed_delivery_of_returned_rows_inserts_nothing(cluster, cities, prepare):
+    path = cluster.state_directory / "store/exports/zero_bytes.parquet"
+    path.parent.mkdir(exist_ok=True)
+    pq.write_table(pa.table({"note": ["\0"]}), path)
+    cities.execute(f"CREATE OR REPLACE EXTERNAL TABLE zero_bytes LOCATION '{path}'")
     with raises_sqlstate("22021", "the text format cannot hold"):
-        cities.execute("INSERT INTO cities SELECT 1, note FROM notes RETURNING city", prepare=prepare)
+        cities.execute("INSERT INTO cities SELECT 1, note FROM zero_bytes RETURNING city", prepare=prepare)
     assert cities.execute("SELECT id FROM cities").fetchall() == []
 
 

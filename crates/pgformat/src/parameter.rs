@@ -30,11 +30,14 @@ impl Parameter {
         let decode_content = |content: &[u8]| {
             let text = match format {
                 ValueFormat::Text => Some(content.to_vec()),
-                ValueFormat::Binary => convert_binary_to_text(&value_type, content),
+                ValueFormat::Binary => {
+                    check_array_header(&value_type, content)?;
+                    convert_binary_to_text(&value_type, content)
+                }
             };
             let text =
                 text.ok_or_else(|| error!(InvalidBinary, "invalid binary parameter of type {value_type}"))?;
-            String::from_utf8(text).map_err(|_| error!(InvalidEncoding, "a parameter is not valid UTF-8"))
+            String::from_utf8(text).map_err(|_| error!(InvalidEncoding, "the value is not valid UTF-8"))
         };
         Ok(Self { text: content.map(decode_content).transpose()?, value_type })
     }
@@ -205,6 +208,32 @@ fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {
     (1..=scale / 4 + 1).for_each(|position| format::write_padded(output, get_digit(-position), 4));
     output.truncate(end);
     Some(())
+}
+
+/// Fails for a binary array whose elements would get another value or index than its sender's.
+fn check_array_header(value_type: &Type, mut content: &[u8]) -> Result<()> {
+    let Kind::Array(expected_type) = value_type.kind() else { return Ok(()) };
+    let [dimension_count, _flags, element_oid, _element_count, lower_bound] =
+        std::array::from_fn(|_| take_i32(&mut content));
+    let (Some(dimension_count @ 1..), Some(element_oid), Some(lower_bound)) =
+        (dimension_count, element_oid, lower_bound)
+    else {
+        return Ok(());
+    };
+    let is_text =
+        |oid| [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME].iter().any(|it| it.oid() == oid);
+    let element_oid = element_oid as u32;
+    if element_oid != expected_type.oid() && !(is_text(element_oid) && is_text(expected_type.oid())) {
+        let name = Type::from_oid(element_oid).map_or(element_oid.to_string(), |it| it.to_string());
+        bail!(TypeMismatch, "a binary array has elements of type {name} instead of {expected_type}");
+    }
+    if dimension_count > 1 {
+        bail!(Unsupported, "a binary array has {dimension_count} dimensions; only one is supported");
+    }
+    if lower_bound != 1 {
+        bail!(Unsupported, "a binary array has the lower bound {lower_bound}; only 1 is supported");
+    }
+    Ok(())
 }
 
 fn convert_array(output: &mut Vec<u8>, element_type: &Type, content: &mut &[u8]) -> Option<()> {

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field};
 use plimsoll_expr::{Binder, CompiledExpr, DateInput, build_array, evaluate_constant};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
 use super::{InputFormat, Records};
 use crate::{Parameter, Type, ValueFormat, get_postgres_type};
@@ -68,12 +68,22 @@ struct ColumnConverter {
     converter: TextConverter,
 }
 
+fn decode_binary_field(binary_type: &Type, bytes: &[u8]) -> Result<String> {
+    match Parameter::decode(binary_type.clone(), ValueFormat::Binary, Some(bytes)) {
+        Ok(Parameter { text: Some(text), .. }) if text.contains('\0') => {
+            bail!(InvalidEncoding, "invalid byte sequence for encoding \"UTF8\": 0x00")
+        }
+        Err(error) if error.kind == ErrorKind::InvalidBinary => {
+            bail!(InvalidBinary, "the {} bytes of the field are not a binary {binary_type}", bytes.len())
+        }
+        outcome => Ok(outcome?.text.unwrap_or_default()),
+    }
+}
+
 impl ColumnConverter {
     fn decode_field<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
         match &self.binary_type {
-            Some(binary_type) => Parameter::decode(binary_type.clone(), ValueFormat::Binary, Some(bytes))
-                .map(|parameter| parameter.text.unwrap_or_default().into())
-                .map_err(|error| Error::new(error.kind, format!("the {} bytes of the field are not a binary {binary_type}", bytes.len()))),
+            Some(binary_type) => decode_binary_field(binary_type, bytes).map(Cow::Owned),
             None => str::from_utf8(bytes).map(Cow::Borrowed).map_err(|source| {
                 error!(
                     InvalidEncoding,

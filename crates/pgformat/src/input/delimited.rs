@@ -129,6 +129,12 @@ impl DelimitedParser {
                     [b'\r', b'\n', ..] => break Some(2),
                     [b'\r' | b'\n', ..] => break Some(1),
                     [0, ..] => return Err(build_zero_byte_error()),
+                    [b'\\', b'.', ref after @ ..]
+                        if self.format.quoting.is_none()
+                            && (position > 0 || !matches!(after, [] | [b'\r' | b'\n', ..])) =>
+                    {
+                        bail!(InvalidCopyFormat, "the end-of-data marker is not alone on its line")
+                    }
                     [_, ref quoted @ ..] => match self.unquote_text(quoted, &mut records.bytes)? {
                         Some(length) => (position, is_quoted) = (position + 1 + length, true),
                         None if !is_last => return Ok(None),
@@ -203,7 +209,14 @@ impl DelimitedParser {
         }
     }
 
-    fn check_header(&self, text: &[u8], names: &[&[u8]]) -> Result<()> {
+    fn check_header(&self, text: &[u8], names: &[&[u8]], has_line_break: bool) -> Result<()> {
+        // psql truncates each line at its first zero byte, and what it leaves of such a file could pass for a header.
+        if !has_line_break && (names.len() != self.column_names.len() || str::from_utf8(text).is_err()) {
+            bail!(
+                InvalidEncoding,
+                "the data is only an incomplete header; if the file is compressed or in UTF-16, convert it to UTF-8 text"
+            );
+        }
         // With decimal commas, the rows of a file with semicolons can have the right number of commas by chance.
         if names.len() != self.column_names.len()
             && (self.is_header_matched || self.suggest_delimiter(text).is_some())
@@ -248,7 +261,7 @@ impl RecordParser for DelimitedParser {
         } else if std::mem::take(&mut self.format.has_header) {
             let names =
                 Vec::from_iter(fields.iter().map(|field| records.get_bytes(field).unwrap_or_default()));
-            self.check_header(text, &names).map(|()| Item::Header)?
+            self.check_header(text, &names, line.break_bytes > 0).map(|()| Item::Header)?
         } else if fields.len() == self.column_names.len() {
             Item::Row
         } else {

@@ -94,6 +94,19 @@ impl Transcoder {
         let (outcome, _, written_bytes) =
             decoder.decode_to_utf8_without_replacement(bytes, &mut output[start..], is_last);
         output.truncate(start + written_bytes);
+        // The decoder turns the bytes that a Windows code page lacks into the control characters U+0080 to U+009F.
+        if encoding.name().starts_with("windows")
+            && let Some(offset) =
+                output[start..].windows(2).position(|pair| matches!(pair, [0xc2, 0x80..=0x9f]))
+        {
+            let byte = output[start + offset + 1];
+            output.truncate(start + offset);
+            bail!(
+                UntranslatableCharacter,
+                "byte {byte:#04x} is no character in encoding \"{}\"",
+                encoding.name()
+            );
+        }
         let is_valid = outcome == DecoderResult::InputEmpty;
         self.has_zero_byte = self.has_zero_byte || bytes.contains(&0);
         // Every delimiter and line break has a zero byte in UTF-16. What psql leaves of a file could pass for its header.

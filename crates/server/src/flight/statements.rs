@@ -137,10 +137,10 @@ impl Handle {
         let response = execution
             .await
             .map_err(|_| error!(Internal, "internal error; the coordinator's log has details"))??;
-        let query_id = match notices.try_recv() {
-            Ok(Notice::QueryStarted(query_id)) => Some(query_id),
+        let query_id = std::iter::from_fn(|| notices.try_recv().ok()).find_map(|notice| match notice {
+            Notice::QueryStarted(query_id) => Some(query_id),
             _ => None,
-        };
+        });
         Ok((response, query_id))
     }
 

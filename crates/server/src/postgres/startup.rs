@@ -167,9 +167,17 @@ impl Handshake<'_> {
     }
 }
 
-/// Applies the start-up parameters, and the `-c name=value` arguments in `options`.
+/// Applies the `-c name=value` arguments in `options`, and then the start-up parameters, which override them.
 fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
     let mut settings = Settings::new(user_priority);
+    let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));
+    for argument in options.split_whitespace().filter(|&argument| argument != "-c") {
+        let assignment = argument.strip_prefix("-c").or(argument.strip_prefix("--")).unwrap_or(argument);
+        let Some((name, value)) = assignment.split_once('=') else {
+            bail!(Syntax, "invalid start-up option \"{argument}\"; expected -c name=value");
+        };
+        settings.set_value(&name.replace('-', "_"), &value.replace('\0', " "))?;
+    }
     for (name, value) in parameters {
         let is_off = ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str());
         if ["role", "session_authorization"].contains(&name.as_str()) || name == "replication" && !is_off {
@@ -180,14 +188,6 @@ fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, Str
             Err(error) if error.kind != ErrorKind::UndefinedObject => return Err(error),
             _ => {}
         }
-    }
-    let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));
-    for argument in options.split_whitespace().filter(|&argument| argument != "-c") {
-        let assignment = argument.strip_prefix("-c").or(argument.strip_prefix("--")).unwrap_or(argument);
-        let Some((name, value)) = assignment.split_once('=') else {
-            bail!(Syntax, "invalid start-up option \"{argument}\"; expected -c name=value");
-        };
-        settings.set_value(&name.replace('-', "_"), &value.replace('\0', " "))?;
     }
     Ok(settings)
 }
