@@ -81,7 +81,7 @@ def test_cancel_button_does_not_move_when_many_queries_above_it_end(page, tmp_pa
     messages = []
     page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
     with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster, ExitStack() as stack:
-        sql = "SELECT count(*) FROM generate_series(1, 1000) a, generate_series(1, 1000) b, generate_series(1, 1000) c"
+        sql = "SELECT count(*) FROM " + ", ".join(f"generate_series(1, 1000) {name}" for name in "abc")
         connections = [stack.enter_context(cluster.connect(f"user_{index}")) for index in range(20)]
         query_ids = [stack.enter_context(run_in_background(client, sql))[0] for client in connections]
         page.set_viewport_size({"width": 1280, "height": 1400})
