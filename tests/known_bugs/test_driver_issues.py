@@ -1,0 +1,68 @@
+"""Known issues of parameters, uploads and metadata, with the drivers that meet them."""
+
+import asyncio
+from datetime import date
+from decimal import Decimal
+
+import asyncpg
+import pytest
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+
+from harness.postgres import run_statement
+
+
+@pytest.fixture(scope="module")
+def cluster(empty_cluster):
+    empty_cluster.execute("CREATE TABLE parcels (weight integer)")
+    return empty_cluster
+
+
+async def fetch_with_asyncpg(cluster, sql, value):
+    connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+    try:
+        return await connection.fetchval(sql, value)
+    except (asyncpg.PostgresError, asyncpg.InterfaceError) as error:
+        return error
+    finally:
+        await connection.close()
+
+
+@deterministic_issue
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("INSERT INTO parcels VALUES (1) RETURNING weight + $1", 2, 3),
+        ("SELECT percentile_cont($1::float8[]) WITHIN GROUP (ORDER BY 2.0::float8)", [0.5], [2.0]),
+        ("SELECT current_setting($1)", "TimeZone", "UTC"),
+    ],
+    ids=["returning", "percentile", "setting"],
+)
+def test_described_parameter_has_its_type(cluster, sql, value, expected):
+    check_equal(asyncio.run(fetch_with_asyncpg(cluster, sql, value)), expected)
+
+
+@deterministic_issue
+def test_maximum_date_is_a_parameter(cluster):
+    check_equal(asyncio.run(fetch_with_asyncpg(cluster, "SELECT current_date < $1", date.max)), True)
+
+
+@deterministic_issue
+@pytest.mark.parametrize("text", ["1e-120", "1e120"])
+def test_binary_numeric_may_have_many_zeros(connection, text):
+    check_equal(fetch_rows_or_sqlstate(connection, "SELECT %b", [Decimal(text)]), [(Decimal(text),)])
+
+
+@deterministic_issue
+@pytest.mark.parametrize(
+    ("encoding", "content"),
+    [("BIG5", b"\xc6\xa1"), ("GB18030", b"\xa8\xbc"), ("EUC_JP", b"\x8f\xa2\xc3")],
+    ids=["BIG5", "GB18030", "EUC_JP"],
+)
+def test_upload_decodes_as_postgres_does(connection, postgres, encoding, content):
+    def upload_content(server):
+        with server.transaction(force_rollback=True):
+            server.execute("CREATE TABLE notes (note text)")
+            outcome = run_statement(server, f"COPY notes FROM STDIN (ENCODING '{encoding}')", [content])
+            return outcome, run_statement(server, "TABLE notes")
+
+    check_equal(upload_content(connection), upload_content(postgres))

@@ -1,0 +1,86 @@
+"""Statements whose rows or SQLSTATE differ from PostgreSQL's, or from what the documentation implies."""
+
+import pytest
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+
+from harness.postgres import run_statement
+
+pytestmark = deterministic_issue
+
+TABLES = """CREATE TABLE items (id int, label varchar(5), tags text[]);
+    INSERT INTO items VALUES (1, 'a', '{a}'), (2, 'b', '{b}')"""
+
+# The last statement of a case is compared. The others must succeed.
+POSTGRES_CASES = {
+    "negative_date": "SELECT '-2024-01-01'::date",
+    "negative_time": "SELECT '-1:30'::time",
+    "array_subquery_with_two_columns": "SELECT ARRAY(SELECT id, label FROM items ORDER BY 1)",
+    "zone_minutes_field": "SELECT to_timestamp('2024-01-01 30', 'YYYY-MM-DD TZM')",
+    "zone_hours_after_two_spaces": "SELECT to_timestamp('2000 -10', 'YYYY  TZH')",
+    "skipped_hour_of_msk": "SELECT '2011-03-27 02:30 MSK'::timestamptz",
+    "internal_char_literal": "SELECT relkind = 'r ' FROM pg_class WHERE relname = 'items'",
+    "alter_table_action_order": """CREATE TABLE t (a int, b int);
+        ALTER TABLE t ALTER b SET DEFAULT 3, ALTER b DROP DEFAULT; INSERT INTO t (a) VALUES (1) RETURNING b""",
+    "matrix_literal_for_array_column": "INSERT INTO items (tags) VALUES ('{{a},{b}}')",
+    "long_series_is_inserted": "INSERT INTO items (id) SELECT * FROM generate_series(1, 300000)",
+    "quoted_join_condition": "SELECT count(*) FROM items a JOIN items b ON 't'",
+    "negative_subscript_of_match": "SELECT (regexp_match('ab', '(a)(b)'))[-1]",
+    "named_argument": "SELECT make_interval(days := 2)",
+    "fraction_field_with_more_digits": "SELECT to_timestamp('01.123456', 'SS.FF3')",
+    "keyword_as_grouping_column": "SELECT cube FROM (SELECT id AS cube FROM items) q GROUP BY cube ORDER BY 1",
+    "keyword_as_table_alias": "SELECT view.id FROM items view ORDER BY 1",
+    "ties_after_parentheses": "(SELECT id FROM items ORDER BY id) FETCH FIRST 1 ROW WITH TIES",
+    "create_table_with_data": "CREATE TABLE t AS SELECT 1 WITH DATA",
+    "commit_and_chain": "COMMIT AND CHAIN",
+    "current_schemas_of_empty_path": "SET search_path = missing; SELECT current_schemas(false)",
+    "surrogate_pair_escape": r"SELECT E'\ud83d\ude00'",
+    "move_zero": "DECLARE c CURSOR FOR SELECT id FROM items; FETCH 1 FROM c; MOVE 0 IN c",
+    "time_compared_with_interval": "SELECT time '01:00' < interval '2 hours'",
+    "setting_is_text": "SELECT ARRAY['a'] || current_setting('DateStyle')",
+    "backend_pid_as_sort_key": "SELECT 1 ORDER BY pg_backend_pid()",
+    "read_only_insert_into_temporary_table": """CREATE TEMP TABLE t (a int); SET TRANSACTION READ ONLY;
+        INSERT INTO t VALUES (1)""",
+    "ignored_length_unit": "SELECT 'a'::varchar(2 OCTETS)",
+    "ignored_float_scale": "SELECT 1::float(5,2)",
+    "ignored_schema_of_type": "SELECT 1::missing.int4",
+    "ignored_schema_of_function": "SELECT missing.generate_series(1, 2)",
+    "ignored_vacuum_option": "ANALYZE (nonsense) items",
+    "toast_namespace": "SELECT 'pg_toast'::regnamespace",
+}
+
+# PostgreSQL lacks these forms, so each has its expected rows or SQLSTATE.
+EXTENSION_CASES = {
+    "try_cast_of_nan": ("SELECT try_cast(x AS numeric(10,2)) FROM (VALUES ('NaN')) v (x)", [(None,)]),
+    "try_cast_of_infinity": ("SELECT try_cast(x AS date) FROM (VALUES ('infinity')) v (x)", [(None,)]),
+    "try_cast_to_regclass": ("SELECT try_cast('items' AS regclass) IS NOT NULL", [(True,)]),
+    "regexp_extract_word_boundary": (r"SELECT regexp_extract('a word', '\bword\b')", [("word",)]),
+    "regexp_extract_lazy_prefix": (r"SELECT regexp_extract('parcel 123', '.*?(\d+)', 1)", [("123",)]),
+    "hour_of_date": ("SELECT hour(date '2024-01-01')::int", [(0,)]),
+    "date_add_of_quoted_number": ("SELECT date_add(date '2024-01-01', '3')::date::text", [("2024-01-04",)]),
+}
+
+
+@pytest.fixture(scope="module")
+def client(empty_cluster, postgres):
+    with empty_cluster.connect() as connection:
+        for server in (connection, postgres):
+            server.execute(TABLES)
+        yield connection
+
+
+def run_case(connection, sql):
+    set_up_sql, _, last_sql = sql.rpartition(";")
+    with connection.transaction(force_rollback=True):
+        connection.execute(set_up_sql)
+        return run_statement(connection, last_sql)
+
+
+@pytest.mark.parametrize("name", POSTGRES_CASES)
+def test_as_in_postgres(client, postgres, name):
+    check_equal(run_case(client, POSTGRES_CASES[name]), run_case(postgres, POSTGRES_CASES[name]))
+
+
+@pytest.mark.parametrize("name", EXTENSION_CASES)
+def test_extension(client, name):
+    sql, expected = EXTENSION_CASES[name]
+    check_equal(fetch_rows_or_sqlstate(client, sql), expected)
