@@ -102,6 +102,31 @@ def test_query_fails_at_its_fourth_crash_beside_a_later_query(data, tmp_path):
         assert later.result(60).fetchall() == [(600_000,)]
 
 
+def test_short_query_runs_beside_a_quarantined_one_on_the_only_worker(data, tmp_path):
+    with (
+        Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster,
+        cluster.connect("ann") as connection,
+        run_in_background(connection, ENDLESS_QUERY) as (query_id, _),
+    ):
+        [worker] = cluster.workers
+
+        def wait_for_status(condition):
+            sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
+            wait_until(lambda: cluster.fetch_value(sql), condition, 120)
+
+        # The quarantine lasts for twice this CPU time.
+        wait_for_status("cpu_ms > 6000")
+        for attempt_count in range(2, 5):
+            worker.kill()
+            worker.start()
+            wait_for_status(f"attempt_count = {attempt_count}")
+        cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
+        with cluster.connect("bob", options="-cstatement_timeout=120s") as other:
+            previous_cpu_ms = cluster.fetch_value(cpu_sql)
+            assert other.execute("SELECT max(value % 7) FROM numbers").fetchall() == [(6,)]
+        assert cluster.fetch_value(cpu_sql) - previous_cpu_ms < 5000
+
+
 def test_query_survives_a_long_outage_of_the_only_worker(data, tmp_path):
     with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, ExitStack() as stack:
         [worker] = cluster.workers

@@ -199,6 +199,21 @@ def test_worker_without_a_mount_is_left_out(data, tmp_path, location, reason):
         check_fault_is_hidden(cluster, data, reason)
 
 
+def test_two_workers_without_the_tables_fail_no_query(data, tmp_path):
+    require_mount_namespace()
+    with Cluster(ClusterConfig(data, 4, 1), tmp_path) as cluster:
+        for worker in cluster.workers[:2]:
+            worker.kill()
+            script = 'mount -t tmpfs empty "$0" && exec "$@"'
+            worker.command[:0] = ["unshare", "--mount", "sh", "-c", script, str(data)]
+            worker.start()
+        cluster.wait_for_workers(cluster.workers)
+        with cluster.connect(options="-cpartition_cache=off") as connection:
+            assert connection.execute(WIDE_SQL).rowcount == len(
+                connect_duckdb(data).execute(WIDE_SQL).fetchall()
+            )
+
+
 def test_fault_of_the_storage_itself_leaves_no_worker_out(tmp_path):
     path = tmp_path / "data/numbers.parquet"
     path.parent.mkdir()

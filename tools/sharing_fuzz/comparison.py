@@ -17,7 +17,7 @@ import duckdb
 import psycopg
 
 from harness.cluster import Cluster, ClusterConfig, Row
-from harness.logs import list_process_failures, list_retries
+from harness.logs import find_log_lines, list_process_failures, list_retries
 from harness.process import wait_until
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
 from harness.refusals import check_refusal_count
@@ -202,6 +202,8 @@ class GroupRunner:
         report.differences += list_merge_failures(cluster) + list_unexpected_pass_errors(
             cluster, MEMBER_ERROR_PATTERN
         )
+        reruns = find_log_lines(cluster, "running a query again without the partition cache")
+        report.differences += [line for line in reruns if not re.search(MEMBER_ERROR_PATTERN, line)]
         report.differences += check_refusal_count(
             "members were in a group that was not admitted",
             report.shared_counts[REFUSAL_LABEL],

@@ -143,8 +143,10 @@ impl Cluster {
         self.shared.address
     }
 
-    pub fn abort_waiting_queries(&self, error: &plimsoll_protocol::Error) {
-        self.shared.update_state(|state, now| state.scheduler.abort_waiting_queries(error, now));
+    /// See [`Scheduler::abort_waiting_queries`].
+    pub fn abort_waiting_queries(&self, error: &plimsoll_protocol::Error, includes_blocked: bool) {
+        self.shared
+            .update_state(|state, now| state.scheduler.abort_waiting_queries(error, includes_blocked, now));
     }
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {

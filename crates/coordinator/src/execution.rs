@@ -272,7 +272,8 @@ impl UnitTask<'_> {
             if let Ok(merged) = &mut merged
                 && let Some(plan) = merged.plan.take()
             {
-                let requester = Requester::Group { leader_id: request.units[0].1[0] };
+                let member_ids = merged.unit_indexes.iter().flat_map(|index| &request.units[*index].1);
+                let requester = Requester::Group { member_ids: member_ids.copied().collect() };
                 merged.plan = Some(apply_cached_rows(&shared, requester, request.shape, plan).await);
             }
             Progress::Merged(request, merged)

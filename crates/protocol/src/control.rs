@@ -61,6 +61,8 @@ pub struct SlotRequest {
     /// If workers have repeatedly crashed under the query, the CPU time for which it must have its workers to itself. The
     /// shortest goes first.
     pub quarantine_cpu_time: Option<Duration>,
+    /// Whether it may run beside a quarantined query, because it has met no crash and has no other worker.
+    pub is_exempt_from_quarantine: bool,
     pub precedence: Precedence,
 }
 

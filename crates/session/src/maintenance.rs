@@ -7,7 +7,9 @@ use std::time::Duration;
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, spawn_essential_task};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::{Activity, Claims, Collector, QueryRecord, build_lost_delivery_error};
+use plimsoll_store::{
+    Activity, Claims, Collector, QueryRecord, STORE_OUTAGE_TIMEOUT, StoreAccess, build_lost_delivery_error,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::compaction::run_compactions;
@@ -16,9 +18,10 @@ use crate::{Identity, Service};
 
 /// Also bounds how long another coordinator's change to a user, or its cancellation, takes to apply.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
-/// Waiting queries fail after two consecutive synchronizations that each take this long to fail. A worker notices a
-/// hung store only when it writes a result, so a queue would otherwise wait for each worker's timeout in turn.
-const MIN_HANG_DURATION: Duration = Duration::from_secs(15);
+/// The duration of a store outage at which waiting queries fail. A worker notices a hung store only when it writes a
+/// result, so a queue would otherwise wait for each worker's timeout in turn.
+const QUEUE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(42);
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a statement's confirmation waits for the store to record that it has ended.
 const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
@@ -56,6 +59,7 @@ impl Service {
         let finished_ids = finished_records.map(|record| record.query_id.clone()).collect();
         self.restore_history(records);
         spawn_essential_task(run_flushes(Arc::downgrade(self)));
+        spawn_essential_task(run_outage_checks(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
         tokio::spawn(run_compactions(Arc::downgrade(self)));
         tokio::spawn(run_checksum_migration(self.store.clone()));
@@ -241,23 +245,25 @@ impl Service {
     }
 }
 
-async fn run_flushes(service: Weak<Service>) {
-    let mut previous_failure_duration = Duration::ZERO;
+async fn run_flushes(service: Weak<Service>) -> Option<()> {
     loop {
         sleep(FLUSH_INTERVAL).await;
-        let Some(service) = service.upgrade() else { return };
-        let start_time = Instant::now();
-        let Err(error) = service.synchronize_with_store().await else {
-            previous_failure_duration = Duration::ZERO;
-            continue;
-        };
-        tracing::warn!("cannot synchronize with the store: {error}");
-        if previous_failure_duration.min(start_time.elapsed()) >= MIN_HANG_DURATION {
-            service
-                .cluster
-                .abort_waiting_queries(&error!(InsufficientResources, "the store does not respond"));
+        if let Err(error) = service.upgrade()?.synchronize_with_store().await {
+            tracing::warn!("cannot synchronize with the store: {error}");
         }
-        previous_failure_duration = start_time.elapsed();
+    }
+}
+
+/// Ends the queries that an outage of the store holds up. One that computes goes on, since the outage may end before it does.
+async fn run_outage_checks(service: Weak<Service>) -> Option<()> {
+    loop {
+        sleep(OUTAGE_CHECK_INTERVAL).await;
+        let service = service.upgrade()?;
+        let duration = service.store.get_outage_duration(StoreAccess::ReadWrite);
+        if duration >= QUEUE_OUTAGE_TIMEOUT {
+            let error = error!(InsufficientResources, "the store does not respond");
+            service.cluster.abort_waiting_queries(&error, duration >= STORE_OUTAGE_TIMEOUT);
+        }
     }
 }
 

@@ -23,8 +23,14 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct RetainedCredentials {
     source: AwsCredentialProvider,
     retained: Arc<Mutex<Option<Retained>>>,
-    /// Held during a renewal in the background.
-    renewal_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held during a renewal. It has the outcome of the last one.
+    renewal_lock: Arc<tokio::sync::Mutex<Option<Renewal>>>,
+}
+
+#[derive(Debug)]
+struct Renewal {
+    end_time: Instant,
+    outcome: Result<(), Arc<object_store::Error>>,
 }
 
 #[derive(Debug)]
@@ -39,8 +45,9 @@ impl RetainedCredentials {
         Self { source, retained: Arc::default(), renewal_lock: Arc::default() }
     }
 
-    /// Fails only if there are no earlier credentials.
-    async fn renew_credential(&self) -> object_store::Result<()> {
+    /// It fails only if there are no earlier credentials.
+    async fn renew_credential(&self) -> Renewal {
+        let mut outcome = Ok(());
         match self.source.get_credential().await {
             Ok(credential) => {
                 let now = Instant::now();
@@ -50,10 +57,24 @@ impl RetainedCredentials {
                     renewal_start_time: now,
                 });
             }
-            Err(error) if self.retained.lock().is_none() => return Err(error),
+            Err(error) if self.retained.lock().is_none() => outcome = Err(Arc::new(error)),
             Err(error) => tracing::warn!(%error, "cannot renew the S3 credentials"),
         }
-        Ok(())
+        Renewal { end_time: Instant::now(), outcome }
+    }
+
+    /// The requests that wait together share one renewal, since each would otherwise wait for a failing source in turn.
+    async fn await_renewal(&self) -> object_store::Result<()> {
+        let start_time = Instant::now();
+        let mut last_renewal = self.renewal_lock.lock().await;
+        let renewal = match &*last_renewal {
+            Some(renewal) if renewal.end_time >= start_time => renewal,
+            _ => last_renewal.insert(self.renew_credential().await),
+        };
+        renewal
+            .outcome
+            .clone()
+            .map_err(|source| object_store::Error::Generic { store: "S3", source: Box::new(source) })
     }
 
     /// Starts a renewal in the background if one is due, and returns the end of the wait for the latest one. Returns
@@ -62,14 +83,11 @@ impl RetainedCredentials {
         let (mut retained, now) = (self.retained.lock(), Instant::now());
         let retained = retained.as_mut().filter(|retained| now < retained.valid_until)?;
         if now >= retained.renewal_start_time + RENEWAL_INTERVAL
-            && let Ok(guard) = self.renewal_lock.clone().try_lock_owned()
+            && let Ok(mut last_renewal) = self.renewal_lock.clone().try_lock_owned()
         {
             retained.renewal_start_time = now;
             let provider = self.clone();
-            spawn_task(Box::pin(async move {
-                _ = provider.renew_credential().await;
-                drop(guard);
-            }));
+            spawn_task(Box::pin(async move { *last_renewal = Some(provider.renew_credential().await) }));
         }
         Some(retained.renewal_start_time + RENEWAL_INTERVAL)
     }
@@ -82,8 +100,44 @@ impl CredentialProvider for RetainedCredentials {
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         match self.start_renewal() {
             Some(deadline) => _ = timeout_at(deadline, self.renewal_lock.lock()).await,
-            None => self.renew_credential().await?,
+            None => self.await_renewal().await?,
         }
         Ok(self.retained.lock().as_ref().expect("a renewal has succeeded").credential.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    #[derive(Debug, Default)]
+    struct FailingSource {
+        request_count: AtomicU32,
+    }
+
+    #[async_trait]
+    impl CredentialProvider for FailingSource {
+        type Credential = AwsCredential;
+
+        async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+            self.request_count.fetch_add(1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            Err(object_store::Error::Generic { store: "agent", source: "status 500".into() })
+        }
+    }
+
+    #[tokio::test]
+    async fn concurrent_requests_share_one_failure_of_the_source() {
+        let source = Arc::new(FailingSource::default());
+        let credentials = RetainedCredentials::new(source.clone());
+        for request_count in 1..=2 {
+            for outcome in futures::future::join_all((0..10).map(|_| credentials.get_credential())).await {
+                assert!(outcome.unwrap_err().to_string().contains("status 500"));
+            }
+            assert_eq!(source.request_count.load(Relaxed), request_count);
+        }
     }
 }

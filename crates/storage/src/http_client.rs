@@ -17,6 +17,7 @@ use object_store::{ClientOptions, PutPayload};
 use plimsoll_protocol::error;
 use tokio::sync::Notify;
 
+use crate::hedging::Hedger;
 use crate::sleep_while_running;
 
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,12 +29,15 @@ const MAX_BUFFERED_BYTES: usize = 4 << 20;
 const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
 
 #[derive(Debug)]
-pub struct TimedClient(HttpClient);
+pub struct TimedClient {
+    client: HttpClient,
+    pub(crate) hedger: Hedger,
+}
 
 impl TimedClient {
     pub fn new(options: &ClientOptions) -> object_store::Result<Self> {
         let options = options.clone().with_timeout_disabled().with_read_timeout_disabled();
-        ReqwestConnector::default().connect(&options).map(Self)
+        Ok(Self { client: ReqwestConnector::default().connect(&options)?, hedger: Hedger::default() })
     }
 
     /// Fails once neither the request nor its response has advanced for `timeout`.
@@ -50,7 +54,7 @@ impl TimedClient {
         if request.body().as_bytes().is_none() {
             observe_body(request.body_mut(), &progress);
         }
-        let mut execution = pin!(self.0.execute(request));
+        let mut execution = pin!(self.client.execute(request));
         let response = loop {
             tokio::select! {
                 biased;

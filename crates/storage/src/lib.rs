@@ -12,6 +12,7 @@ mod fetcher;
 mod file_system;
 mod file_threads;
 mod health;
+mod hedging;
 mod http_client;
 mod listing;
 mod mount_record;
@@ -53,6 +54,7 @@ pub use crate::listing::{Entries, FileEntry, Preview};
 use crate::mount_table::remove_parent_components;
 pub use crate::mounts::{check_mount, enable_mount_recording, load_mount_points, replace_recorded_mounts};
 pub use crate::response::{WriteAttempts, send_request};
+pub use crate::throttle::is_bucket_throttled;
 pub use crate::timer::{limit_running_time, sleep_while_running};
 
 const FILE_SCHEME: &str = "file://";

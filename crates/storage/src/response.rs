@@ -1,5 +1,5 @@
-//! The retries that `object_store` lacks: of a small body that is cut short, of throttling that lasts, and of the errors
-//! that AWS's clients recognize by their code.
+//! The retries that `object_store` lacks: of a write whose reply is lost, of a small body that is cut short, of throttling
+//! that lasts, and of the errors that AWS's clients recognize by their code.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use tokio::time::Instant;
 
 use crate::TimedClient;
 use crate::errors::{SERVICE_UNAVAILABLE, parse_error_code};
+use crate::hedging::may_hedge;
 use crate::throttle::Throttle;
 
 const FORBIDDEN: u16 = 403;
@@ -58,7 +60,11 @@ pub async fn send_request(
             throttle.wait_for_turn(&request).await;
         }
         let send_time = Instant::now();
-        let (mut response, error_body) = fetch_response(client, request.clone(), silence_timeout).await?;
+        let send_copy = || fetch_response(client, request.clone(), silence_timeout).boxed();
+        let (mut response, error_body) = match throttle.is_none() && may_hedge(&request) {
+            true => client.hedger.send_copies(&send_copy).await?,
+            false => send_copy().await?,
+        };
         let code = str::from_utf8(&error_body).ok().and_then(parse_error_code).unwrap_or_default();
         let code = code.trim_start_matches("KMS.");
         // The response to a `HEAD` has no body, and so no code.
@@ -87,7 +93,15 @@ async fn fetch_response(
     let is_post = request.method() == "POST";
     let attempts = request.extensions().get::<Arc<WriteAttempts>>().cloned().unwrap_or_default();
     attempts.sent_count.fetch_add(1, SeqCst);
-    let response = client.execute_request(request, silence_timeout).await?;
+    let is_write = !request.method().is_safe();
+    let response =
+        client.execute_request(request, silence_timeout).await.map_err(|source| match source.kind() {
+            // `object_store` would not repeat a conditional create or a deletion. The caller of a create reads an existing key back.
+            HttpErrorKind::Timeout | HttpErrorKind::Interrupted if is_write => {
+                HttpError::new(HttpErrorKind::Request, source)
+            }
+            _ => source,
+        })?;
     attempts.denied_count.fetch_add((response.status() == FORBIDDEN).into(), SeqCst);
     let is_success = response.status().is_success();
     if is_success && !is_post {

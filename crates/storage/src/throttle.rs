@@ -24,6 +24,8 @@ const INCREASE_PER_RESPONSE: f64 = 0.5;
 const EXPIRY_DURATION: Duration = Duration::from_secs(10);
 /// A refusal is an error once the bucket has refused every request for this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A bucket that has refused every request for a shorter time still counts as serving some.
+const MAX_REFUSAL_GAP: Duration = Duration::from_secs(5);
 
 /// By host and first path segment, which together name a bucket in either addressing style.
 static THROTTLES: Mutex<BTreeMap<String, Arc<Throttle>>> = Mutex::new(BTreeMap::new());
@@ -45,6 +47,16 @@ fn get_key(request: &HttpRequest) -> String {
     let uri = request.uri();
     let (host, segment) = (uri.authority().map(|host| host.as_str()), uri.path().split('/').nth(1));
     format!("{}/{}", host.unwrap_or_default(), segment.unwrap_or_default())
+}
+
+/// Whether requests of this process wait for their turn at `bucket`, which serves some of them.
+pub fn is_bucket_throttled(bucket: &str) -> bool {
+    THROTTLES.lock().iter().any(|(key, throttle)| {
+        (key.rsplit('/').next() == Some(bucket)
+            || key.strip_prefix(bucket).is_some_and(|host| host.starts_with('.')))
+            && throttle.last_send_time.try_lock().is_err()
+            && throttle.state.lock().refusing_since.is_none_or(|time| time.elapsed() < MAX_REFUSAL_GAP)
+    })
 }
 
 impl Throttle {

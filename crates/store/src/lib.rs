@@ -29,6 +29,7 @@ pub use objects::Store;
 pub use objects::boundary::{Boundary, Overlap};
 pub use objects::commit::commit_content;
 pub use objects::layout::EXPORT_PREFIX;
+pub use objects::outage::{STORE_OUTAGE_TIMEOUT, StoreAccess};
 pub use results::constraints::{check_row_sizes, enforce_constraints};
 pub use results::manifest::{Manifest, Outcome};
 pub use results::parquet_encoder::ParquetEncoder;

@@ -56,7 +56,7 @@ impl Consultation<'_> {
         let coverage = scan.build_coverage(&selection);
         let query_id = match self.requester {
             Requester::Query { query_id, .. } if self.access.may_wait => query_id,
-            Requester::Group { leader_id } => leader_id,
+            Requester::Group { ref member_ids } => member_ids[0],
             _ => return coverage.map_or(Answer::Uncached, Answer::Covered),
         };
         let record_failure = |error| {
@@ -100,8 +100,11 @@ impl Consultation<'_> {
             && !self.shared.update_state(|state, now| state.cache.policy.has_failed(&scan.demand, now));
         let other_columns =
             if adds_columns { list_common_columns(scan, &selection) } else { BTreeMap::new() };
+        let is_awaited = matches!(self.requester, Requester::Query { .. });
         let build_fill = |source, bucket_fraction| {
-            self.build_fill(scan, source, &other_columns, &estimate, bucket_fraction)
+            let mut fill = self.build_fill(scan, source, &other_columns, &estimate, bucket_fraction);
+            fill.sponsor_ids.retain(|_| !is_awaited);
+            fill
         };
         let sources = form_segments(scan, &selection.uncovered_indexes, self.shape, self.is_forced).await?;
         let mut fills = Vec::from_iter(sources.into_iter().map(|source| build_fill(source, 1.0)));
@@ -127,7 +130,7 @@ impl Consultation<'_> {
             fill_ids.extend(
                 fills.into_iter().map(|fill| state.submit_fill(self.shared, fill, query_id, cpu_time, now)),
             );
-            if self.requester.get_waiter_id().is_none() {
+            if !is_awaited {
                 return Answer::Uncached;
             }
             for fill_id in &fill_ids {
@@ -229,6 +232,7 @@ impl Consultation<'_> {
             value_bytes: estimate_decoded_row_bytes(scan, estimate) / scan.columns.len() as f64,
             disk_bytes: (row_count * estimate_stored_row_bytes(scan, estimate)) as u64,
             requester_ids: BTreeSet::new(),
+            sponsor_ids: self.requester.get_query_ids().iter().copied().collect(),
             backoff_ids: [scan.demand.backoff_id].into(),
             planner: self.plan_fill.clone(),
         }

@@ -52,6 +52,8 @@ pub struct PendingFill {
     pub disk_bytes: u64,
     /// The fill is cancelled when the last of these queries ends. One that no query waits for has none.
     pub requester_ids: BTreeSet<QueryId>,
+    /// The queries that have started it for later ones. It is cancelled once all have failed, unless a query waits for it.
+    pub sponsor_ids: BTreeSet<QueryId>,
     /// Those of the scans that it serves.
     pub backoff_ids: BTreeSet<Digest>,
     pub planner: FillPlanner,
@@ -62,11 +64,12 @@ impl State {
     pub(super) fn submit_fill(
         &mut self,
         shared: &Arc<Shared>,
-        fill: PendingFill,
+        mut fill: PendingFill,
         requester_id: QueryId,
         cpu_time: Duration,
         now: Duration,
     ) -> QueryId {
+        fill.sponsor_ids.retain(|query_id| self.scheduler.has_query(*query_id));
         for (&fill_id, other) in &mut self.cache.fills {
             if other.source.segment.id == fill.source.segment.id
                 && fill
@@ -76,6 +79,7 @@ impl State {
                 && self.scheduler.replan_query(fill_id, now)
             {
                 other.columns.extend(fill.columns);
+                other.sponsor_ids.extend(fill.sponsor_ids);
                 other.disk_bytes = other.disk_bytes.max(fill.disk_bytes);
                 return fill_id;
             }
@@ -101,7 +105,14 @@ impl State {
     ) {
         let Some(fill) = self.cache.fills.remove(&query_id) else {
             for (&fill_id, fill) in &mut self.cache.fills {
-                if fill.requester_ids.remove(&query_id) && fill.requester_ids.is_empty() {
+                let was_requester = fill.requester_ids.remove(&query_id);
+                let was_sponsor = fill.sponsor_ids.remove(&query_id);
+                if was_sponsor && error.is_none() {
+                    fill.sponsor_ids.clear();
+                } else if (was_requester || was_sponsor)
+                    && fill.requester_ids.is_empty()
+                    && fill.sponsor_ids.is_empty()
+                {
                     self.scheduler.cancel_fill(fill_id, now);
                 }
             }
@@ -138,7 +149,7 @@ impl State {
 /// An error of kind [`ErrorKind::Cancelled`] makes the waiters look at the cache again.
 fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<ExecutablePlan> {
     let found = shared.update_state(|state, _| {
-        let ownership = state.scheduler.find_cache_access(Some(fill_id), shape)?.ownership;
+        let ownership = state.scheduler.find_cache_access(&[fill_id], shape)?.ownership;
         let fill = state.cache.fills.get(&fill_id)?.clone();
         let held = state.cache.directory.get_held_buckets(fill.source.segment.id, &ownership);
         let buckets =

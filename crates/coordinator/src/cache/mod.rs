@@ -91,7 +91,7 @@ impl Cluster {
     pub fn list_cached_segments(&self) -> Vec<SegmentInfo> {
         let mut infos: Vec<_> = self.shared.update_state(|state, _| {
             let shape = state.scheduler.get_shape(Duration::ZERO).ok().flatten();
-            let access = shape.and_then(|shape| state.scheduler.find_cache_access(None, shape));
+            let access = shape.and_then(|shape| state.scheduler.find_cache_access(&[], shape));
             let directory = &mut state.cache.directory;
             let entries = directory.iterate_entries().filter(|(_, entry)| entry.disk_bytes > 0);
             let segments = Vec::from_iter(

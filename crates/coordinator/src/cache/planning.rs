@@ -43,7 +43,7 @@ pub struct CacheablePlan {
 }
 
 /// What a plan is for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub enum Requester {
     /// It may wait for fills. Only its first plan counts as a use.
     Query {
@@ -51,16 +51,20 @@ pub enum Requester {
         is_first_plan: bool,
     },
     /// A shared pass reads all its members' columns in all their files. It does not wait, but starts the fills that the
-    /// next one will need, in the name of its leader.
+    /// next one will need, in the name of its leader, the first member.
     Group {
-        leader_id: QueryId,
+        member_ids: Vec<QueryId>,
     },
     Explain,
 }
 
 impl Requester {
-    pub(super) fn get_waiter_id(self) -> Option<QueryId> {
-        if let Self::Query { query_id, .. } = self { Some(query_id) } else { None }
+    pub(super) fn get_query_ids(&self) -> &[QueryId] {
+        match self {
+            Self::Query { query_id, .. } => std::slice::from_ref(query_id),
+            Self::Group { member_ids } => member_ids,
+            Self::Explain => &[],
+        }
     }
 }
 
@@ -87,8 +91,8 @@ pub async fn apply_cache(
         let saving: f64 = plan.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
         plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
     });
-    let query_id = requester.get_waiter_id();
-    let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_id, shape));
+    let query_ids = requester.get_query_ids();
+    let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_ids, shape));
     let Some((cacheable, access)) = cacheable.and_then(|cacheable| Some((cacheable, find_access()?))) else {
         return PlanningOutcome::Plan(cold_plan);
     };

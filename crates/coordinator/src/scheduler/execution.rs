@@ -197,7 +197,7 @@ impl Execution {
         Effect::Send(self.connections.clone(), message)
     }
 
-    pub fn build_request(&self) -> SlotRequest {
+    pub fn build_request(&self, is_exempt_from_quarantine: bool) -> SlotRequest {
         SlotRequest {
             execution_id: self.id,
             priority: self.unit.get_priority(),
@@ -207,6 +207,7 @@ impl Execution {
             spill_index_share: self.requirements.scratch.spill_index_share,
             estimated_memory_bytes: self.unit.plan.decoded.estimated_memory_bytes,
             quarantine_cpu_time: self.requirements.quarantine_cpu_time,
+            is_exempt_from_quarantine,
             precedence: self.precedence,
         }
     }

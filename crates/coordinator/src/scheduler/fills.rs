@@ -24,6 +24,8 @@ use super::retry::{Attempt, FAULT_TIMEOUT, Interruption};
 const MAX_ACTIVE_FILL_COUNT: usize = 3;
 /// How often the cache may cause a query to be planned again between two interruptions.
 const MAX_REPLAN_COUNT: usize = 4;
+/// A query that has waited for fills this long in all does not wait for further ones.
+const MAX_PREVIOUS_WAIT: Duration = Duration::from_secs(30);
 const WAITING_PHASE: Phase = Phase::Blocked(Obstacle::CacheFill);
 
 /// One query's dealings with the cache.
@@ -37,6 +39,8 @@ pub struct CacheState {
     awaited_fill_ids: Vec<QueryId>,
     /// The time since one of those last used a CPU.
     stall_duration: Duration,
+    /// The time of all its waits for fills.
+    wait_duration: Duration,
 }
 
 /// How a plan that is being made may use the cache.
@@ -48,15 +52,10 @@ pub struct CacheAccess {
 }
 
 impl Scheduler {
-    /// Returns `None` if the plan for `shape` cannot use the cache. A group has no `query_id`.
-    pub fn find_cache_access(
-        &mut self,
-        query_id: Option<QueryId>,
-        shape: ClusterShape,
-    ) -> Option<CacheAccess> {
+    /// Returns `None` if the plan of `query_ids` for `shape` cannot use the cache. Those that have ended do not count.
+    pub fn find_cache_access(&mut self, query_ids: &[QueryId], shape: ClusterShape) -> Option<CacheAccess> {
         let (usable, mut may_wait) = (self.placer.get_usable().clone(), false);
-        if let Some(query_id) = query_id {
-            let query = self.workload.queries.get(&query_id)?;
+        for query in query_ids.iter().filter_map(|query_id| self.workload.queries.get(query_id)) {
             let requirements = query.get_requirements();
             if !query.get_history().may_read_cache()
                 || requirements.quarantine_cpu_time.is_some()
@@ -64,7 +63,9 @@ impl Scheduler {
             {
                 return None;
             }
-            may_wait = query.cache.replan_count < MAX_REPLAN_COUNT
+            may_wait = query_ids.len() == 1
+                && query.cache.replan_count < MAX_REPLAN_COUNT
+                && query.cache.wait_duration < MAX_PREVIOUS_WAIT
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
         }
@@ -245,6 +246,7 @@ impl Scheduler {
             let is_computing =
                 fills.filter_map(|fill| self.workload.find_run(fill)).any(|(run, _)| run.is_computing(now));
             let waiter = self.workload.get_query_mut(waiter_id);
+            waiter.cache.wait_duration += TICK_INTERVAL;
             waiter.cache.stall_duration =
                 if is_computing { Duration::ZERO } else { waiter.cache.stall_duration + TICK_INTERVAL };
             if waiter.cache.stall_duration >= FAULT_TIMEOUT

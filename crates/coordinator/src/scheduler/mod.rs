@@ -89,6 +89,9 @@ use stages::StageDriver;
 pub use timeline::TimelineEvent;
 use workload::Workload;
 
+/// [`Scheduler::abort_waiting_queries`] spares a younger query, since the outage may have ended before it was submitted.
+const MIN_ABORTED_AGE: Duration = Duration::from_secs(5);
+
 #[derive(Debug)]
 pub enum Effect {
     Send(Vec<ConnectionId>, CoordinatorMessage),
@@ -236,9 +239,15 @@ impl Scheduler {
         self.end_query(query_id, Err(error), now);
     }
 
-    /// Ends each query that is not running with `error`.
-    pub fn abort_waiting_queries(&mut self, error: &Error, now: Duration) {
-        for query_id in self.workload.find_queries(|query| !self.workload.is_running(query)) {
+    /// Ends each query that is not running with `error`, and if `includes_blocked`, each that runs without computing.
+    pub fn abort_waiting_queries(&mut self, error: &Error, includes_blocked: bool, now: Duration) {
+        for query_id in self.workload.find_queries(|query| {
+            now >= query.submitted_at + MIN_ABORTED_AGE
+                && self
+                    .workload
+                    .find_run(query)
+                    .is_none_or(|(run, _)| includes_blocked && !run.is_computing(now))
+        }) {
             self.end_query(query_id, Err(error.clone()), now);
         }
     }
@@ -258,7 +267,15 @@ impl Scheduler {
             None => self
                 .admission
                 .enqueue_query(query_id, query, &plan, shape.worker_count * shape.thread_count)
-                .map(Phase::Queued),
+                .map(|wait| {
+                    // A fault has interrupted the query's wait for fills. Its user's limit ends its deadline.
+                    if query.restart.is_some() && self.admission.admit_for_merge(query_id, query, now) {
+                        query.reset_origin(self.clock.convert_time(query.submitted_at));
+                        return Phase::Unplaced;
+                    }
+                    query.restart = None;
+                    Phase::Queued(wait)
+                }),
         };
         match phase {
             Ok(phase) => self.workload.set_phase(query_id, phase),
@@ -437,7 +454,7 @@ impl Scheduler {
         let was_reading = driver.is_reading();
         update(driver);
         self.workload.has_changed |= was_reading && !driver.is_reading();
-        let completions = Vec::from_iter(std::iter::from_fn(|| {
+        let mut completions = Vec::from_iter(std::iter::from_fn(|| {
             let (member_index, parts) = driver.take_complete_member()?;
             let query_id =
                 execution.unit.members[member_index].expect("a member that has left does not complete");
@@ -459,8 +476,24 @@ impl Scheduler {
             let error = error.with_failure(Resource::Cache, Cause::Corrupted);
             return self.handle_failure(execution_id, None, None, error, now);
         }
+        // A pass may store the same rows in more bytes, so a member must run alone before its publication refuses them.
+        let oversized = Vec::from_iter(completions.extract_if(.., |completion| {
+            let result = &self.workload.queries[&completion.attempt_id.query_id].submission.result;
+            execution.unit.is_shared()
+                && completion.parts.iter().map(|part| part.byte_count).sum::<u64>() > result.quota_bytes
+        }));
         for completion in completions {
             self.end_query(completion.attempt_id.query_id, Ok(completion), now);
+        }
+        for Completion { plan, member_index, .. } in oversized {
+            let error = error!(QuotaExceeded, "the result exceeds the quota in a shared pass");
+            self.handle_failure(
+                execution_id,
+                None,
+                Some(plan.list_result_stages()[member_index]),
+                error,
+                now,
+            );
         }
     }
 

@@ -67,8 +67,11 @@ pub struct Requirements {
     pub insufficient_capacities: Vec<Capacity>,
     /// The query is known to use these, so it avoids the workers on which one has an outage.
     pub resources: BTreeSet<Resource>,
-    /// The query has had several storage errors on each, so it avoids them after their exclusion too, unless no other is usable.
+    /// The query is likely to have a storage error on each again, so it avoids them after their exclusion too, unless no
+    /// other is usable.
     pub failed_worker_ids: BTreeSet<WorkerId>,
+    /// Each was denied an access of the query, which waits for any other healthy worker rather than use one of them.
+    pub denied_worker_ids: BTreeSet<WorkerId>,
     /// How often the candidates are *narrowed* to the half that started last. A rolling restart reaches those last, and a
     /// crash that the query does not cause is less likely to hit it.
     pub halving_count: u32,
@@ -84,6 +87,7 @@ impl Default for Requirements {
             insufficient_capacities: Vec::new(),
             resources: BTreeSet::new(),
             failed_worker_ids: BTreeSet::new(),
+            denied_worker_ids: BTreeSet::new(),
             halving_count: 0,
             quarantine_cpu_time: None,
         }
@@ -118,7 +122,15 @@ pub struct Candidates {
 impl Candidates {
     /// Occupied workers are left out unless they are most, and so are those past any worker's limit on peers.
     fn select(membership: &Membership, health: &WorkerHealth, requirements: &Requirements) -> Self {
-        let is_suitable = |member: &Member| member.meets_requirements(requirements);
+        let is_permitted = |member: &Member| !requirements.denied_worker_ids.contains(&member.get_id());
+        let has_permitted_worker = membership.iterate_members().any(|(_, member)| {
+            is_permitted(member)
+                && member.is_healthy()
+                && member.get_capacity().exceeds_all(&requirements.insufficient_capacities)
+        });
+        let is_suitable = |member: &Member| {
+            member.meets_requirements(requirements) && (is_permitted(member) || !has_permitted_worker)
+        };
         let mut connections = health.list_reliable(membership, |_| true);
         connections.retain(|connection| is_suitable(&membership[*connection]));
         if connections.is_empty() {

@@ -173,7 +173,10 @@ impl Scheduler {
             );
             return self.handle_refusal(&unit, smallest.pool_bytes, error, now);
         }
-        self.workload.request_slots(unit, connections, now);
+        let has_no_crash = |query: &Query| query.get_history().list_crashed_workers().next().is_none();
+        let is_exempt_from_quarantine =
+            candidates.connections.len() == 1 && self.workload.iterate_members(&unit).all(has_no_crash);
+        self.workload.request_slots(unit, connections, is_exempt_from_quarantine, now);
     }
 
     fn start_ready_executions(&mut self, now: Duration) {

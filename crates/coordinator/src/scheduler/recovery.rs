@@ -41,6 +41,11 @@ fn find_outage_error(history: &History, run: &Run, now: Duration) -> Option<Erro
     })
 }
 
+/// Whether `error` is a data exception or a cardinality violation.
+fn is_caused_by_rows(error: &Error) -> bool {
+    matches!(&error.kind.get_sqlstate()[..2], "21" | "22")
+}
+
 impl Scheduler {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
         let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
@@ -308,7 +313,11 @@ impl Scheduler {
         }
         let (mut owners, is_shared) =
             (stage.map_or(MemberSet::MAX, |stage| run.driver.get_members(stage)), unit.is_shared());
+        let reads_cache = !unit.plan.decoded.cached_inputs.is_empty();
         let symptom = match (error.get_failure(), reporter) {
+            (None, Some(_)) if reads_cache && !is_shared && is_caused_by_rows(&error) => {
+                Symptom::CachedQueryError
+            }
             (Some(Failure { resource: Resource::Peer(peer_id), .. }), Some(reporter)) => {
                 run.link_failure.get_or_insert(LinkFailure { reporter, peer_id, error, reported_at: now });
                 return;
@@ -377,7 +386,9 @@ impl Scheduler {
             _ => self.health.faults.record_fault(member.get_id(), Component::Resource(resource), now),
         }
         self.is_placement_stale = true;
-        let is_avoidable = is_avoidable(&self.membership, &self.health, &execution.requirements, &[reporter]);
+        let mut requirements = execution.requirements.clone();
+        requirements.denied_worker_ids.extend((cause == Cause::Denied).then(|| member.get_id()));
+        let is_avoidable = is_avoidable(&self.membership, &self.health, &requirements, &[reporter]);
         Symptom::Storage { resource, cause, reporter_id: Some(member.get_id()), is_avoidable }
     }
 
@@ -390,7 +401,8 @@ impl Scheduler {
         let execution = &self.workload.executions[&execution_id];
         let query_ids = execution.unit.select_members(selection);
         let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
-        self.interrupt_queries(query_ids, Interruption { attempt, ..interruption });
+        let connections = execution.connections.as_slice().into();
+        self.interrupt_queries(query_ids, Interruption { attempt, connections, ..interruption });
     }
 
     /// Applies the retry policy to each query.
@@ -409,7 +421,7 @@ impl Scheduler {
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
             query.cache.replan_count = 0;
-            query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_));
+            query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_) | Symptom::CachedQueryError);
             // A fill is retried only for what is no fault: its waiters decide about the rest.
             if query.cache.is_fill && !matches!(symptom, Symptom::Preemption | Symptom::Shortage(_, None)) {
                 match symptom.interrupts_waiters() {
@@ -439,6 +451,11 @@ impl Scheduler {
                 continue;
             }
             let query = self.workload.get_query_mut(query_id);
+            if symptom == Symptom::CachedQueryError {
+                tracing::info!(%query_id, %error, "running a query again without the partition cache");
+                query.statistics.retry_reason.get_or_insert_with(|| error.message.clone());
+                continue;
+            }
             query.statistics.retry_reason = Some(error.message.clone());
             if !is_refusal {
                 query.restart = restart;
@@ -482,8 +499,28 @@ impl Scheduler {
                 }
             } else if let Some(error) = self.find_timeout_error(query, now) {
                 self.end_query(query_id, Err(error), now);
+            } else if let Some(restart) = self.find_late_restart(query, now) {
+                self.workload.get_query_mut(query_id).restart = Some(restart);
             }
         }
+    }
+
+    /// A preemption, or any other interruption that only requeues a query, may end an attempt that an unnoticed fault
+    /// has already hit. So the query becomes a restart if a worker of that attempt turns out to be unusable.
+    fn find_late_restart(&self, query: &Query, now: Duration) -> Option<Restart> {
+        let requeue = query.get_history().find_recent_requeue(now).filter(|_| query.restart.is_none())?;
+        let candidates = self.list_candidates(query.get_requirements());
+        let is_faulty = |&connection: &ConnectionId| {
+            !candidates.contains_all(&[connection])
+                && self
+                    .health
+                    .list_reliable(&self.membership, |member| {
+                        member.meets_requirements(query.get_requirements())
+                    })
+                    .binary_search(&connection)
+                    .is_err()
+        };
+        requeue.connections.iter().any(is_faulty).then(|| Restart::new(requeue.clone(), Duration::ZERO, true))
     }
 
     /// Whether a query that has waited for `wait_duration` gives up on a worker that meets `requirements`. It waits for at least

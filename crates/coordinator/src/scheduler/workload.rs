@@ -196,7 +196,13 @@ impl Workload {
     }
 
     /// Asks `connections` for the slots of a new execution, to which the unit's members move.
-    pub fn request_slots(&mut self, unit: Unit, connections: Vec<ConnectionId>, now: Duration) {
+    pub fn request_slots(
+        &mut self,
+        unit: Unit,
+        connections: Vec<ConnectionId>,
+        is_exempt_from_quarantine: bool,
+        now: Duration,
+    ) {
         self.request_count += 1;
         // Query ids are random.
         let first_id = unit.iterate_members().next().expect("a unit has a member");
@@ -204,7 +210,8 @@ impl Workload {
         let (members, requirements, precedence) =
             (unit.members.clone(), self.get_requirements(&unit), self.get_precedence(&unit));
         let execution = Execution::new(execution_id, unit, requirements, precedence, connections, now);
-        self.effects.push(execution.build_broadcast(CoordinatorMessage::Request(execution.build_request())));
+        let request = execution.build_request(is_exempt_from_quarantine);
+        self.effects.push(execution.build_broadcast(CoordinatorMessage::Request(request)));
         self.executions.insert(execution_id, execution);
         for (member_index, query_id) in members.into_iter().enumerate() {
             query_id.into_iter().for_each(|query_id| {

@@ -178,6 +178,25 @@ fn a_query_fails_at_its_fourth_crash_beside_queries_that_keep_arriving() {
 }
 
 #[test]
+fn new_queries_run_beside_quarantined_ones_on_the_only_worker() {
+    for (coordinator_count, suspect_count) in [(1, 1), (2, 1), (2, 3)] {
+        let mut world = start_world(coordinator_count, 1);
+        submit_queries(&mut world, suspect_count, "ann", build_long_statement(100));
+        world.run_for(Duration::from_secs(30));
+        for _ in 0..3 {
+            world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1));
+            world.run_for(Duration::from_secs(3));
+        }
+        world.run_for(Duration::from_secs(3));
+        let query_id = world.submit_query(coordinator_count - 1, "high", build_long_statement(1)).unwrap();
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.records[&query_id].response, Some(Ok(())));
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
 fn a_query_that_crashes_all_its_workers_at_once_fails_at_its_fourth_attempt() {
     let mut world = start_world(1, 8);
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];

@@ -32,7 +32,7 @@ impl CacheModel {
     ) -> bool {
         let statement = records[&query_id].statement;
         let may_wait = environment.has_partition_cache
-            && scheduler.find_cache_access(Some(query_id), shape).is_some_and(|access| access.may_wait);
+            && scheduler.find_cache_access(&[query_id], shape).is_some_and(|access| access.may_wait);
         let Some(table) = statement.table.filter(|_| may_wait) else { return false };
         let (cpu_time, mut fill_ids) = (Duration::from_millis(statement.estimated_cpu_ms), Vec::new());
         for key in (0..SEGMENT_COUNT).map(|index| (table, shape.worker_count, index)) {

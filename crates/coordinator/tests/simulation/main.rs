@@ -152,6 +152,15 @@ fn promises_hold_with_fills_under_random_faults() {
 }
 
 #[test]
+fn a_query_that_is_preempted_before_its_fault_is_noticed_restarts_in_time() {
+    for seed in
+        [FIRST_FILL_SEED + 383, FIRST_FILL_SEED + 1046, FIRST_FILL_SEED + 1488, FIRST_SHARING_SEED + 2938]
+    {
+        run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+    }
+}
+
+#[test]
 fn a_seed_determines_the_history() {
     assert_eq!(run_seed(7, None).unwrap(), run_seed(7, None).unwrap());
     assert_ne!(run_seed(7, None).unwrap(), run_seed(8, None).unwrap());

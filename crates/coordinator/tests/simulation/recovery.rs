@@ -293,6 +293,26 @@ fn a_restart_preempts_the_latest_execution_if_the_remaining_workers_are_full() {
 }
 
 #[test]
+fn a_preempted_query_becomes_a_restart_if_its_worker_had_a_hung_disk() {
+    let mut world = start_world(1, 3);
+    let wide = Statement { width: 2, ..build_exclusive_statement(200) };
+    let wide_id = submit_queries(&mut world, 1, "ann", wide)[0];
+    world.run_for(Duration::from_secs(1));
+    let narrow_id = submit_queries(&mut world, 1, "bob", Statement { width: 1, ..wide })[0];
+    world.run_for(Duration::from_secs(1));
+    let [wide_workers, narrow_workers] =
+        [wide_id, narrow_id].map(|id| world.records[&id].starts[0].1.clone());
+    world.inject_fault(Fault::CrashWorker(narrow_workers[0]), HOUR);
+    // The narrow query preempts the wide one on its first worker after 15 s, and a disk's hang shows after 10 s.
+    world.run_for(Duration::from_secs(12));
+    world.inject_fault(Fault::StallDisk(wide_workers[1]), HOUR);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.records[&narrow_id].starts[1].1, wide_workers[..1]);
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
 fn one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all() {
     for seed in crate::get_seeds().step_by(5) {
         println!("seed {seed}");

@@ -19,6 +19,7 @@ use arrow::datatypes::Schema;
 pub use pass::{Part, Pass, Subscription};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::cache::plan::CacheMode;
 use plimsoll_protocol::sharing::MergeOptions;
 use plimsoll_table::Table;
 use tokio::runtime::Handle;
@@ -125,7 +126,11 @@ pub async fn merge_queries(
         let pass = pass::build_pass(&batch.shape, &batch.usages, options.is_forced, &cost_model, &runtime)?;
         let (source, schema) = (PlanSource::Pass(Box::new(pass.into())), Arc::new(Schema::empty()));
         let (plan, tables) = source.distribute_plan(&cost_model, &mut CacheInputs::default())?;
-        let cacheable = CacheablePlan::new(source, cost_model, &plan, &schema);
+        let mut members = batch.unit_indexes.iter().flat_map(|index| &units[*index]);
+        let cacheable = match members.any(|member| member.cost_model.cache_mode == CacheMode::Off) {
+            true => None,
+            false => CacheablePlan::new(source, cost_model, &plan, &schema),
+        };
         Ok((batch.unit_indexes, Some(PlannedQuery { plan, tables, schema, mergeable: None, cacheable })))
     });
     merging.await.inspect(|_| budget.release_unused_bytes())

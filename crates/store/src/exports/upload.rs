@@ -29,6 +29,8 @@ const MAX_PENDING_CHUNK_COUNT: usize = 2;
 /// A directory's file is synchronized at once, which may take this long, and a second for each [`SYNC_BYTES_PER_SECOND`].
 const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 const SYNC_BYTES_PER_SECOND: u64 = 50 << 20;
+/// How often a completion without a reply looks for its object, since the reply may be lost.
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const TEMPORARY_FILE_NAME: &str = "rows.parquet";
 const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-upload"));
 
@@ -210,10 +212,26 @@ impl FileUpload {
         match &self.commit {
             Commit::Complete(token) => {
                 let upload = self.upload.as_mut().expect("a bucket's upload is not complete yet");
-                if let Err(source) = upload.complete().await {
-                    match objects.get_opts(path, GetOptions::new().with_head(true)).await {
-                        Ok(object) if object.attributes.get(&TOKEN_ATTRIBUTE) == Some(token) => {}
-                        Ok(_) => return Err(build_exists_error(url)),
+                let is_own_object = async || {
+                    let object = objects.get_opts(path, GetOptions::new().with_head(true)).await;
+                    object.map(|object| object.attributes.get(&TOKEN_ATTRIBUTE) == Some(token))
+                };
+                let appearance = async {
+                    loop {
+                        tokio::time::sleep(COMPLETION_POLL_INTERVAL).await;
+                        if is_own_object().await.unwrap_or(false) {
+                            break;
+                        }
+                    }
+                };
+                let outcome = tokio::select! {
+                    outcome = upload.complete() => outcome.map(drop),
+                    () = appearance => Ok(()),
+                };
+                if let Err(source) = outcome {
+                    match is_own_object().await {
+                        Ok(true) => {}
+                        Ok(false) => return Err(build_exists_error(url)),
                         Err(_) if matches!(source, object_store::Error::AlreadyExists { .. }) => {
                             return Err(error!(
                                 SourceChanged,

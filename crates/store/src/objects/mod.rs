@@ -6,6 +6,7 @@ pub(crate) mod commit;
 pub(crate) mod document;
 pub(crate) mod format;
 pub(crate) mod layout;
+pub(crate) mod outage;
 
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
@@ -34,6 +35,7 @@ use tokio::time::Instant;
 use crate::collection::claims::Claim;
 use crate::objects::document::Document;
 use crate::objects::layout::{FORMAT_KEY, PROBE_KEY};
+use crate::objects::outage::{OutageClock, StoreAccess};
 use crate::results::part_upload::UploadQueue;
 use crate::{Catalog, commit_content};
 
@@ -58,6 +60,8 @@ pub struct Store {
     /// Set once this process has found `format`.
     is_attached: Arc<AtomicBool>,
     pub(crate) upload_queue: Arc<UploadQueue>,
+    request_clock: Arc<OutageClock>,
+    write_clock: Arc<OutageClock>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
@@ -91,6 +95,8 @@ impl Store {
             url: url.into(),
             is_attached: Arc::default(),
             upload_queue: Arc::default(),
+            request_clock: Arc::default(),
+            write_clock: Arc::default(),
             fetcher: Fetcher::new(Resource::Store),
             part_read_permits: Arc::new(Semaphore::new(crate::results::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
@@ -130,7 +136,7 @@ impl Store {
         key: &str,
         document: &(impl Document + Serialize),
     ) -> Result<()> {
-        self.run_request(key, self.objects.put(&Path::from(key), document.encode()?.into())).await.map(drop)
+        self.run_write(key, self.objects.put(&Path::from(key), document.encode()?.into())).await.map(drop)
     }
 
     pub(crate) async fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
@@ -177,15 +183,17 @@ impl Store {
             self.sync_directory(key).await.map(|()| existing)
         };
         let attempts = Arc::<WriteAttempts>::default();
-        let create = || self.run_request(key, self.request_creation(key, content.clone(), attempts.clone()));
+        let create = || self.run_write(key, self.request_creation(key, content.clone(), attempts.clone()));
         let denial = async {
             sleep_while_running(DENIAL_TIMEOUT).await;
             while !attempts.are_all_denied() {
                 tokio::time::sleep(REREAD_INTERVAL).await;
             }
         };
+        let commit =
+            commit_content(&content, create, read_durably, |duration| self.sleep_while_unthrottled(duration));
         let outcome = tokio::select! {
-            outcome = commit_content(&content, create, read_durably, sleep_while_running) => outcome,
+            outcome = self.limit_outage(StoreAccess::ReadWrite, commit) => outcome,
             () = denial => bail!(PermissionDenied, "store {} denies the write of {key} with status 403", self.url),
         };
         match outcome {
@@ -332,7 +340,9 @@ impl Store {
         key: &str,
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
-        self.run_attached(self.limit_request(key, request)).await
+        self.request_clock
+            .observe_request(self.run_attached(self.limit_request(key, request)), || false)
+            .await
     }
 
     async fn limit_request<T, E: std::error::Error + 'static>(
@@ -361,7 +371,7 @@ impl Store {
 
     /// Returns whether the object was created.
     pub(crate) async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
-        self.run_request(key, self.request_creation(key, content, Arc::default())).await
+        self.run_write(key, self.request_creation(key, content, Arc::default())).await
     }
 
     async fn request_creation(

@@ -70,6 +70,7 @@ pub(crate) struct Destination {
     pub partition: u32,
     pub staging_directory: PathBuf,
     pub cancellation: CancellationToken,
+    pub created_at: tokio::time::Instant,
 }
 
 impl Destination {

@@ -14,12 +14,13 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::failure::{Cause, Resource};
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Error, Result, error};
 use plimsoll_storage::access::AccessTracker;
 use plimsoll_storage::{Health, Location, TRIAL_TIMEOUT, find_cause};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 
+use crate::Store;
 use crate::results::part_file::{CANCELLATION_TIMEOUT, Destination};
 use crate::results::upload_probe::{IncompleteUpload, probe_uploads};
 
@@ -27,15 +28,24 @@ use crate::results::upload_probe::{IncompleteUpload, probe_uploads};
 const CHUNK_BYTES: u64 = 5 << 20;
 /// After a longer wait, an upload's own timeout of up to 42 s would end over a minute after the store began to hang.
 const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
+/// After this many trials have timed out, the other uploads that would be trials fail without one.
+const MAX_FAILED_TRIAL_COUNT: u32 = 8;
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]
 pub(crate) struct UploadQueue {
-    /// When an upload last failed without an answer. The uploads that were waiting then are trials, as during an
-    /// outage, since each would otherwise wait for its own timeout in turn.
-    last_timeout_time: Arc<Mutex<Option<Instant>>>,
+    last_timeout: Arc<Mutex<Option<UploadTimeout>>>,
     pub health: Arc<Health>,
     waits: AccessTracker,
+}
+
+/// An upload that has failed without an answer. The uploads that were waiting then are trials, as during an outage, since
+/// each would otherwise wait for its own timeout in turn.
+struct UploadTimeout {
+    /// The trials report it as the start of their outage too.
+    start_time: Instant,
+    end_time: Instant,
+    failed_trial_count: u32,
 }
 
 pub(crate) struct StagedPart<'a> {
@@ -53,22 +63,36 @@ struct Upload {
     location: Location,
     multipart: Option<IncompleteUpload>,
     probes: BoxFuture<'static, object_store::Error>,
-    last_timeout_time: OwnedMutexGuard<Option<Instant>>,
+    last_timeout: OwnedMutexGuard<Option<UploadTimeout>>,
     /// Whether the next chunk has only [`TRIAL_TIMEOUT`].
     is_trial: bool,
+}
+
+fn build_timeout_error(store: &Store, key: &str, detail: &dyn Display, outage_start_time: Instant) -> Error {
+    store
+        .build_error(key, format_args!("the store does not respond to an upload: {detail}"))
+        .with_failure_after(Resource::Store, Cause::Unresponsive, outage_start_time.elapsed())
+}
+
+impl UploadTimeout {
+    /// Whether it has delayed an upload that joined the queue at `start_time`. The tasks in the queue hold scratch, so the
+    /// writer of a running query may reach the queue only after they have failed.
+    fn has_delayed(&self, destination: &Destination, start_time: Instant) -> bool {
+        destination.created_at < self.end_time && start_time < self.end_time + MAX_SHORT_WAIT
+    }
+
+    fn fail_trial(&mut self, store: &Store, key: &str) -> Error {
+        self.failed_trial_count += 1;
+        build_timeout_error(store, key, &"the previous one has timed out too", self.start_time)
+    }
 }
 
 impl Upload {
     /// If the query is cancelled, this goes on while another upload has waited for over [`MAX_SHORT_WAIT`]. Only the
     /// answer or the timeout tells that one whether the link is slow or the store hangs.
     async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
-        let Self { destination, location, multipart, probes, last_timeout_time, is_trial } = &mut self;
+        let Self { destination, location, multipart, probes, last_timeout, is_trial } = &mut self;
         let (store, key, start_time) = (&destination.store, location.path.as_ref(), Instant::now());
-        let build_timeout_error = |detail: &dyn Display| {
-            store
-                .build_error(key, format_args!("the store does not respond to an upload: {detail}"))
-                .with_failure_after(Resource::Store, Cause::Unresponsive, start_time.elapsed())
-        };
         let request = async {
             let upload = match multipart {
                 Some(upload) => upload,
@@ -77,7 +101,13 @@ impl Upload {
             };
             upload.get_upload().put_part(chunk).await?;
             match multipart.take_if(|_| is_last && !destination.cancellation.is_cancelled()) {
-                Some(upload) => upload.complete().await,
+                // After a lost reply, the client's retry finds no upload. Only this attempt writes the key.
+                Some(upload) => match upload.complete().await {
+                    Err(source) if find_cause(&source) != Cause::Unresponsive => {
+                        location.store.head(&location.path).await.map(drop).map_err(|_| source)
+                    }
+                    outcome => outcome,
+                },
                 None => Ok(()),
             }
         };
@@ -94,15 +124,16 @@ impl Upload {
             () = abandonment => Ok(()),
             source = probes => Err(source),
             () = sleep(TRIAL_TIMEOUT), if std::mem::take(is_trial) => {
-                return Err(build_timeout_error(&"the previous one has timed out too"));
+                return Err(last_timeout.as_mut().expect("a trial follows a timeout").fail_trial(store, key));
             }
         };
         match outcome {
             Ok(()) => {}
             Err(source) if find_cause(&source) == Cause::Unresponsive => {
-                **last_timeout_time = Some(Instant::now());
+                **last_timeout =
+                    Some(UploadTimeout { start_time, end_time: Instant::now(), failed_trial_count: 0 });
                 store.start_upload_outage();
-                return Err(build_timeout_error(&source));
+                return Err(build_timeout_error(store, key, &source, start_time));
             }
             Err(source) => return Err(store.convert_error(key, &source)),
         }
@@ -120,10 +151,19 @@ impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
         let (store, start_time) = (&self.destination.store, Instant::now());
         let wait = store.upload_queue.waits.start_access();
-        let last_timeout_time = store.upload_queue.last_timeout_time.clone().lock_owned().await;
+        let mut last_timeout = store.upload_queue.last_timeout.clone().lock_owned().await;
         drop(wait);
         self.destination.check_cancellation()?;
-        let is_trial = *last_timeout_time > Some(start_time) || store.upload_queue.health.has_outage();
+        let has_outage = store.upload_queue.health.has_outage();
+        let is_trial = match last_timeout
+            .as_mut()
+            .filter(|timeout| has_outage || timeout.has_delayed(self.destination, start_time))
+        {
+            Some(timeout) if timeout.failed_trial_count >= MAX_FAILED_TRIAL_COUNT => {
+                return Err(timeout.fail_trial(store, self.key));
+            }
+            timeout => timeout.is_some(),
+        };
         let location = Location { store: store.objects.clone(), path: Path::from(self.key) };
         let probes = probe_uploads(location.clone()).boxed();
         let mut upload = Upload {
@@ -131,7 +171,7 @@ impl StagedPart<'_> {
             location,
             multipart: None,
             probes,
-            last_timeout_time,
+            last_timeout,
             is_trial,
         };
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::objects::layout::FORMAT_KEY;
 use crate::results::part_file::get_part_key;
-use crate::{DataFile, DataFiles, Manifest, Outcome, Store};
+use crate::{DataFile, DataFiles, Manifest, Outcome, STORE_OUTAGE_TIMEOUT, Store, StoreAccess};
 
 /// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.
 const READ_PERMIT_BYTES: u64 = 2 << 20;
@@ -178,7 +178,9 @@ impl Store {
             let reader = &reader;
             self.retry_after_outage(move || reader.verify_part(manifest, index, is_cached))
         });
-        verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await?;
+        let verification =
+            verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>();
+        self.limit_outage(StoreAccess::Read, verification).await?;
         Ok(reader)
     }
 
@@ -186,10 +188,12 @@ impl Store {
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<DataFiles> {
         let verifications = stream::iter(0..manifest.parts.len())
             .map(|index| self.retry_after_outage(move || self.verify_file(manifest, index)));
-        let outcome =
-            verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await;
+        let verification =
+            verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>();
+        let outcome = self.limit_outage(StoreAccess::ReadWrite, verification).await;
         let query_id = manifest.attempt_id.query_id.to_string();
         if outcome.is_err()
+            && self.get_outage_duration(StoreAccess::Read) < STORE_OUTAGE_TIMEOUT
             && let Ok(Ok(catalog)) = timeout(CATALOG_TIMEOUT, self.read_catalog()).await
             && catalog.ended_writes.contains_key(&query_id)
         {
@@ -273,12 +277,9 @@ impl Store {
         let (digest, checksums) = self.digest_file(&key, file_bytes).await?;
         check_part(part, &key, digest.get_amount(), digest.finalize())?;
         let key = get_checksum_path(&key);
-        self.run_request(
-            &key,
-            self.objects.put(&Path::from(key.as_str()), encode_checksums(&checksums).into()),
-        )
-        .await
-        .map(drop)
+        self.run_write(&key, self.objects.put(&Path::from(key.as_str()), encode_checksums(&checksums).into()))
+            .await
+            .map(drop)
     }
 
     /// Returns the digest of a table's file, and the checksums of its blocks.

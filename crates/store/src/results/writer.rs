@@ -107,6 +107,7 @@ impl ResultWriter {
                 partition,
                 staging_directory,
                 cancellation: CancellationToken::new(),
+                created_at: tokio::time::Instant::now(),
             },
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             quota_bytes: spec.quota_bytes,

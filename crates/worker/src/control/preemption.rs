@@ -2,7 +2,7 @@
 //!
 //! - An overdue restart preempts the executions whose minimums do not fit beside its own, the latest first. A
 //!   preempted query is no longer a restart, so it preempts no other.
-//! - A quarantined query preempts every execution that is not quarantined.
+//! - A quarantined query preempts every execution that is neither quarantined nor exempt.
 //! - A starved execution or small request preempts *underestimated* executions: those that have overrun the priority
 //!   with which they were admitted. A preempted query is admitted again with a lower one.
 
@@ -52,7 +52,9 @@ impl Slots {
             index_share += slot.get_spill_index_share();
             let fills_index =
                 needed_share.min(slot.get_spill_index_share()) > 0 && index_share > FULL_SPILL_INDEX_SHARE;
-            fills_index || has_quarantine && !slot.is_quarantined() || !capacity.try_take(&slot.request)
+            let is_excluded =
+                has_quarantine && !slot.is_quarantined() && !slot.request.is_exempt_from_quarantine;
+            fills_index || is_excluded || !capacity.try_take(&slot.request)
         });
         running.into_iter().map(|slot| slot.request.execution_id).collect()
     }

@@ -16,7 +16,7 @@
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
-//! A quarantined query takes the whole worker, so that a crash identifies it.
+//! A quarantined query excludes all others that are not exempt, so that a crash identifies it.
 //!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
@@ -104,7 +104,9 @@ pub struct Capacity {
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
     max_small_bytes: u64,
-    is_unused: bool,
+    /// Whether any request that is not exempt from quarantines has a part of it, and whether a quarantined one has.
+    excludes_quarantine: bool,
+    has_quarantine: bool,
 }
 
 impl Capacity {
@@ -116,28 +118,36 @@ impl Capacity {
 
     /// Subtracts `request` if it fits, from the reserve first.
     pub fn try_take(&mut self, request: &SlotRequest) -> bool {
-        if request.quarantine_cpu_time.is_some() {
-            return self.is_unused.then(|| self.take_all()).is_some();
+        if self.has_quarantine_conflict(request) {
+            return false;
         }
         let bytes = request.minimum_bytes.max(self.min_charge_bytes);
         let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
         self.shared_bytes = shared_bytes;
         self.short_reserve_bytes -= reserve_bytes;
-        self.is_unused = false;
+        self.add_exclusions(request);
         true
     }
 
-    fn take_all(&mut self) {
-        (self.shared_bytes, self.short_reserve_bytes, self.is_unused) = (0, 0, false);
+    fn has_quarantine_conflict(&self, request: &SlotRequest) -> bool {
+        match request.quarantine_cpu_time {
+            Some(_) => self.excludes_quarantine,
+            None => self.has_quarantine && !request.is_exempt_from_quarantine,
+        }
+    }
+
+    fn add_exclusions(&mut self, request: &SlotRequest) {
+        self.excludes_quarantine |= !request.is_exempt_from_quarantine;
+        self.has_quarantine |= request.quarantine_cpu_time.is_some();
     }
 
     /// Keeps later requests from taking what `request` is waiting for.
     fn hold_for(&mut self, request: &SlotRequest) {
-        (self.shared_bytes, self.is_unused) = (0, false);
-        if request.quarantine_cpu_time.is_some() {
-            self.take_all();
+        if !self.has_quarantine_conflict(request) {
+            self.shared_bytes = 0;
         }
+        self.add_exclusions(request);
     }
 }
 
@@ -173,7 +183,8 @@ impl Slots {
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
             max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
-            is_unused: true,
+            excludes_quarantine: false,
+            has_quarantine: false,
         };
         Self { pool_bytes, capacity, start_count: 0, slots: BTreeMap::new() }
     }

@@ -8,9 +8,11 @@ mod restart;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
+use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::execution::{ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
@@ -21,6 +23,8 @@ use super::placement::{Capacity, Requirements};
 pub const MAX_FAILURE_COUNT: usize = 4;
 /// The faults of any kind at which a query fails.
 const MAX_FAULT_COUNT: usize = 16;
+/// The interruptions for a lack of memory, spill quota or cached rows at which a query fails.
+const MAX_SHORTAGE_COUNT: usize = 64;
 /// The most retries on a new snapshot, and the most with more scratch.
 const MAX_REVISION_COUNT: usize = 8;
 /// The unit of the delays before a retry.
@@ -54,6 +58,8 @@ pub enum Symptom {
     Preemption,
     /// A worker could not read or write its partition cache, or a plan that reads it has exceeded the spill quota.
     Cache(Cause),
+    /// An expression has failed in a plan that reads the partition cache, perhaps on a row that a scan of the files prunes.
+    CachedQueryError,
 }
 
 impl Symptom {
@@ -120,12 +126,21 @@ pub struct Interruption {
     /// How long the fault had lasted by then.
     pub age: Duration,
     pub attempt: Attempt,
+    /// The workers of that attempt.
+    pub connections: Arc<[ConnectionId]>,
 }
 
 impl Interruption {
     pub fn new(symptom: Symptom, error: Error, now: Duration) -> Self {
         let age = error.get_failure().map_or(Duration::ZERO, |failure| failure.age);
-        Self { symptom, error, noticed_at: now, age, attempt: Attempt::default() }
+        Self {
+            symptom,
+            error,
+            noticed_at: now,
+            age,
+            attempt: Attempt::default(),
+            connections: Arc::default(),
+        }
     }
 
     /// Whether this is a further report of the outage that caused `previous`: it has blocked the attempt from its start.
@@ -211,17 +226,29 @@ impl History {
         if let Some(count) = find_reached_limit(faults, MAX_FAULT_COUNT) {
             return fail_with(format!("faults have interrupted the query {count} times"));
         }
+        // Drains, slow workers and preemptions never fail a query. Nothing else is retried without a limit.
+        let shortage_count = self
+            .count_entries(|entry| !entry.symptom.causes_restart() && entry.symptom != Symptom::Preemption);
+        if shortage_count >= MAX_SHORTAGE_COUNT {
+            return fail_after(shortage_count);
+        }
         match last.symptom {
             Symptom::Storage { .. } if !last.is_storage_error() => restart_after(Duration::ZERO),
             _ if last.separates_members() => Decision::Requeue { is_demoted: true },
             Symptom::Storage { is_avoidable, .. } if last.symptom.is_file_error() => {
-                let error_count = self.iterate_storage_errors().count();
-                if is_avoidable && !self.is_storage_at_fault() && error_count < MAX_FAILURE_COUNT {
+                // An earlier outage says nothing about the file, and its reports count once.
+                let file_errors = self.iterate_storage_errors().filter(|entry| entry.symptom.is_file_error());
+                let is_final = !is_avoidable
+                    || self.count_storage_reporters(Symptom::is_file_error) > 1
+                    || file_errors.count() >= MAX_FAILURE_COUNT;
+                let reached_count = find_reached_limit(self.iterate_storage_errors(), MAX_FAILURE_COUNT);
+                if !is_final && reached_count.is_none() {
                     return restart_after(Duration::ZERO);
                 }
                 // One worker's denial does not refute another's report that a file has changed.
                 match self.iterate_storage_errors().rfind(|entry| entry.error.has_cause(Cause::Changed)) {
                     Some(_) if self.snapshot_offsets.len() < MAX_REVISION_COUNT => Decision::RefreshSnapshot,
+                    None if let Some(count) = reached_count.filter(|_| !is_final) => fail_after(count),
                     change => Decision::Fail(change.unwrap_or(last).error.clone()),
                 }
             }
@@ -254,9 +281,10 @@ impl History {
                     false => Decision::Requeue { is_demoted: true },
                 }
             }
-            Symptom::Refusal(Some(_)) | Symptom::Preemption | Symptom::Cache(_) => {
-                Decision::Requeue { is_demoted: false }
-            }
+            Symptom::Refusal(Some(_))
+            | Symptom::Preemption
+            | Symptom::Cache(_)
+            | Symptom::CachedQueryError => Decision::Requeue { is_demoted: false },
             Symptom::QueryError | Symptom::Shortage(..) | Symptom::Refusal(None) => {
                 Decision::Fail(last.error.clone())
             }
@@ -291,10 +319,9 @@ impl History {
         }
         requirements.resources =
             self.interruptions.iter().filter_map(|entry| entry.symptom.get_resource()).collect();
-        let mut seen_ids = BTreeSet::new();
-        let reporter_ids = self.get_snapshot_entries().iter().filter_map(Interruption::get_storage_reporter);
-        requirements.failed_worker_ids =
-            reporter_ids.filter(|worker_id| !seen_ids.insert(*worker_id)).collect();
+        requirements.failed_worker_ids = self.list_failed_workers();
+        let denials = self.iterate_storage_errors().filter(|entry| entry.error.has_cause(Cause::Denied));
+        requirements.denied_worker_ids = denials.filter_map(Interruption::get_storage_reporter).collect();
         requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
         if !self.interruptions.iter().any(Interruption::needs_all_workers) {
             let loss_count = self
@@ -303,6 +330,23 @@ impl History {
             requirements.halving_count = loss_count.saturating_sub(MAX_FAILURE_COUNT - 2) as u32;
         }
         requirements
+    }
+
+    /// Returns the workers with an error of their own spill disk, or two of shared storage. Reports of a changed file count
+    /// across snapshots, because a worker that lacks the table's mount makes one in each.
+    fn list_failed_workers(&self) -> BTreeSet<WorkerId> {
+        let (earlier, current) =
+            self.interruptions.split_at(self.snapshot_offsets.last().copied().unwrap_or(0));
+        let mut seen_ids = BTreeSet::new();
+        let entries = earlier.iter().filter(|entry| entry.error.has_cause(Cause::Changed)).chain(current);
+        entries
+            .filter_map(|entry| {
+                let is_spill_error = entry.symptom.get_resource() == Some(Resource::SpillDisk);
+                entry
+                    .get_storage_reporter()
+                    .filter(|worker_id| !seen_ids.insert(*worker_id) || is_spill_error)
+            })
+            .collect()
     }
 
     /// Whether the query's next crash fails it.
@@ -340,11 +384,14 @@ impl History {
         self.count_entries(|entry| entry.symptom == Symptom::Slowness) + 1 < MAX_FAILURE_COUNT
     }
 
-    /// A query that has twice found the cache lacking, or once hanging or over a limit, does without it.
+    /// A query that has twice found the cache lacking, once hanging or over a limit, or has failed on it, does without it.
     pub fn may_read_cache(&self) -> bool {
         self.count_entries(|entry| matches!(entry.symptom, Symptom::Cache(_))) < MAX_FAILURE_COUNT / 2
             && self.count_entries(|entry| {
-                matches!(entry.symptom, Symptom::Cache(Cause::Unresponsive | Cause::QuotaExceeded))
+                matches!(
+                    entry.symptom,
+                    Symptom::Cache(Cause::Unresponsive | Cause::QuotaExceeded) | Symptom::CachedQueryError
+                )
             }) == 0
     }
 
@@ -359,13 +406,19 @@ impl History {
 
     /// Whether several workers have had errors of shared storage that their own credentials do not explain.
     pub fn is_storage_at_fault(&self) -> bool {
+        self.count_storage_reporters(|_| true) > 1
+    }
+
+    /// Counts those that have had such an error with a symptom that `is_relevant`.
+    fn count_storage_reporters(&self, is_relevant: impl Fn(Symptom) -> bool) -> usize {
         let reporter_ids = self.get_snapshot_entries().iter().filter_map(|entry| match entry.symptom {
+            symptom if !is_relevant(symptom) => None,
             Symptom::Storage { resource: Resource::SpillDisk, .. }
             | Symptom::Storage { cause: Cause::Denied, .. } => None,
             Symptom::Storage { reporter_id, .. } => Some(reporter_id),
             _ => None,
         });
-        BTreeSet::from_iter(reporter_ids).len() > 1
+        BTreeSet::from_iter(reporter_ids).len()
     }
 
     /// If the last interruptions are one outage of storage that several workers share, returns how long it has affected the query.
@@ -375,6 +428,12 @@ impl History {
         let reporter_ids =
             BTreeSet::from_iter(outage.iter().filter_map(|entry| entry.get_storage_reporter()));
         (reporter_ids.len() > 1).then(|| outage[0].compute_query_age(now))
+    }
+
+    /// Returns the last interruption if it was no fault, and a fault that its attempt had met could be noticed only now.
+    pub fn find_recent_requeue(&self, now: Duration) -> Option<&Interruption> {
+        let last = self.interruptions.last()?;
+        (!last.symptom.is_fault() && now < last.noticed_at + MAX_DETECTION_DURATION).then_some(last)
     }
 
     pub fn find_last_error(&self, predicate: impl Fn(Symptom) -> bool) -> Option<&Error> {

@@ -37,6 +37,7 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
         "drain" => Symptom::Drain,
         "slow" => Symptom::Slowness,
         "preemption" => Symptom::Preemption,
+        "cache" => Symptom::Cache(Cause::QuotaExceeded),
         _ => panic!("unknown symptom {name}"),
     };
     let error = match symptom {
@@ -51,7 +52,7 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
         ..Attempt::default()
     };
     let age = if has_modifier("ongoing") { now } else { Duration::ZERO };
-    Interruption { symptom, error, noticed_at: now, age, attempt }
+    Interruption { age, attempt, ..Interruption::new(symptom, error, now) }
 }
 
 /// Parses interruptions that are a second apart. `N*` repeats one.
@@ -105,6 +106,9 @@ fn decides_each_retry_from_the_history() {
         ("corrupted1/shared corrupted2", "fail: corrupted"),
         ("denied1 denied2 denied3", "restart after 0"),
         ("denied1 denied2 denied3 denied4", "fail: denied"),
+        ("hang1 hang2 denied3", "restart after 0"),
+        ("hang1 hang2/ongoing hang3/ongoing denied4", "restart after 0"),
+        ("3*spill denied1", "fail: denied; the query has failed 4 times and is not retried"),
         ("changed1", "restart after 0"),
         ("changed1 changed2", "new snapshot"),
         ("changed1 changed2 changed3", "restart after 0"),
@@ -118,6 +122,9 @@ fn decides_each_retry_from_the_history() {
         ("8*scratch", "requeue, demoted"),
         ("9*scratch", "fail: scratch"),
         ("50*scratch/contended", "requeue, demoted"),
+        ("64*scratch/contended", "fail: scratch; the query has failed 64 times and is not retried"),
+        ("64*cache/shared", "fail: cache; the query has failed 64 times and is not retried"),
+        ("100*preemption 100*drain cache", "requeue"),
         ("refusal", "fail: refusal"),
         ("refusal/larger", "requeue"),
         ("2*crash", "restart after 0"),
@@ -155,6 +162,26 @@ fn derives_each_placement_from_the_history() {
         assert_eq!(
             (max_member_count, halving_count, quarantine_cpu_time.is_some()),
             expected,
+            "after {history}"
+        );
+    }
+}
+
+#[test]
+fn derives_the_avoided_workers_from_the_history() {
+    for (history, failed_ids, denied_ids) in [
+        ("store1 hang2", vec![], vec![]),
+        ("store1 store1", vec![1], vec![]),
+        ("spill1 spill2", vec![1, 2], vec![]),
+        ("denied1 hang2", vec![], vec![1]),
+        ("denied1/shared", vec![], vec![]),
+        ("changed1 changed2 changed3", vec![], vec![]),
+        ("changed1 changed2 changed1 changed2 preemption", vec![1, 2], vec![]),
+    ] {
+        let requirements = parse_history(history).derive_requirements();
+        assert_eq!(
+            [requirements.failed_worker_ids, requirements.denied_worker_ids],
+            [failed_ids, denied_ids].map(|ids| BTreeSet::from_iter(ids.into_iter().map(WorkerId))),
             "after {history}"
         );
     }

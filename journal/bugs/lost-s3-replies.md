@@ -1,0 +1,12 @@
+# One lost reply from S3 failed a statement, and several stalled it
+
+- **Found by** the fault check on S3, and the known and record testers (models).
+- **Symptom.** A reset instead of the reply gave 58030 for the checksums of a temporary copy, and for the completion of a `COPY FROM` of over 5 MiB. While a fifth of the replies
+  never arrived, writes and exports took 66 to 86 s.
+- **Cause.** `object_store` repeats neither a conditional create nor a bulk deletion after a reset, and only some callers read the key back. The retry of a completion finds no upload.
+  A write makes about twenty requests in sequence, and each lost reply cost 10 s, or 30 s for an export's completion.
+- **Fix.** The HTTP client marks every interrupted write as repeatable, which covers all callers of `put_new` and all deletions. An upload whose completion fails looks for its
+  object, and an export looks for it every 3 s while it waits. Small reads and conditional creates are hedged after 2 s (`storage/src/hedging.rs`).
+- **Not hedged:** overwrites and deletions, since a late copy could undo a later request. Each of their lost replies still costs 10 s, so a stall is unlikely but has no bound while the store answers others.
+- **Cost.** Up to two more copies of a small request, when a server that was fast stops answering.
+- **Tests.** The three tests of lost replies in `tests/faults/test_store_outages.py`.

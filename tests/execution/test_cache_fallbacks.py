@@ -1,0 +1,179 @@
+"""Neither the partition cache nor a shared pass fails a query, ignores its settings or outlives it."""
+
+import io
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.memory_bucket import MemoryBucket
+from harness.parquet_bytes import encode_parquet
+from harness.process import wait_until
+from harness.proxy import Proxy, SharedRateLimit
+from harness.session import raises_sqlstate, run_in_background
+
+ROW_COUNT = 20_000
+ROW_GROUP_SIZE = 2_000
+INDEXES = np.arange(ROW_COUNT)
+JOIN = "FROM events JOIN parcels USING (parcel_id)"
+FORCED_CACHE = "-cpartition_cache=force"
+FORCED_PASS = "-cforce_group_size=2 -cstatement_timeout=60s"
+
+
+def start_cluster(directory, *coordinator_arguments, worker_count=2, **event_columns):
+    (data := directory / "data").mkdir()
+    rng = np.random.default_rng(1)
+    for name, columns in (("events", event_columns), ("parcels", {"route_id": INDEXES % 10})):
+        table = pa.table({"parcel_id": rng.permutation(ROW_COUNT), **columns})
+        pq.write_table(table, data / f"{name}.parquet", row_group_size=ROW_GROUP_SIZE)
+    config = ClusterConfig(data, worker_count, 1, coordinator_arguments=coordinator_arguments)
+    return Cluster(config, directory / "state")
+
+
+def fetch_rows(cluster, sql, options):
+    with cluster.connect(options=options) as connection:
+        return connection.execute(sql).fetchall()
+
+
+def fetch_concurrently(cluster, statements, options):
+    with ThreadPoolExecutor(len(statements)) as executor:
+        return list(executor.map(lambda sql: fetch_rows(cluster, sql, options), statements))
+
+
+def fetch_latest(cluster, sql, columns):
+    status_sql = (
+        f"SELECT {columns} FROM system.queries WHERE sql = '{sql}' ORDER BY submitted_at DESC LIMIT 1"
+    )
+    return cluster.fetch_rows(status_sql)[0]
+
+
+def test_members_whose_pass_fails_in_the_cache_run_again_without_it(tmp_path):
+    """A worker has the memory to combine the pieces of four columns, but not of eight."""
+    value_bytes = 450_000
+    values = pa.array(["ok", "x" * value_bytes])
+    notes = {
+        f"note_{index}": values.take(np.equal(INDEXES // 8, 1000 + index).astype(int)) for index in range(8)
+    }
+
+    def build_query(indexes):
+        return f"SELECT {', '.join(f'max(length(note_{index}))' for index in indexes)} {JOIN}"
+
+    with start_cluster(tmp_path, **notes) as cluster:
+        for index in range(8):
+            fetch_rows(cluster, build_query([index]), FORCED_CACHE)
+        statements = [build_query(range(4)), build_query(range(4, 8))]
+
+        def run_pass():
+            results = fetch_concurrently(cluster, statements, f"{FORCED_CACHE} {FORCED_PASS}")
+            assert results == [[(value_bytes,) * 4]] * 2
+            return "combining the pieces" in (fetch_latest(cluster, statements[0], "retry_reason")[0] or "")
+
+        wait_until(run_pass, "a pass fails in the cache")
+        assert fetch_latest(cluster, statements[0], "attempt_count") == (2,)
+
+
+def test_error_in_rows_that_a_file_scan_prunes_fails_no_query(tmp_path):
+    is_old = INDEXES < ROW_GROUP_SIZE
+    scanned_at = np.where(is_old, np.datetime64("2025-06-01", "us"), np.datetime64("2026-06-01", "us"))
+    sql = f"""SELECT count(*), max(route_id) {JOIN}
+        WHERE 100 / piece_count <> 0 AND extract(year FROM scanned_at) >= {{}}"""
+    with start_cluster(
+        tmp_path, piece_count=np.where(is_old, INDEXES % 2, 1), scanned_at=scanned_at
+    ) as cluster:
+        fetch_rows(cluster, f"SELECT max(route_id), max(piece_count), max(scanned_at) {JOIN}", FORCED_CACHE)
+        assert fetch_rows(cluster, sql.format(2026), FORCED_CACHE) == [(ROW_COUNT - ROW_GROUP_SIZE, 9)]
+        with raises_sqlstate("22012"):
+            fetch_rows(cluster, sql.format(2025), FORCED_CACHE)
+        assert fetch_latest(cluster, sql.format(2025), "attempt_count") == (2,)
+
+
+def test_member_that_has_the_cache_off_does_not_use_it_through_a_pass(tmp_path):
+    sql = f"SELECT route_id, sum(weight) {JOIN} GROUP BY 1"
+    with (
+        start_cluster(tmp_path, weight=INDEXES % 1000) as cluster,
+        cluster.connect(options=f"{FORCED_CACHE} {FORCED_PASS}") as leader,
+    ):
+        fetch_rows(cluster, sql, FORCED_CACHE)
+
+        def run_pass():
+            with run_in_background(leader, f"{sql} ORDER BY 1") as (query_id, future):
+                status_sql = (
+                    f"SELECT wait_reason LIKE '%to share%' FROM system.queries WHERE query_id = '{query_id}'"
+                )
+                wait_until(lambda: future.done() or cluster.fetch_value(status_sql), "the leader waits")
+                rows = fetch_rows(cluster, sql, f"-cpartition_cache=off {FORCED_PASS}")
+                assert sorted(rows) == future.result().fetchall()
+            return fetch_latest(cluster, sql, "shared_with_count") == (1,)
+
+        wait_until(run_pass, "the queries share a pass")
+        assert fetch_latest(cluster, sql, "partition_cache_read_bytes") == (0,)
+
+
+def test_member_whose_parts_exceed_the_result_quota_only_in_a_pass_runs_alone(tmp_path):
+    """The first result has 68,000 bytes alone, and 79,904 in the pass."""
+    rng, file_row_count = random.Random(1), 50_000
+    (tmp_path / "data/fees").mkdir(parents=True)
+    for index in range(8):
+        columns = {
+            "id": range(index * file_row_count, (index + 1) * file_row_count),
+            "kind": [rng.randrange(100) for _ in range(file_row_count)],
+            "amount": [rng.randrange(10**9) for _ in range(file_row_count)],
+        }
+        pq.write_table(pa.table(columns), tmp_path / f"data/fees/{index}.parquet")
+    statements = ["SELECT id, amount FROM fees WHERE kind = 1", "SELECT max(id) FROM fees WHERE kind > 1"]
+    config = ClusterConfig(tmp_path / "data", 4, 1, coordinator_arguments=["--result-quota=74000"])
+    with Cluster(config, tmp_path / "state") as cluster:
+        expected = list(map(sorted, fetch_concurrently(cluster, statements, "-csharing=off")))
+
+        def run_pass():
+            assert list(map(sorted, fetch_concurrently(cluster, statements, FORCED_PASS))) == expected
+            return fetch_latest(cluster, statements[0], "attempt_count") == (2,)
+
+        wait_until(run_pass, "the first query runs again alone")
+
+
+def test_fill_that_a_pass_has_started_ends_when_its_members_are_cancelled(tmp_path):
+    """Only the pass needs `note` in the second partition, which takes minutes to arrive."""
+    rng, file = random.Random(1), io.BytesIO()
+    notes = [rng.randbytes(400).hex() for _ in INDEXES]
+    pq.write_table(
+        pa.table({"parcel_id": INDEXES, "weight": INDEXES, "note": notes}), file, compression="none"
+    )
+    statements = [f"SELECT max(note) {JOIN} WHERE day = 0", f"SELECT max(weight) {JOIN} WHERE day = 1"]
+    with MemoryBucket() as bucket, Proxy(bucket.server_port) as proxy:
+        proxy.reply_limit = SharedRateLimit()
+        bucket.put_object(
+            "tables/events/day=0/0.parquet", encode_parquet(parcel_id=[1], weight=[1], note=["a"])
+        )
+        bucket.put_object("tables/events/day=1/0.parquet", file.getvalue())
+        bucket.put_object("tables/parcels/0.parquet", encode_parquet(parcel_id=INDEXES))
+        config = ClusterConfig("s3://bucket/tables", 0, 1, environment=bucket.client_environment)
+        with (
+            Cluster(config, tmp_path) as cluster,
+            cluster.connect(options=f"{FORCED_CACHE} {FORCED_PASS}") as first,
+            cluster.connect(options=f"{FORCED_CACHE} {FORCED_PASS}") as second,
+        ):
+            endpoint = {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+            cluster.wait_for_workers([cluster.add_worker(environment=endpoint) for _ in range(2)])
+            fetch_concurrently(cluster, statements, f"{FORCED_CACHE} -csharing=off")
+            proxy.reply_limit.bytes_per_second = 50_000
+
+            def cancel_pass():
+                with (
+                    run_in_background(first, statements[0]) as (_, future),
+                    run_in_background(second, statements[1]),
+                ):
+                    wait_until(
+                        lambda: fetch_latest(cluster, statements[0], "attempt_count")[0],
+                        "the first query runs",
+                    )
+                    return fetch_latest(cluster, statements[0], "shared_with_count")[0] and not future.done()
+
+            wait_until(cancel_pass, "a pass is cancelled")
+            # The fill may start only once the pass has released its slots.
+            time.sleep(2)
+            cluster.wait_until_released()

@@ -1,0 +1,209 @@
+"""The waits for an S3 store share one deadline, and neither a lost reply nor throttling fails a statement."""
+
+import random
+import re
+import socket
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager, suppress
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.memory_bucket import MemoryBucket
+from harness.process import wait_until
+from harness.proxy import Proxy, start_thread
+from harness.session import fetch_with_id, run_in_background
+
+STORE_URL = "s3://bucket/store"
+PROMISED_SECONDS = 60
+STORE_SQLSTATES = {"40003", "53000", "58030"}
+GROUPS_SQL = "SELECT value, count(*) AS copy_count FROM numbers GROUP BY 1"
+
+
+class ReplyLosingProxy(Proxy):
+    """Forwards every request, but loses the reply to the first of each request line that matches `pattern`.
+
+    It then resets the connection, unless `is_silent`.
+    """
+
+    def __init__(self, target_port, is_silent):
+        self.pattern, self.is_silent, self.request_lines = None, is_silent, set()
+        super().__init__(target_port)
+
+    def serve_connection(self, client):
+        is_reply_lost = threading.Event()
+
+        def forward_replies():
+            with suppress(OSError):
+                while (data := target.recv(1 << 16)) and not is_reply_lost.is_set():
+                    client.sendall(data)
+                if not (is_reply_lost.is_set() and self.is_silent):
+                    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                    client.shutdown(socket.SHUT_RD)
+
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_replies)
+            while data := client.recv(1 << 16):
+                line = data.partition(b"\r\n")[0]
+                if self.pattern and re.match(self.pattern, line) and line not in self.request_lines:
+                    self.request_lines.add(line)
+                    is_reply_lost.set()
+                target.sendall(data)
+
+
+@pytest.fixture
+def bucket():
+    with MemoryBucket() as bucket:
+        yield bucket
+
+
+@contextmanager
+def connect_through_lossy_proxy(minio, data, directory, pattern, is_silent=False):
+    with ReplyLosingProxy(minio.port, is_silent) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(data, 1, store=minio.get_url(directory.name), environment=environment)
+        with Cluster(config, directory) as cluster, cluster.connect() as connection:
+            connection.execute("CREATE TABLE claims (claim_id bigint, note text)")
+            proxy.pattern = pattern
+            yield connection
+        assert proxy.request_lines
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_queued_queries_and_uploads_end_within_a_minute_of_a_hang(bucket, data, tmp_path, worker_count):
+    upload_count, is_hung = 60, threading.Event()
+    config = ClusterConfig(
+        data,
+        worker_count,
+        store=STORE_URL,
+        environment=bucket.client_environment,
+        coordinator_arguments=["--max-running-queries-per-user=1"],
+    )
+
+    def upload_row():
+        with cluster.connect() as connection, connection.cursor().copy("COPY claims FROM STDIN") as copy:
+            copy.write("1\n")
+            is_hung.wait()
+
+    with (
+        ThreadPoolExecutor(upload_count) as executor,
+        Cluster(config, tmp_path) as cluster,
+        ExitStack() as stack,
+    ):
+        stack.callback(is_hung.set)
+        cluster.execute("CREATE TABLE claims (claim_id bigint)")
+        version_count = len(bucket.list_keys("store/catalog/")) + upload_count
+        futures = [executor.submit(upload_row) for _ in range(upload_count)]
+        wait_until(
+            lambda: len(bucket.list_keys("store/catalog/")) >= version_count, "the uploads are pending", 120
+        )
+        connections = [stack.enter_context(cluster.connect("ann", options="-csharing=off")) for _ in range(4)]
+        cluster.execute("SELECT max(value) FROM numbers")
+        for worker in cluster.workers:
+            worker.pause()
+        # The workers upload the first result. The coordinator alone saves the others, which wait behind it.
+        for index, connection in enumerate(connections):
+            sql = f"SELECT max(value + {index}) FROM numbers" if index else "SELECT value FROM numbers"
+            futures.append(stack.enter_context(run_in_background(connection, sql))[1])
+        with bucket.lock:
+            is_hung.set()
+            for worker in cluster.workers:
+                worker.resume()
+            assert not wait(futures, PROMISED_SECONDS).not_done
+        assert {future.exception().sqlstate for future in futures} <= STORE_SQLSTATES
+        wait_until(lambda: bucket.count_requests("PUT", "store/history"), "the store has answered")
+        assert cluster.fetch_value("SELECT max(value) FROM numbers") == 299_999
+
+
+def test_denied_worker_fails_no_query_while_others_have_an_outage(minio, data, tmp_path):
+    config = ClusterConfig(
+        data, 0, 1, store=minio.get_url(tmp_path.name), environment=minio.client_environment
+    )
+    with Cluster(config, tmp_path) as cluster, socket.socket() as refusing, ExitStack() as stack:
+
+        def add_worker(**environment):
+            cluster.wait_for_workers([cluster.add_worker(environment=environment)])
+
+        def wait_for_status(condition):
+            sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
+            wait_until(lambda: future.done() or cluster.fetch_value(sql), condition, PROMISED_SECONDS)
+
+        refusing.bind(("127.0.0.1", 0))
+        for _ in range(2):
+            add_worker(AWS_ENDPOINT=f"http://127.0.0.1:{refusing.getsockname()[1]}")
+        options = "-cforce_distribution=hash -cpartition_cache=off"
+        connection = stack.enter_context(cluster.connect(options=options))
+        query_id, future = stack.enter_context(
+            run_in_background(connection, f"CREATE TABLE groups AS {GROUPS_SQL}")
+        )
+        wait_for_status("wait_reason LIKE '%its storage%'")
+        add_worker(AWS_SECRET_ACCESS_KEY="incorrect")
+        wait_for_status("retry_reason LIKE '%403%'")
+        add_worker()
+        assert future.result(PROMISED_SECONDS).rowcount == 300_000
+        for index in range(2):
+            assert connection.execute(f"CREATE TABLE groups_{index} AS {GROUPS_SQL}").rowcount == 300_000
+
+
+def test_upload_survives_a_lost_reply_to_its_completion(minio, data, tmp_path):
+    rng, row_count = random.Random(1), 45_000
+    with connect_through_lossy_proxy(minio, data, tmp_path, rb"POST \S*/tables/\S*uploadId=") as connection:
+        with connection.cursor().copy("COPY claims FROM STDIN") as copy:
+            copy.write("".join(f"{index}\t{rng.randbytes(150).hex()}\n" for index in range(row_count)))
+        assert connection.execute("SELECT count(*) FROM claims").fetchall() == [(row_count,)]
+
+
+def test_temporary_copy_survives_a_lost_reply_to_its_creation(minio, data, tmp_path):
+    with connect_through_lossy_proxy(minio, data, tmp_path, rb"PUT \S*/_rows\.parquet\.crc") as connection:
+        query_id, _ = fetch_with_id(connection, "SELECT value FROM numbers")
+        sql = f"SELECT max(value) FROM query_result('{query_id}')"
+        assert connection.execute(sql).fetchall() == [(299_999,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "pattern"),
+    [
+        ("INSERT INTO claims SELECT max(value) FROM numbers", rb"(GET|HEAD) |PUT \S*/(catalog|manifests)/"),
+        (
+            "COPY (SELECT max(value) FROM numbers) TO 'rows.csv'",
+            rb"(GET|HEAD) |PUT \S*/manifests/|POST \S*uploadId=",
+        ),
+    ],
+    ids=["insert", "export"],
+)
+def test_lost_replies_do_not_each_cost_a_timeout(minio, data, tmp_path, sql, pattern):
+    with connect_through_lossy_proxy(minio, data, tmp_path, pattern, is_silent=True) as connection:
+        start_time = time.monotonic()
+        assert connection.execute(sql).rowcount == 1
+        assert time.monotonic() - start_time < PROMISED_SECONDS
+
+
+def test_wait_for_a_throttled_bucket_fails_no_commit(bucket, data, tmp_path):
+    session_count, next_time = 150, 0
+
+    def limit_rate(*_request):
+        nonlocal next_time
+        if time.monotonic() < min(next_time, end_time):
+            return 503, "SlowDown"
+        next_time = time.monotonic() + 0.2
+        return None
+
+    def fetch_total(connection):
+        try:
+            return connection.execute("SELECT sum(id) FROM shipments").fetchone()[0]
+        except psycopg.Error as error:
+            return str(error)
+
+    config = ClusterConfig(data, store=STORE_URL, environment=bucket.client_environment)
+    with (
+        Cluster(config, tmp_path) as cluster,
+        ExitStack() as stack,
+        ThreadPoolExecutor(session_count) as executor,
+    ):
+        connections = [stack.enter_context(cluster.connect(f"user{index}")) for index in range(session_count)]
+        end_time, bucket.intercept_request = time.monotonic() + 75, limit_rate
+        assert set(executor.map(fetch_total, connections)) == {3}
