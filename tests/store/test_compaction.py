@@ -70,3 +70,20 @@ def test_backup_that_began_before_a_merge_is_complete(start_cluster, store, crea
     config = ClusterConfig(store=backup.url, environment=backup.environment, worker_count=1)
     with Cluster(config, tmp_path_factory.mktemp("restored")) as restored:
         assert restored.fetch_value("SELECT sum(id) FROM events") == sum(range(MIN_FILE_COUNT - 1))
+
+
+def test_merge_of_removed_files_reports_no_corruption(start_cluster, store):
+    with start_cluster(worker_count=1, coordinator_count=2) as cluster:
+        (first, second), [worker] = cluster.coordinators, cluster.workers
+        first.execute(TABLE_SQL)
+        worker.pause()
+        insert_rows(first, range(MIN_FILE_COUNT))
+        sql = "SELECT count(*) FROM system.queries WHERE sql LIKE '-- merge%' AND wait_reason LIKE '%worker%'"
+        wait_until(lambda: first.fetch_value(sql), "the merge waits for the worker")
+        first.pause()
+        second.execute("TRUNCATE events")
+        store.wait_for_table_directories(set())
+        worker.resume()
+        first.resume()
+        wait_until(lambda: "cannot merge" in first.read_log(), "the merge fails", 60)
+        assert "is corrupted" not in first.read_log()

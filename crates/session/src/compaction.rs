@@ -2,10 +2,11 @@
 //!
 //! A merge conflicts with no user's transaction. If two coordinators merge the same file, the second commit is dropped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::{Catalog, Change, Column, DataFile, DataFiles, RelationId, compute_fingerprint};
@@ -24,6 +25,8 @@ const LARGE_FILE_BYTES: u64 = 16 << 20;
 const TINY_FILE_BYTES: u64 = 64 << 10;
 const MIN_FILE_COUNT: usize = 8;
 const MAX_FILE_COUNT: usize = 1000;
+/// The consecutive merges of one table that may fail for insufficient resources.
+const MAX_REFUSAL_COUNT: u32 = 4;
 const SOURCE_NAME: &str = "merged files";
 
 /// Returns the tables that already have files in `catalog`, and get more through `changes`.
@@ -37,40 +40,68 @@ pub fn list_appended_tables(catalog: &Catalog, changes: &[Change]) -> Vec<Relati
     relation_ids.collect()
 }
 
-/// Returns the files to merge, if any. Each at least doubles unless it is tiny, so a row is rewritten only a few times.
+/// Small files that are merged together or not at all: one of an append, or those that the workers of one merge wrote.
+#[derive(Default)]
+struct MergeUnit {
+    file_indexes: Vec<usize>,
+    byte_count: u64,
+}
+
+/// Returns the files to merge, if any. Each unit at least doubles unless it is tiny, so a row is rewritten only a few times.
+/// A merge turns several units into one, however many files it writes, so merges end.
 fn choose_files(files: &[Arc<DataFile>]) -> Option<DataFiles> {
-    let mut chosen =
-        Vec::from_iter(files.iter().enumerate().filter(|(_, file)| file.byte_count < LARGE_FILE_BYTES));
-    chosen.sort_by_key(|(_, file)| file.byte_count);
-    chosen.truncate(MAX_FILE_COUNT);
-    let mut total_bytes: u64 = chosen.iter().map(|(_, file)| file.byte_count).sum();
-    while let Some((_, file)) =
-        chosen.pop_if(|(_, file)| file.byte_count > TINY_FILE_BYTES.max(total_bytes / 2))
-    {
-        total_bytes -= file.byte_count;
+    let mut units = BTreeMap::<&str, MergeUnit>::new();
+    for (index, file) in files.iter().enumerate().filter(|(_, file)| file.byte_count < LARGE_FILE_BYTES) {
+        let merge_directory = file.source_fingerprint.and(file.key.rsplit_once('/'));
+        let unit = units.entry(merge_directory.map_or(&*file.key, |(directory, _)| directory)).or_default();
+        unit.file_indexes.push(index);
+        unit.byte_count += file.byte_count;
+    }
+    let mut chosen = Vec::from_iter(units.into_values());
+    chosen.sort_by_key(|unit| (unit.byte_count, unit.file_indexes[0]));
+    let mut file_count = 0;
+    chosen.retain(|unit| {
+        file_count += unit.file_indexes.len();
+        file_count <= MAX_FILE_COUNT
+    });
+    let mut total_bytes: u64 = chosen.iter().map(|unit| unit.byte_count).sum();
+    while let Some(unit) = chosen.pop_if(|unit| unit.byte_count > TINY_FILE_BYTES.max(total_bytes / 2)) {
+        total_bytes -= unit.byte_count;
     }
     // Rows that were added at about the same time stay together, so that statistics still prune by time.
-    chosen.sort_by_key(|(index, _)| *index);
+    let indexes = BTreeSet::from_iter(chosen.iter().flat_map(|unit| &unit.file_indexes));
     (chosen.len() >= MIN_FILE_COUNT)
-        .then(|| Arc::new(chosen.into_iter().map(|(_, file)| file.clone()).collect()))
+        .then(|| Arc::new(indexes.into_iter().map(|index| files[*index].clone()).collect()))
 }
 
 pub async fn run_compactions(service: Weak<Service>) -> Option<()> {
+    let mut refusal_counts = HashMap::<RelationId, u32>::new();
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
         let service = service.upgrade()?;
         let relation_ids = std::mem::take(&mut *service.appended_tables.lock());
         for relation_id in relation_ids {
+            if refusal_counts.contains_key(&relation_id)
+                && !matches!(service.cluster.get_shape().now_or_never(), Some(Ok(_)))
+            {
+                service.appended_tables.lock().insert(relation_id);
+                continue;
+            }
             let (session, _) = Session::new(
                 service.clone(),
                 Identity::build_system_identity(),
                 Settings::new(UserPriority::Low),
             );
+            let refusal_count = refusal_counts.remove(&relation_id).unwrap_or(0) + 1;
             match session.compact_table(relation_id).await {
                 Ok(has_merged) => service.appended_tables.lock().extend(has_merged.then_some(relation_id)),
-                // No worker was available.
-                Err(error) if error.kind == ErrorKind::InsufficientResources => {
-                    _ = service.appended_tables.lock().insert(relation_id)
+                // The workers may have gone, or the queue may be full.
+                Err(error)
+                    if error.kind == ErrorKind::InsufficientResources
+                        && refusal_count < MAX_REFUSAL_COUNT =>
+                {
+                    refusal_counts.insert(relation_id, refusal_count);
+                    service.appended_tables.lock().insert(relation_id);
                 }
                 // The table's next append causes another attempt.
                 Err(error) => tracing::warn!("cannot merge the small files of a table: {error}"),
@@ -121,7 +152,7 @@ impl Execution<'_> {
         let (service, resolver) = (&self.session.service, &self.resolver);
         resolver.register_system_table(
             SOURCE_NAME,
-            service.open_managed_files(None, name, columns, &Default::default(), files.clone()).await?,
+            service.open_file_subset(relation_id, name, columns, files.clone()).await?,
         )?;
         let sql = format!("SELECT * FROM {SYSTEM_SCHEMA}.{}", quote_name(SOURCE_NAME));
         let plan = resolver.plan_query(resolver.bind_sql(&sql, &[], BindingMode::Query).await?).await?;
@@ -151,5 +182,37 @@ impl Execution<'_> {
             ])
         };
         service.store.update_catalog(plan_changes).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_files(
+        directory: &str,
+        file_count: usize,
+        byte_count: u64,
+        is_merged: bool,
+    ) -> Vec<Arc<DataFile>> {
+        let build_file = |index| DataFile {
+            key: format!("tables/{directory}/{index}.parquet"),
+            byte_count,
+            has_checksums: true,
+            source_fingerprint: is_merged.then_some(0),
+        };
+        (0..file_count).map(build_file).map(Arc::new).collect()
+    }
+
+    #[test]
+    fn the_files_of_one_merge_count_as_one() {
+        let count_chosen = |files: &[Vec<_>]| choose_files(&files.concat()).map(|chosen| chosen.len());
+        let merged = || build_files("merge", 12, 4 << 20, true);
+        assert_eq!(count_chosen(&[build_files("insert", 12, 4 << 20, false)]), Some(12));
+        assert_eq!(count_chosen(&[merged()]), None);
+        assert_eq!(count_chosen(&[build_files("merge", 12, 100, true)]), None);
+        assert_eq!(count_chosen(&[merged(), build_files("insert", 8, 4 << 20, false)]), Some(8));
+        assert_eq!(count_chosen(&[merged(), build_files("insert", 12, 4 << 20, false)]), Some(24));
+        assert_eq!(count_chosen(&[build_files("insert", 1200, 100, false)]), Some(MAX_FILE_COUNT));
     }
 }

@@ -41,7 +41,31 @@ impl Service {
         variable_scales: &BTreeMap<String, String>,
         files: DataFiles,
     ) -> Result<Arc<dyn TableProvider>> {
-        let groups = match relation_id {
+        self.open_files(relation_id, true, name, columns, variable_scales, files).await
+    }
+
+    /// Opens some of the `files` of a table. They do not replace its cached groups or share its cached rows.
+    pub(crate) async fn open_file_subset(
+        &self,
+        relation_id: RelationId,
+        name: &str,
+        columns: &[Column],
+        files: DataFiles,
+    ) -> Result<Arc<dyn TableProvider>> {
+        self.open_files(Some(relation_id), false, name, columns, &BTreeMap::new(), files).await
+    }
+
+    async fn open_files(
+        &self,
+        relation_id: Option<RelationId>,
+        is_whole_table: bool,
+        name: &str,
+        columns: &[Column],
+        variable_scales: &BTreeMap<String, String>,
+        files: DataFiles,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let cached_id = relation_id.filter(|_| is_whole_table);
+        let groups = match cached_id {
             Some(relation_id) => self.load_groups(relation_id, &files)?,
             None => self.build_groups(&files, &GroupedFiles::default())?,
         };
@@ -72,7 +96,7 @@ impl Service {
         };
         let table = ManagedTable {
             name: name.into(),
-            url: self.build_managed_url(relation_id.unwrap_or_else(RelationId::generate)),
+            url: self.build_managed_url(cached_id.unwrap_or_else(RelationId::generate)),
             columns: columns.iter().map(convert_column).collect(),
             groups,
             has_removed_file: Arc::new(has_removed_file),
