@@ -101,7 +101,10 @@ fn build_list<C: ColumnReference>(parts: Vec<Expr<C>>, list_type: SqlType) -> Re
 /// Returns the index of the field that has `name` or, if none does, that name in another letter case.
 fn find_field(fields: &[(String, SqlType)], name: &str) -> Result<usize> {
     let has_exact_name = fields.iter().any(|(other, _)| other == name);
-    let is_match = |other: &str| other == name || !has_exact_name && other.to_lowercase() == name;
+    let is_match = |other: &str| {
+        other == name
+            || !has_exact_name && (other.to_lowercase() == name || other.to_ascii_lowercase() == name)
+    };
     let mut indexes = (0..fields.len()).filter(|&index| is_match(&fields[index].0));
     match (indexes.next(), indexes.next()) {
         (Some(index), None) => Ok(index),

@@ -49,6 +49,16 @@ impl Binder<'_> {
         name: &str,
         mut arguments: Vec<Expr<C>>,
     ) -> Result<Expr<C>> {
+        // Unlike IS NULL, this tests a struct as one value.
+        if let ("is distinct from" | "is not distinct from", [_, Expr::Literal(Scalar::Null, Null)]) =
+            (name, &arguments[..])
+        {
+            arguments.truncate(1);
+            return self.bind_operator(
+                if name == "is distinct from" { "is not null" } else { "is null" },
+                arguments,
+            );
+        }
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {

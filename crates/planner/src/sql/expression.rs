@@ -14,8 +14,8 @@ use super::from::convert_name;
 use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
-    NamedValue, add_definition, build_qualifier, find_column, find_output, format_case_hint, get_depth,
-    is_volatile, list_references, reads_definition,
+    NamedValue, add_definition, build_qualifier, format_case_hint, get_depth, is_volatile, list_references,
+    reads_definition,
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use super::unnest::{build_field_access, convert_set_call, list_fields};
@@ -180,6 +180,12 @@ impl Planner<'_> {
         })
     }
 
+    /// Returns the column of the current query's FROM clause that `name` means.
+    pub fn find_input(&self, name: &str) -> Result<Option<&NamedValue>> {
+        let scopes = &self.levels[self.get_depth()].scopes;
+        self.spellings.find_column(scopes.iter().flat_map(|scope| &scope.columns), name)
+    }
+
     fn resolve_name(&self, name: &str) -> Result<Expr> {
         for (depth, level) in self.levels.iter().enumerate().rev() {
             let columns = level.scopes.iter().flat_map(|scope| &scope.columns);
@@ -191,13 +197,14 @@ impl Planner<'_> {
             }
         }
         for level in self.levels.iter().rev() {
-            if let Some(row) = find_column(level.scopes.iter().flat_map(|scope| &scope.whole_rows), name)? {
-                return Ok(row.clone());
+            let rows = level.scopes.iter().flat_map(|scope| &scope.whole_rows);
+            if let Some(row) = self.spellings.find_column(rows, name)? {
+                return Ok(row.value.clone());
             }
         }
         // An output name inside an expression is an extension, so it never hides a column.
         let outputs = &self.levels[self.get_depth()].outputs;
-        match find_output(outputs, name)?.map(|index| &outputs[index].value) {
+        match self.spellings.find_output(outputs, name)?.map(|index| &outputs[index].value) {
             Some(value) if is_volatile(value) => {
                 bail!(
                     Unsupported,
@@ -249,6 +256,7 @@ impl LeafExtractor<'_, '_> {
         plimsoll_budget::check_budget();
         convert_nested_syntax(expr);
         convert_set_call(expr);
+        self.planner.convert_column_label(expr)?;
         let leaf = match expr {
             ast::Expr::BinaryOp { op: ast::BinaryOperator::And, .. } => return Ok(()),
             ast::Expr::BinaryOp { .. } | ast::Expr::Function(_) => {

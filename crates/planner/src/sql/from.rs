@@ -249,8 +249,9 @@ fn list_merged_names(
             }
         }
         JoinConstraint::Natural => {
-            let find_name = |column| spellings.find_common_name(column, &right.columns);
-            names.extend(left.columns.iter().filter_map(find_name).cloned());
+            let right_names = right.columns.iter().map(|column| &column.name);
+            let find_name = |name| spellings.find_common_name(name, right_names.clone());
+            names.extend(left.columns.iter().map(|column| &column.name).filter_map(find_name).cloned());
         }
         _ => {}
     }

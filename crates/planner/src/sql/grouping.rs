@@ -13,9 +13,7 @@ use plimsoll_protocol::{Result, bail};
 use super::key_forms::normalize_logic;
 use super::limits::check_lookup_cost;
 use super::query::{Level, Planner};
-use super::scope::{
-    Definition, build_qualifier, find_column, get_depth, is_constant, list_references, reads_definition,
-};
+use super::scope::{Definition, build_qualifier, get_depth, is_constant, list_references, reads_definition};
 use super::subqueries::rewrite_row_operands;
 use super::syntax::{get_bare_name, remove_parentheses};
 use crate::convert_error;
@@ -93,8 +91,7 @@ impl SetBuilder<'_, '_> {
 
     fn add_key(&mut self, key: ast::Expr) -> Result<usize> {
         // Unlike in ORDER BY, an input column hides an output of the same name.
-        let inputs = self.planner.get_level().scopes.iter().flat_map(|scope| &scope.columns);
-        let index = match get_bare_name(&key).map_or(Ok(None), |name| find_column(inputs, &name))? {
+        let index = match get_bare_name(&key).map_or(Ok(None), |name| self.planner.find_input(&name))? {
             Some(_) => self.planner.add_target(key, self.targets)?,
             None => self.planner.resolve_key(key, "GROUP BY", self.targets)?,
         };

@@ -160,7 +160,21 @@ fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> 
 }
 
 /// Gives both `operands` the columns of either, with NULL for those that one lacks.
-fn align_by_name(operands: [NamedPlan; 2]) -> Result<[NamedPlan; 2]> {
+fn align_by_name(mut operands: [NamedPlan; 2], spellings: &Spellings) -> Result<[NamedPlan; 2]> {
+    let [left_names, right_names] = [[0, 1], [1, 0]].map(|[own, other]| {
+        let other_names = HashSet::<_>::from_iter(&operands[other].names);
+        Vec::from_iter(operands[own].names.iter().filter(|name| !other_names.contains(name)).cloned())
+    });
+    // A right column without an exact match takes the name of the left one that has its name in another letter case.
+    for name in operands[1].names.iter_mut().filter(|name| right_names.contains(name)) {
+        let is_match =
+            |left_name: &&String| spellings.find_common_name(name, [*left_name].into_iter()).is_some();
+        match Vec::from_iter(left_names.iter().filter(is_match))[..] {
+            [] => {}
+            [left_name] => name.clone_from(left_name),
+            _ => bail!(AmbiguousColumn, "column \"{name}\" of UNION BY NAME is ambiguous"),
+        }
+    }
     let mut known_names = HashSet::new();
     let names = operands.iter().flat_map(|operand| &operand.names);
     let names = Vec::from_iter(names.filter(|&name| known_names.insert(name)).cloned());
@@ -394,7 +408,7 @@ impl<'a> Planner<'a> {
                 SetOperator::Union,
                 SetQuantifier::ByName | SetQuantifier::DistinctByName | SetQuantifier::AllByName,
             ) => {
-                [left, right] = align_by_name([left, right])?;
+                [left, right] = align_by_name([left, right], &self.spellings)?;
                 if quantifier == SetQuantifier::AllByName {
                     SetQuantifier::All
                 } else {

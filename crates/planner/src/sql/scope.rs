@@ -49,28 +49,6 @@ impl Scope {
     }
 }
 
-/// Returns the value of the only one of `columns` that has `name`.
-pub fn find_column<'a>(
-    columns: impl IntoIterator<Item = &'a NamedValue>,
-    name: &str,
-) -> Result<Option<&'a Expr>> {
-    plimsoll_budget::check_budget();
-    let mut matches = columns.into_iter().filter(|column| column.name == name);
-    match (matches.next(), matches.next()) {
-        (first, None) => Ok(first.map(|column| &column.value)),
-        _ => bail!(AmbiguousColumn, "column reference \"{name}\" is ambiguous"),
-    }
-}
-
-/// Returns the index of the first of `outputs` that has `name`. Any others must have the same value.
-pub fn find_output(outputs: &[NamedValue], name: &str) -> Result<Option<usize>> {
-    let Some(index) = outputs.iter().position(|output| output.name == name) else { return Ok(None) };
-    if outputs.iter().any(|output| output.name == name && output.value != outputs[index].value) {
-        bail!(AmbiguousColumn, "\"{name}\" is ambiguous: it names several different output columns");
-    }
-    Ok(Some(index))
-}
-
 /// Returns the end of an error message about `name`, if one of `columns` has that name in another letter case.
 pub fn format_case_hint<'a>(columns: impl IntoIterator<Item = &'a NamedValue>, name: &str) -> String {
     let similar = columns.into_iter().find(|column| column.name.to_lowercase() == name.to_lowercase());

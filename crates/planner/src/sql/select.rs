@@ -13,6 +13,7 @@ use super::limits::{check_lookup_cost, check_output_count};
 use super::query::{NamedPlan, Planner};
 use super::scope::{NamedValue, count_references, reads_definition};
 use super::syntax::quote_name;
+use super::table_modifiers::UNREAD_COLUMNS;
 use super::unnest::list_fields;
 use crate::convert_error;
 use crate::scalar::{ALL_FIELDS, list_arguments};
@@ -100,6 +101,13 @@ impl Planner<'_> {
             {
                 return list_fields(&self.plan_expr(record.clone())?)
                     .ok_or_else(|| error!(WrongObjectType, "the value before .* is not a struct"));
+            }
+            SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), .. }
+                if call.name == vec![quote_name(UNREAD_COLUMNS)].into()
+                    && self.get_level().outputs.is_empty()
+                    && let Some(arguments) = list_arguments(&call) =>
+            {
+                return self.list_unread_columns(arguments);
             }
             SelectItem::ExprWithAlias { expr, alias } => {
                 (self.plan_expr(expr)?, super::normalize_name(&alias))

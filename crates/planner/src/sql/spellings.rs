@@ -1,10 +1,12 @@
-//! The other letter cases in which SQL can name a column of a table.
+//! Finds a column by its name, or by another letter case in which SQL can name a table's column or a field of one.
 //!
-//! Such a column keeps its name through `*`, subqueries and views, so the name identifies it throughout a statement.
+//! Such a column keeps its name through `*`, `unnest`, subqueries and views, so the name identifies it throughout a statement.
 
 use std::collections::{BTreeSet, HashMap};
 
 use datafusion::logical_expr::LogicalPlan;
+use plimsoll_expr::SqlType;
+use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Result, bail};
 
 use super::scope::NamedValue;
@@ -19,44 +21,80 @@ impl Spellings {
     /// Adds those of the tables that `plan` scans.
     pub fn add_tables(&mut self, plan: &LogicalPlan) -> Result<()> {
         let outcome = visit_tables(plan, |provider| {
-            let table = provider.get_table();
-            for column in
-                table.get_definition().columns.iter().filter(|column| !column.other_names.is_empty())
-            {
-                self.0.entry(column.name.clone()).or_default().extend(column.other_names.iter().cloned());
+            for column in &provider.get_table().get_definition().columns {
+                self.add_names(&column.name, column.other_names.iter().cloned());
+                if is_nested_type(&column.data_type) {
+                    SqlType::from_arrow(&column.data_type).iter().for_each(|nested| self.add_fields(nested));
+                }
             }
         });
         outcome.map_err(convert_error)
     }
 
-    fn is_other_name(&self, column: &NamedValue, name: &str) -> bool {
-        self.0.get(&column.name).is_some_and(|names| names.contains(name))
+    fn add_fields(&mut self, sql_type: &SqlType) {
+        plimsoll_budget::check_budget();
+        if let SqlType::Struct(fields) = sql_type {
+            fields
+                .iter()
+                .for_each(|(name, _)| self.add_names(name, [name.to_ascii_lowercase(), name.to_lowercase()]));
+        }
+        sql_type.list_parts().into_iter().for_each(|part| self.add_fields(part));
     }
 
-    /// Returns the only one of `columns` that has exactly `name`, or else the only one that has it in another case.
+    fn add_names(&mut self, name: &str, sql_names: impl IntoIterator<Item = String>) {
+        for other_name in sql_names.into_iter().filter(|other_name| other_name != name) {
+            self.0.entry(name.into()).or_default().insert(other_name);
+        }
+    }
+
+    fn is_other_name(&self, column_name: &str, name: &str) -> bool {
+        self.0.get(column_name).is_some_and(|names| names.contains(name))
+    }
+
+    /// Returns those of `columns` that have exactly `name`, or else those that have it in another case, with their indexes.
+    fn list_matches<'a>(
+        &self,
+        columns: impl IntoIterator<Item = &'a NamedValue> + Clone,
+        name: &str,
+    ) -> impl Iterator<Item = (usize, &'a NamedValue)> {
+        plimsoll_budget::check_budget();
+        let is_exact = self.0.is_empty() || columns.clone().into_iter().any(|column| column.name == name);
+        columns.into_iter().enumerate().filter(move |(_, column)| {
+            if is_exact { column.name == name } else { self.is_other_name(&column.name, name) }
+        })
+    }
+
+    /// Returns the only one of `columns` that `name` means.
     pub fn find_column<'a>(
         &self,
         columns: impl IntoIterator<Item = &'a NamedValue> + Clone,
         name: &str,
     ) -> Result<Option<&'a NamedValue>> {
-        plimsoll_budget::check_budget();
-        let is_exact = self.0.is_empty() || columns.clone().into_iter().any(|column| column.name == name);
-        let mut matches = columns
-            .into_iter()
-            .filter(|column| if is_exact { column.name == name } else { self.is_other_name(column, name) });
+        let mut matches = self.list_matches(columns, name).map(|(_, column)| column);
         match (matches.next(), matches.next()) {
             (first, None) => Ok(first),
             _ => bail!(AmbiguousColumn, "column reference \"{name}\" is ambiguous"),
         }
     }
 
-    /// Returns a name of `column` that one of `others` has too.
-    pub fn find_common_name<'a>(
+    /// Returns the index of the first of `outputs` that `name` means. Any others must have the same value.
+    pub fn find_output(&self, outputs: &[NamedValue], name: &str) -> Result<Option<usize>> {
+        let mut matches = self.list_matches(outputs, name);
+        let Some((index, first)) = matches.next() else { return Ok(None) };
+        if matches.any(|(_, other)| other.value != first.value) {
+            bail!(AmbiguousColumn, "\"{name}\" is ambiguous: it names several different output columns");
+        }
+        Ok(Some(index))
+    }
+
+    /// Returns a name of the column `column_name` that one of `other_names` has too.
+    pub fn find_common_name<'a, 'b>(
         &'a self,
-        column: &'a NamedValue,
-        others: &[NamedValue],
+        column_name: &'a String,
+        other_names: impl Iterator<Item = &'b String> + Clone,
     ) -> Option<&'a String> {
-        let mut names = [&column.name].into_iter().chain(self.0.get(&column.name).into_iter().flatten());
-        names.find(|&name| others.iter().any(|other| other.name == *name || self.is_other_name(other, name)))
+        plimsoll_budget::check_budget();
+        let mut names = [column_name].into_iter().chain(self.0.get(column_name).into_iter().flatten());
+        names.find(|&name| other_names.clone().any(|other| other == name || self.is_other_name(other, name)))
     }
 }

@@ -1,14 +1,65 @@
 //! PIVOT, UNPIVOT and TABLESAMPLE, each as a subquery over the relation that it modifies.
 
-use std::collections::BTreeSet;
-
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr as logical;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, ExprWithAlias, Ident, SelectItem, SetExpr, TableFactor, Value,
 };
 use plimsoll_protocol::{Result, bail};
 
 use super::clauses::refuse_clauses;
-use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
+use super::query::Planner;
+use super::scope::{NamedValue, list_references};
+use super::syntax::{build_alias, fill_template, normalize_name, quote_name};
+use super::unnest::list_fields;
+use crate::scalar::{build_call, list_arguments};
+
+/// In a SELECT list, this function stands for the columns of `*` that its arguments do not read.
+pub const UNREAD_COLUMNS: &str = "unread columns";
+/// Stands for the name of its argument, as the relation spells it.
+const COLUMN_LABEL: &str = "column label";
+
+impl Planner<'_> {
+    /// Returns the outputs of a call of [`UNREAD_COLUMNS`], which is the first item of its SELECT list.
+    pub fn list_unread_columns(&mut self, arguments: Vec<Expr>) -> Result<Vec<NamedValue>> {
+        let mut values =
+            arguments.into_iter().map(|argument| self.plan_expr(argument)).collect::<Result<Vec<_>>>()?;
+        let level = self.get_level();
+        values.extend(level.aggregates.drain(..).map(|aggregate| aggregate.value));
+        let is_read = |column: &logical::Expr| {
+            plimsoll_budget::check_budget();
+            values.iter().any(|value| {
+                list_references(value).contains(&column)
+                    || value.exists(|node| Ok(node == column)).unwrap_or(true)
+            })
+        };
+        let columns = level.scopes.iter().flat_map(|scope| &scope.columns);
+        Ok(columns.filter(|column| !is_read(&column.value)).cloned().collect())
+    }
+
+    /// Replaces `expr` by a literal, if it calls [`COLUMN_LABEL`].
+    pub fn convert_column_label(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Function(call) = expr
+            && call.name == vec![quote_name(COLUMN_LABEL)].into()
+            && let Some([column]) = list_arguments(call).as_deref()
+            && let Some(name) = get_column_name(column)
+        {
+            let value = self.plan_expr(column.clone())?;
+            let scopes = &self.levels[self.get_depth()].scopes;
+            let relations = scopes.iter().flat_map(|scope| &scope.relations).flat_map(|(_, columns)| columns);
+            let columns = scopes.iter().flat_map(|scope| &scope.columns).chain(relations);
+            let mut candidates =
+                Vec::from_iter(columns.filter(|column| column.value == value).take(1).cloned());
+            if let (logical::Expr::ScalarFunction(access), []) = (&value, &candidates[..]) {
+                candidates = access.args.first().and_then(list_fields).unwrap_or_default();
+            }
+            let label =
+                self.spellings.find_column(&candidates, &name)?.map_or(name, |found| found.name.clone());
+            *expr = Expr::value(Value::SingleQuotedString(label));
+        }
+        Ok(())
+    }
+}
 
 pub fn rewrite_factor(factor: &mut TableFactor) -> Result<()> {
     let (subquery, alias) = match factor {
@@ -21,7 +72,7 @@ pub fn rewrite_factor(factor: &mut TableFactor) -> Result<()> {
             alias,
         } => {
             let (ast::PivotValueSource::List(values), [column], None) =
-                (value_source, &mut value_column[..], default_on_null)
+                (value_source, &value_column[..], default_on_null)
             else {
                 bail!(
                     Unsupported,
@@ -53,22 +104,16 @@ pub fn rewrite_factor(factor: &mut TableFactor) -> Result<()> {
     Ok(())
 }
 
-/// Fills `template`, and replaces its first relation by `source`. Its first output, which is a wildcard, loses
-/// `excluded_names`, and the others get `output_names`.
+/// Fills `template`, and replaces its first relation by `source`. Its outputs after the first get `output_names`.
 fn build_query(
     template: &str,
     arguments: &[Expr],
     source: &TableFactor,
-    excluded_names: BTreeSet<String>,
     output_names: Vec<Ident>,
 ) -> Result<Box<ast::Query>> {
     let mut query = fill_template(template, |parser| parser.parse_query(), arguments)?;
     let SetExpr::Select(select) = &mut *query.body else { bail!(Internal, "{template} is not a SELECT") };
     select.from[0].relation = source.clone();
-    if let SelectItem::Wildcard(options) = &mut select.projection[0] {
-        let names = excluded_names.iter().map(|name| vec![quote_name(name)].into());
-        options.opt_exclude = Some(ast::ExcludeSelectItem::Multiple(names.collect()));
-    }
     for (item, name) in select.projection[1..].iter_mut().zip(output_names) {
         if let SelectItem::ExprWithAlias { alias, .. } = item {
             *alias = name;
@@ -88,14 +133,10 @@ fn get_column_name(expr: &Expr) -> Option<String> {
 /// The columns that neither `aggregates` nor `column` read are the grouping keys.
 fn build_pivot(
     source: &TableFactor,
-    aggregates: &mut [ExprWithAlias],
-    column: &mut Expr,
+    aggregates: &[ExprWithAlias],
+    column: &Expr,
     values: &[ExprWithAlias],
 ) -> Result<Box<ast::Query>> {
-    let mut used_names = BTreeSet::new();
-    for expr in aggregates.iter_mut().map(|aggregate| &mut aggregate.expr).chain([&mut *column]) {
-        visit_own_exprs(expr, |expr| used_names.extend(get_column_name(expr)));
-    }
     let (mut calls, mut names) = (Vec::new(), Vec::new());
     for value in values {
         let prefix = match (&value.alias, &value.expr) {
@@ -103,7 +144,7 @@ fn build_pivot(
             (_, Expr::Value(literal)) if let Some(text) = literal.clone().into_string() => text,
             (_, expr) => expr.to_string(),
         };
-        for aggregate in &*aggregates {
+        for aggregate in aggregates {
             let Expr::Function(mut call @ ast::Function { filter: None, .. }) = aggregate.expr.clone() else {
                 bail!(
                     Unsupported,
@@ -124,7 +165,9 @@ fn build_pivot(
         }
     }
     let outputs = String::from_iter((1..=calls.len()).map(|number| format!(", ${number} AS cell")));
-    build_query(&format!("SELECT *{outputs} FROM source GROUP BY ALL"), &calls, source, used_names, names)
+    let operands = aggregates.iter().map(|aggregate| &aggregate.expr).chain([column]);
+    calls.push(build_call(UNREAD_COLUMNS, operands.cloned()));
+    build_query(&format!("SELECT ${}{outputs} FROM source GROUP BY ALL", calls.len()), &calls, source, names)
 }
 
 fn build_unpivot(
@@ -134,25 +177,30 @@ fn build_unpivot(
     includes_nulls: bool,
 ) -> Result<Box<ast::Query>> {
     const INDEX: &str = "?unpivot index?";
-    let (mut arguments, mut used_names) = (Vec::new(), BTreeSet::from([INDEX.to_owned()]));
+    let mut arguments = Vec::new();
     for ExprWithAlias { expr, alias } in columns {
-        let Some(name) = get_column_name(expr) else {
+        if get_column_name(expr).is_none() {
             bail!(Unsupported, "{expr} is not supported in UNPIVOT: name a column");
+        }
+        let label = match alias {
+            Some(alias) => Expr::value(Value::SingleQuotedString(alias.value.clone())),
+            None => build_call(COLUMN_LABEL, [expr.clone()]),
         };
-        let label = alias.as_ref().map_or(name.clone(), normalize_name);
-        arguments.extend([Expr::value(Value::SingleQuotedString(label)), expr.clone()]);
-        used_names.insert(name);
+        arguments.extend([label, expr.clone()]);
     }
+    let operands = columns.iter().map(|column| column.expr.clone());
+    arguments.push(build_call(UNREAD_COLUMNS, operands.chain([Expr::Identifier(quote_name(INDEX))])));
     let [label, value] = [1, 2].map(|offset| {
         let branches = (0..columns.len()).map(|index| format!(" WHEN {index} THEN ${}", 2 * index + offset));
         format!(r#"CASE "{INDEX}"{} END"#, String::from_iter(branches))
     });
     let template = format!(
-        r#"SELECT *, {label} AS label, {value} AS cell FROM source, generate_series(0, {}) AS "{INDEX}"
-        WHERE {includes_nulls} OR {value} IS NOT NULL"#,
+        r#"SELECT ${}, {label} AS label, {value} AS cell FROM source, generate_series(0, {}) AS "{INDEX}"
+        WHERE {includes_nulls} OR {value} IS DISTINCT FROM NULL"#,
+        arguments.len(),
         columns.len() - 1
     );
-    build_query(&template, &arguments, source, used_names, output_names.map(Ident::clone).into())
+    build_query(&template, &arguments, source, output_names.map(Ident::clone).into())
 }
 
 fn build_sample(source: &TableFactor, sample: ast::TableSampleKind) -> Result<Box<ast::Query>> {
@@ -170,5 +218,5 @@ fn build_sample(source: &TableFactor, sample: ast::TableSampleKind) -> Result<Bo
         bail!(Unsupported, "TABLESAMPLE with a row count is not supported: write BERNOULLI (percentage)");
     };
     let template = r#"SELECT * FROM source WHERE "is sampled"($1)"#;
-    build_query(template, &[percentage.value], source, BTreeSet::new(), vec![])
+    build_query(template, &[percentage.value], source, vec![])
 }

@@ -11,8 +11,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::clauses::refuse_clauses;
 use super::limits::check_lookup_cost;
-use super::query::{NamedPlan, Planner};
-use super::scope::find_output;
+use super::query::{Level, NamedPlan, Planner};
+use super::scope::NamedValue;
 use super::syntax::{get_bare_name, remove_parentheses};
 use crate::convert_error;
 use crate::projection::build_projection;
@@ -70,11 +70,15 @@ impl Planner<'_> {
         targets: &mut Vec<Expr>,
     ) -> Result<usize> {
         remove_parentheses(&mut key);
-        let outputs = &self.get_level().outputs;
-        if let Some(name) = get_bare_name(&key)
-            && let Some(index) = find_output(outputs, &name)?
-        {
-            return Ok(index);
+        let Level { outputs, scopes, .. } = &self.levels[self.get_depth()];
+        if let Some(name) = get_bare_name(&key) {
+            let has_name = |columns: &[NamedValue]| columns.iter().any(|column| column.name == name);
+            // An input that has exactly this name hides an output that has it in another letter case.
+            if (has_name(outputs) || !scopes.iter().any(|scope| has_name(&scope.columns)))
+                && let Some(index) = self.spellings.find_output(outputs, &name)?
+            {
+                return Ok(index);
+            }
         }
         match parse_position(&key, clause)? {
             Some(position @ 1..) if position as usize <= outputs.len() => Ok(position as usize - 1),
