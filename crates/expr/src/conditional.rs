@@ -16,7 +16,7 @@ use plimsoll_protocol::{Result, bail};
 use crate::element::{Halves, Word, match_width};
 use crate::evaluator::{Input, Node, count_peak_row_bytes};
 use crate::operand::{Operand, build_primitive_array, concatenate_arrays, wrap_buffer};
-use crate::properties::{is_cheap, is_infallible};
+use crate::properties::{has_volatile_call, is_cheap, is_infallible};
 use crate::text_writer::count_buffer_bytes;
 
 /// Bounds the memory of the arrays that TRY holds, each of which may have a single row.
@@ -34,6 +34,8 @@ struct Branch {
     /// Whether evaluating every row is faster than selecting rows. They are then selected only after an error.
     is_eager: bool,
     is_fallible: bool,
+    /// Whether a second evaluation of a row could give another result.
+    is_volatile: bool,
 }
 
 /// The values of a branch for the set bits of `rows`.
@@ -63,6 +65,7 @@ impl Conditional {
                 columns: list_columns(argument),
                 is_eager: is_cheap(argument, input_types),
                 is_fallible: !is_infallible(argument, input_types),
+                is_volatile: has_volatile_call(argument),
             });
         }
         Ok(Self { function: function.clone(), branches })
@@ -75,6 +78,7 @@ impl Conditional {
             columns: list_columns(second_expr),
             is_eager: false,
             is_fallible: false,
+            is_volatile: false,
         });
         Self { function: Function::Coalesce, branches: branches.into() }
     }
@@ -155,18 +159,19 @@ fn list_columns(expr: &Expr) -> Vec<usize> {
 }
 
 impl Branch {
-    /// Gives NULL to the rows that cause a data exception, which it finds by bisection.
+    /// Gives NULL to the rows that cause a data exception, which it finds by bisection unless the branch is volatile.
     fn evaluate_or_null(&self, input: &Input) -> Result<ArrayRef> {
         let (mut slices, mut columns) = (Vec::new(), input.columns.to_vec());
         let null = new_null_array(&self.node.data_type, 1);
-        let (mut start, mut row_count) = (0, input.row_count);
+        let max_row_count = if self.is_volatile { 1 } else { input.row_count };
+        let (mut start, mut row_count) = (0, max_row_count.min(input.row_count));
         while row_count > 0 {
             for &index in &self.columns {
                 columns[index] = input.columns[index].slice(start, row_count);
             }
             let remaining_bytes = input.budget.get_remaining_bytes();
             let next_row_count = match self.node.evaluate(&Input { columns: &columns, row_count, ..*input }) {
-                Err(error) if error.kind.get_sqlstate().starts_with("22") => {
+                Err(error) if error.kind.is_data_exception() => {
                     input.budget.release_intermediates(remaining_bytes, &null);
                     if row_count > 1 {
                         row_count /= 2;
@@ -184,7 +189,7 @@ impl Branch {
                 slices = vec![concatenate_arrays(slices)?];
             }
             start += row_count;
-            row_count = next_row_count.min(input.row_count - start);
+            row_count = next_row_count.min(max_row_count).min(input.row_count - start);
         }
         concatenate_arrays(slices)
     }

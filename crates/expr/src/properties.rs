@@ -111,6 +111,10 @@ pub fn is_volatile_name(name: &str) -> bool {
     has_behavior(name, Behavior::Volatile)
 }
 
+pub(crate) fn has_volatile_call(expr: &Expr) -> bool {
+    !check_calls(expr, &|function, _, _| !is_volatile_function(function))
+}
+
 pub(crate) fn is_volatile_function(function: &Function) -> bool {
     matches!(function, Function::Named(name) if is_volatile_name(name))
 }

@@ -342,7 +342,7 @@ fn visit_rows<'a>(
         if let Err(error) =
             visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))
         {
-            if !ignores_errors || !error.kind.get_sqlstate().starts_with("22") {
+            if !ignores_errors || !error.kind.is_data_exception() {
                 return Err(error);
             }
             row.is_result_null.set(true);

@@ -52,7 +52,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
-    resolve_calls, type_null_columns,
+    parse_array_keyword, resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{

@@ -119,6 +119,15 @@ define_error_kinds! {
     OutputClosed = "XX000",
     Internal = "XX000",
     DataCorrupted = "XX001",
+    /// A type cannot hold NaN or infinity.
+    UnsupportedValue = "0A000",
+}
+
+impl ErrorKind {
+    /// Returns whether a value caused the error, and not the statement or the system.
+    pub fn is_data_exception(self) -> bool {
+        self == Self::UnsupportedValue || self.get_sqlstate().starts_with("22")
+    }
 }
 
 impl Error {

@@ -37,6 +37,18 @@ fn prefer_real(comparison_type: &SqlType, types: Vec<&SqlType>) -> SqlType {
         .replace_parts(comparison_type.list_parts().into_iter().enumerate().map(convert_part).collect())
 }
 
+fn remove_scales(sql_type: &SqlType) -> SqlType {
+    match sql_type {
+        SqlType::Decimal { .. } | SqlType::Numeric { .. } => SqlType::Numeric { scale: None },
+        _ => sql_type.replace_parts(sql_type.list_parts().into_iter().map(remove_scales).collect()),
+    }
+}
+
+/// Returns the type of a quoted literal beside a value of `nested_type`, in which its numbers keep their digits.
+fn derive_literal_type(nested_type: &DataType) -> Result<DataType> {
+    Ok(remove_scales(&SqlType::from_arrow(nested_type)?).get_physical_type())
+}
+
 impl Binder<'_> {
     /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
     pub fn cast<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
@@ -112,10 +124,13 @@ impl Binder<'_> {
         }
     }
 
-    /// Converts `expr` implicitly. Where `target` is a `numeric`, a quoted literal keeps its own digits.
+    /// Converts `expr` implicitly. Where `target` is or contains a `numeric`, a quoted literal keeps its own digits.
     pub(super) fn coerce<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
         match (&expr, target) {
             (Expr::Literal(_, Utf8), _) if is_any_numeric(target) => self.cast_to_numeric(expr),
+            (Expr::Literal(_, Utf8), _) if is_nested_type(target) => {
+                self.cast(expr, &derive_literal_type(target)?)
+            }
             _ => self.cast(expr, target),
         }
     }
@@ -193,6 +208,12 @@ impl Binder<'_> {
                     }
                 }
                 types.iter().try_fold(Null, combine)?
+            }
+            nested
+                if is_nested_type(&nested)
+                    && exprs.iter().any(|expr| matches!(expr, Expr::Literal(Scalar::Text(_), Utf8))) =>
+            {
+                derive_literal_type(&nested)?
             }
             other => other,
         };

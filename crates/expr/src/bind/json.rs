@@ -1,7 +1,7 @@
 //! The JSON functions that take any number or any type of arguments, and the operators that other types have too.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{ColumnReference, Expr};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, build_text_literal};
@@ -41,6 +41,21 @@ impl Binder<'_> {
         arguments: &[Expr<C>],
     ) -> Result<Option<Expr<C>>> {
         if let Some((_, overload)) = PACKING_FUNCTIONS.iter().find(|function| function.0 == name) {
+            let arguments = match (name, arguments) {
+                _ if *overload != "format json value" => arguments,
+                (_, [_])
+                | ("array_to_json" | "row_to_json", [_, Expr::Literal(Scalar::Boolean(false), _)]) => {
+                    &arguments[..1]
+                }
+                ("array_to_json" | "row_to_json", [_, _]) => {
+                    bail!(Unsupported, "the second argument of {name} is supported only as false")
+                }
+                _ => bail!(
+                    UndefinedFunction,
+                    "function {name} does not exist with {} arguments",
+                    arguments.len()
+                ),
+            };
             let json_type = if name.contains("jsonb") { SqlType::Jsonb } else { SqlType::Json };
             return self.bind_packing_call(overload, arguments, &json_type.get_physical_type()).map(Some);
         }

@@ -223,9 +223,14 @@ impl Binder<'_> {
     }
 
     /// Binds a conversion of `value` that gives NULL where `cast` fails. An error in `value` itself is reported.
-    pub fn try_cast(&self, mut value: Expr, cast: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
+    pub fn try_cast(&self, value: Expr, cast: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
         if let Expr::Literal(_, DataType::Utf8) = value {
-            value = self.cast(value, &DataType::Utf8View)?;
+            return match cast(value) {
+                Err(error) if error.kind.is_data_exception() => {
+                    cast(Expr::Literal(Scalar::Null, DataType::Null))
+                }
+                converted => converted,
+            };
         }
         let converted = cast(value.clone())?;
         let Expr::Call { function, arguments, data_type } = converted.clone() else { return Ok(converted) };

@@ -526,7 +526,7 @@ impl Binder<'_> {
             Expr::Literal(Scalar::Text(_), Utf8) => {
                 let target =
                     self.resolve_cast_target(&array, self.bind_array(vec![operand.clone()])?.get_type(&[]))?;
-                self.cast(array, &target)?
+                self.coerce(array, &target)?
             }
             _ => array,
         };

@@ -598,9 +598,8 @@ impl ParsedFields {
             time + get_or_zero(Field::SecondOfDay) * MICROSECONDS_PER_SECOND,
         )?;
         let sign = if self.is_zone_negative { -1 } else { 1 };
-        let offset = self
-            .get_value(Field::ZoneHour)
-            .map(|hours| sign * (3600 * hours + 60 * get_or_zero(Field::ZoneMinute)));
+        let offset = (self.get_value(Field::ZoneHour).or(self.get_value(Field::ZoneMinute)))
+            .map(|_| sign * (3600 * get_or_zero(Field::ZoneHour) + 60 * get_or_zero(Field::ZoneMinute)));
         offset.map_or(session_zone, |seconds| Zone::Fixed(seconds as i32)).convert_to_utc(local)
     }
 }

@@ -138,6 +138,13 @@ impl<'a> Fields<'a> {
                     fields.zone = parse_offset(offset).map(Zone::Fixed);
                     fields.zone.map(|_| rest)
                 }
+                // This is a sign, which no field of a date or a time has.
+                b'-' if rest[1..].trim_ascii_start().starts_with(|next: char| next.is_ascii_digit())
+                    && !text[..text.len() - rest.len()]
+                        .ends_with(|last: char| last.is_ascii_alphanumeric()) =>
+                {
+                    None
+                }
                 b' ' | b'\t' | b'\n' | b'\r' | b',' | b'-' | b'/' | b'.' => Some(&rest[1..]),
                 _ if first.is_ascii_alphabetic() => fields.read_word(rest)?,
                 _ => None,
@@ -191,7 +198,7 @@ impl<'a> Fields<'a> {
         } else if is("epoch") && self.numbers.is_empty() {
             (self.numbers, self.zone) = (vec!["1970", "1", "1"], Some(Zone::UTC));
         } else if is("infinity") {
-            bail!(Unsupported, "infinite values of type {} are not supported", self.type_name);
+            bail!(UnsupportedValue, "infinite values of type {} are not supported", self.type_name);
         } else if !is("t") && find_name(&DAY_NAMES, word).is_none() {
             let (name, rest) =
                 split_prefix(text, |byte| byte.is_ascii_alphanumeric() || b"/_+-:".contains(&byte));

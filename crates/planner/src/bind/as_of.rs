@@ -12,7 +12,8 @@ use plimsoll_protocol::{Result, bail};
 use super::window::{Window, limit_groups};
 use super::{Binder, Bound, Scope};
 use crate::expression::{
-    build_boolean, build_cast, build_comparison, build_null, get_call, mirror_comparison, reads_any,
+    build_boolean, build_cast, build_comparison, build_null, collect_columns, get_call, mirror_comparison,
+    reads_any, rename_columns,
 };
 use crate::relation::{Aggregate, ColumnId, Expr, Frame, FrameBound, JoinKind, SortKey, WindowFunction};
 use crate::scalar::AS_OF_MARK;
@@ -52,11 +53,18 @@ impl Binder<'_> {
             bail!(Syntax, "ASOF JOIN needs exactly one inequality, but has {}", inequalities.len());
         };
 
-        // The columns are those of `left`, the keys, the inequality's operand, that of a right row again, and the side.
+        if kind == JoinKind::Left {
+            self.retain_strict_definitions(&right.relation.collect_columns());
+        }
+        // An inlined column is defined again above the join, so that the guards there protect it.
+        let left_outputs = Vec::from_iter(left.columns.iter().map(|&column| self.read_column(column)));
+        let left_columns = Vec::from_iter(&collect_columns(&left_outputs) & &left.relation.collect_columns());
+
+        // The columns are `left_columns`, the keys, the inequality's operand, that of a right row again, and the side.
         let (bounds, renames) = self.duplicate_relation(&mut right.relation)?;
         let build_null = |column: ColumnId| build_null(&self.types[column]);
         let read_right = |column| Expr::Column(renames[&column]);
-        let payload = left.columns.iter().map(|&column| (Expr::Column(column), build_null(column)));
+        let payload = left_columns.iter().map(|&column| (Expr::Column(column), build_null(column)));
         let operands =
             keys.iter().chain([inequality]).map(|key| (Expr::Column(key.left), read_right(key.right)));
         let tags = [
@@ -69,7 +77,7 @@ impl Binder<'_> {
             Bound::new(relation, columns)
         });
         let Bound { mut relation, mut columns, .. } = self.build_union(inputs.into());
-        let [ref key_columns @ .., operand, bound, is_left] = columns.split_off(left.columns.len())[..]
+        let [ref key_columns @ .., operand, bound, is_left] = columns.split_off(left_columns.len())[..]
         else {
             bail!(Internal, "the union of an ASOF join lacks a column");
         };
@@ -99,7 +107,12 @@ impl Binder<'_> {
             .map(|(key, &left)| build_comparison(key.function.clone(), left, key.right));
         let is_nearest = build_comparison(Function::Equal, nearest, inequality.right);
         relation.add_join(kind, right.relation, equalities.chain([is_nearest]).collect());
-        Ok(Bound::new(relation, [columns, right.columns].concat()))
+        let renames = left_columns.into_iter().zip(columns).collect();
+        let left_outputs = left_outputs.iter().map(|output| rename_columns(output, &renames)).collect();
+        let columns = self.types.compute_columns(&mut relation, left_outputs);
+        let joined = Bound::new(relation, [columns, right.columns].concat());
+        self.inline_partial_outputs(&joined);
+        Ok(joined)
     }
 
     /// Extends `left` and `right` with their operands of `condition`, in a common type.

@@ -19,7 +19,7 @@ use plimsoll_protocol::{Result, bail};
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::ordered::is_ordered_aggregate;
 use super::subquery::has_subquery;
-use super::window::Window;
+use super::window::{Window, extend_order};
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{
@@ -70,36 +70,50 @@ struct Calls {
     distinct_arguments: HashMap<Expr, ColumnId>,
     windows: Vec<Window>,
     window_results: Vec<(ColumnId, Aggregate)>,
-    sequences: Vec<(Sequence, Window)>,
+    sequences: Vec<Sequence>,
     /// The order of the rows of FROM.
     input_order: Vec<SortKey>,
 }
 
-/// An ORDER BY, and a FILTER that affects the order. The calls that list values in one sequence share a sort,
-/// so that their elements at each position come from one row.
-type Sequence = (Vec<logical::SortExpr>, Option<Box<logical::Expr>>);
-
-fn get_sequence(name: &str, call: &AggregateFunctionParams) -> Option<Sequence> {
-    let is_repeatable =
-        !call.order_by.iter().map(|key| &key.expr).chain(call.filter.as_deref()).any(is_volatile);
-    (matches!(name, "array_agg" | "nth_value" | "string_agg") && !call.distinct && is_repeatable)
-        .then(|| (call.order_by.clone(), call.filter.clone().filter(|_| name == "nth_value")))
+/// The calls that list values by one ORDER BY. They break its ties by the same keys, so that their elements at each
+/// position come from one row.
+struct Sequence {
+    order_by: Vec<logical::SortExpr>,
+    keys: Vec<SortKey>,
+    /// Each with the FILTER, if any, by which it sorts before `keys`.
+    windows: Vec<(Option<logical::Expr>, Window)>,
 }
 
 impl Calls {
-    /// Returns the window for a call that needs `order`. In a `sequence`, that only breaks the ties of earlier calls.
-    fn add_window(&mut self, sequence: Option<Sequence>, mut order: Vec<SortKey>) -> &mut Window {
-        let Some(sequence) = sequence else {
+    /// Returns the window for `call`, which needs `order`. In a [`Sequence`], that only breaks the ties of earlier calls.
+    fn add_window(
+        &mut self,
+        name: &str,
+        call: &AggregateFunctionParams,
+        mut order: Vec<SortKey>,
+    ) -> &mut Window {
+        let is_repeatable =
+            !call.order_by.iter().map(|key| &key.expr).chain(call.filter.as_deref()).any(is_volatile);
+        if !matches!(name, "array_agg" | "nth_value" | "string_agg") || call.distinct || !is_repeatable {
             return Window::new(vec![], order).merge_into(&mut self.windows);
-        };
-        let index = self.sequences.iter().position(|known| known.0 == sequence).unwrap_or_else(|| {
-            self.sequences.push((sequence, Window::new(vec![], vec![])));
-            self.sequences.len() - 1
+        }
+        let index =
+            self.sequences.iter().position(|known| known.order_by == call.order_by).unwrap_or_else(|| {
+                self.sequences.push(Sequence {
+                    order_by: call.order_by.clone(),
+                    keys: vec![],
+                    windows: vec![],
+                });
+                self.sequences.len() - 1
+            });
+        let Sequence { keys, windows, .. } = &mut self.sequences[index];
+        let filter = call.filter.as_deref().filter(|_| name == "nth_value").cloned();
+        extend_order(keys, order.split_off(usize::from(filter.is_some())));
+        let index = windows.iter().position(|known| known.0 == filter).unwrap_or_else(|| {
+            windows.push((filter, Window::new(vec![], order)));
+            windows.len() - 1
         });
-        let window = &mut self.sequences[index].1;
-        order.retain(|key| !window.spec.order_keys.contains(key));
-        window.spec.order_keys.extend(order);
-        window
+        &mut windows[index].1
     }
 }
 
@@ -219,7 +233,7 @@ impl Binder<'_> {
                 "nth_value" => self.bind_array_element(call, input_order, scope, input)?,
                 _ => self.bind_ordered_aggregate(name, call, input_order, scope, input)?,
             };
-            let window = calls.add_window(get_sequence(name, call), order);
+            let window = calls.add_window(name, call, order);
             let column = window.add_function(function, &mut self.types);
             let output = self.types.copy_column(column);
             calls
@@ -251,7 +265,12 @@ impl Binder<'_> {
     fn apply_grouping(&mut self, grouping: &mut Grouping, sets: Option<&[Vec<bool>]>, mut calls: Calls) {
         grouping.aggregates = calls.plain.compute_arguments(&mut self.types, &mut grouping.input);
         grouping.aggregates.extend(calls.window_results);
-        calls.windows.extend(calls.sequences.into_iter().map(|(_, window)| window));
+        for Sequence { keys, windows, .. } in calls.sequences {
+            for (_, mut window) in windows {
+                extend_order(&mut window.spec.order_keys, keys.clone());
+                calls.windows.push(window);
+            }
+        }
         let mut distinct_columns: ColumnSet = calls.distinct_arguments.into_values().collect();
         let is_mergeable = distinct_columns.is_empty() && calls.windows.is_empty();
         if let Some(sets) = sets.filter(|_| !is_mergeable) {

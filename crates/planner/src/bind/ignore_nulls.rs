@@ -8,13 +8,16 @@ use plimsoll_protocol::{Result, bail};
 
 use super::window::Window;
 use crate::expression::{build_bigint, build_conditional, build_predicate};
-use crate::relation::{Aggregate, ColumnId, ColumnTypes, Expr, Frame, Relation, SortKey, WindowFunction};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnTypes, Expr, Frame, Relation, SortKey, WindowFunction, WindowSpec,
+};
 
-/// Extends `input` with what `function` needs to skip NULL values, and returns its result.
+/// Extends `input` with what `function` needs to skip NULL values, and returns its result. `number` is the row number
+/// in its window, which the window's other functions share.
 pub fn bind_ignoring_nulls(
     function: WindowFunction,
-    partition_keys: Vec<ColumnId>,
-    order: Vec<SortKey>,
+    WindowSpec { partition_keys, order_keys: order, .. }: WindowSpec,
+    number: ColumnId,
     input: &mut Relation,
     types: &mut ColumnTypes,
 ) -> Result<Expr> {
@@ -32,11 +35,6 @@ pub fn bind_ignoring_nulls(
         }
         _ => bail!(Internal, "{function:?} cannot ignore NULL values"),
     };
-    let number = Window::new(partition_keys.clone(), order.clone()).apply_function(
-        WindowFunction::RowNumber,
-        input,
-        types,
-    );
     let row_order = vec![SortKey { column: number, is_descending: false, nulls_first: false }];
     let is_present = build_predicate(Function::IsNotNull, [Expr::Column(column)]);
     let mut value = column;

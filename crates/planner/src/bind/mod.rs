@@ -30,6 +30,7 @@ use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
 pub use self::aggregate::VARIANCE_AGGREGATES;
+pub use self::as_of::is_as_of_condition;
 pub use self::exact_aggregate::derive_sum_type;
 use self::inlining::InlinedColumn;
 use self::named_subquery::PlanIdentity;
@@ -192,7 +193,12 @@ impl Binder<'_> {
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
                 columns.iter().for_each(|column| _ = self.inlined_columns.remove(column));
-                self.types.add_grouping(&mut relation, columns.iter().copied().collect(), vec![]);
+                // A grouping without keys would have a row even for no input.
+                if columns.is_empty() {
+                    relation.add_operator(Operator::Limit { order: vec![], offset: 0, count: Some(1) });
+                } else {
+                    self.types.add_grouping(&mut relation, columns.iter().copied().collect(), vec![]);
+                }
                 Ok(Bound::new(relation, columns))
             }
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.bind_distinct_on(distinct),

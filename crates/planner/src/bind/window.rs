@@ -11,7 +11,7 @@ use super::frame::split_range_offsets;
 use super::ignore_nulls::bind_ignoring_nulls;
 use super::inlining::collect_derived_columns;
 use super::{Binder, Bound, Scope};
-use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
+use crate::expression::{build_bigint, build_boolean, build_cast, build_conditional, build_predicate};
 use crate::relation::{
     Aggregate, ColumnId, ColumnTypes, Expr, Frame, FrameBound, Operator, Relation, SortKey, WindowFunction,
     WindowSpec,
@@ -42,13 +42,13 @@ impl Window {
         self.outputs[self.outputs.len() - 1]
     }
 
+    fn has_same_keys(&self, other: &Self) -> bool {
+        self.spec.partition_keys == other.spec.partition_keys && self.spec.order_keys == other.spec.order_keys
+    }
+
     /// Returns the member of `windows` that has the keys of this one, adding it if there is none.
     pub fn merge_into(self, windows: &mut Vec<Window>) -> &mut Window {
-        let has_same_keys = |known: &Window| {
-            known.spec.partition_keys == self.spec.partition_keys
-                && known.spec.order_keys == self.spec.order_keys
-        };
-        let index = windows.iter().position(has_same_keys).unwrap_or_else(|| {
+        let index = windows.iter().position(|known| known.has_same_keys(&self)).unwrap_or_else(|| {
             windows.push(self);
             windows.len() - 1
         });
@@ -72,6 +72,12 @@ impl Window {
         self.spec.partition_keys.extend(extra_keys);
         relation.add_operator(Operator::Window { spec: self.spec, outputs: self.outputs, rank_limit: None });
     }
+}
+
+/// Appends those of `keys` that `order` lacks.
+pub fn extend_order(order: &mut Vec<SortKey>, mut keys: Vec<SortKey>) {
+    keys.retain(|key| !order.contains(key));
+    order.extend(keys);
 }
 
 /// Extends `relation` with each row's number, from 1, among the rows that agree on `keys`.
@@ -135,6 +141,11 @@ fn depends_on_input_order(name: &str, frame: &Frame) -> bool {
     }
 }
 
+/// Whether the result of `call` has the rows of its partition in the window's order.
+fn lists_rows(call: &logical::expr::WindowFunction) -> bool {
+    call.fun.name() == "string_agg" && !call.params.distinct
+}
+
 /// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
 pub fn break_ties(relation: &mut Relation, shared: &[Relation], types: &mut ColumnTypes) -> bool {
     let needs_peers = |function: &WindowFunction| match function {
@@ -182,6 +193,8 @@ impl Binder<'_> {
         let (Bound { mut relation, mut columns, order, source_order }, scope) =
             self.bind_input(&plan.input)?;
         let (mut windows, mut results) = (Vec::new(), Vec::new());
+        // These calls need further sorts, after those of `windows`. Each has the index of its result.
+        let (mut ordered_calls, mut null_skipping_calls) = (Vec::new(), Vec::new());
         // Equal keys of different calls must become the same column.
         let mut key_columns = std::collections::HashMap::new();
         for (expr, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
@@ -214,14 +227,9 @@ impl Binder<'_> {
                         call.fun.name()
                     );
                 }
-                let order = if is_unordered { &input_order } else { &order_keys };
-                results.push(self.bind_ordered_window(
-                    &call,
-                    partition_keys,
-                    order,
-                    &scope,
-                    &mut relation,
-                )?);
+                let order = if is_unordered { input_order } else { order_keys };
+                ordered_calls.push((results.len(), call, Window::new(partition_keys, order)));
+                results.push(build_boolean(false));
                 continue;
             }
             if is_unordered && !input_order.is_empty() && depends_on_input_order(call.fun.name(), &frame) {
@@ -234,13 +242,10 @@ impl Binder<'_> {
             if call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
                 let function =
                     self.bind_window_function(call.fun.name(), &call.params, frame, &scope, &mut relation)?;
-                results.push(bind_ignoring_nulls(
-                    function,
-                    partition_keys,
-                    order_keys,
-                    &mut relation,
-                    &mut self.types,
-                )?);
+                let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
+                let number = window.add_function(WindowFunction::RowNumber, &mut self.types);
+                null_skipping_calls.push((results.len(), function, window.spec.clone(), number));
+                results.push(build_boolean(false));
                 continue;
             }
             let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
@@ -271,35 +276,69 @@ impl Binder<'_> {
                 )
             });
         }
+        // If another function sees the order of a window's ties, `string_agg` follows that order.
+        for (_, _, own) in ordered_calls.iter_mut().filter(|(_, call, _)| lists_rows(call)) {
+            let is_match =
+                |other: &&mut Window| other.has_same_keys(own) && other.spec.functions.iter().any(sees_ties);
+            if let Some(window) = windows.iter_mut().find(is_match) {
+                let column = window.add_function(WindowFunction::RowNumber, &mut self.types);
+                own.spec.order_keys = vec![SortKey { column, is_descending: false, nulls_first: false }];
+            }
+        }
         // Rows that are partitioned by some keys are also partitioned by more. A window with none needs one worker.
         windows
             .sort_by_key(|window| (window.spec.partition_keys.is_empty(), window.spec.partition_keys.len()));
         windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
+        for (index, function, spec, number) in null_skipping_calls {
+            results[index] = bind_ignoring_nulls(function, spec, number, &mut relation, &mut self.types)?;
+        }
+        while let Some((_, first, window)) = ordered_calls.first() {
+            let (is_shared, keys) = (
+                lists_rows(first),
+                Window::new(window.spec.partition_keys.clone(), window.spec.order_keys.clone()),
+            );
+            let mut calls = vec![ordered_calls.remove(0)];
+            calls.extend(
+                ordered_calls.extract_if(.., |(_, call, own)| {
+                    is_shared && lists_rows(call) && own.has_same_keys(&keys)
+                }),
+            );
+            let (indexes, calls): (Vec<_>, Vec<_>) =
+                calls.into_iter().map(|(index, call, _)| (index, *call)).unzip();
+            let values = self.bind_ordered_windows(&calls, keys.spec, &scope, &mut relation)?;
+            indexes.into_iter().zip(values).for_each(|(index, column)| results[index] = Expr::Column(column));
+        }
         columns.extend(self.types.compute_columns(&mut relation, results));
         Ok(Bound { relation, columns, order, source_order })
     }
 
-    /// Binds an ordered aggregate whose frame is the whole partition.
-    fn bind_ordered_window(
+    /// Binds ordered aggregates whose frame is the whole partition, with one sort. Each breaks the ties of earlier ones.
+    fn bind_ordered_windows(
         &mut self,
-        call: &logical::expr::WindowFunction,
-        partition_keys: Vec<ColumnId>,
-        order: &[SortKey],
+        calls: &[logical::expr::WindowFunction],
+        spec: WindowSpec,
         scope: &Scope,
         input: &mut Relation,
-    ) -> Result<Expr> {
-        let WindowFunctionParams { args, distinct, filter, null_treatment, .. } = call.params.clone();
-        let parameters = AggregateFunctionParams { args, distinct, filter, order_by: vec![], null_treatment };
-        let order = if distinct { &[] } else { order };
-        let (function, order) =
-            self.bind_ordered_aggregate(call.fun.name(), &parameters, order, scope, input)?;
-        let first =
-            Window::new(partition_keys.clone(), order).apply_function(function, input, &mut self.types);
-        let spread = WindowFunction::Aggregate {
-            aggregate: Aggregate { function: AggregateFunction::Min, column: Some(first) },
-            frame: Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded },
-        };
-        Ok(Expr::Column(Window::new(partition_keys, vec![]).apply_function(spread, input, &mut self.types)))
+    ) -> Result<Vec<ColumnId>> {
+        let [mut sorted, mut spread] = [(); 2].map(|()| Window::new(spec.partition_keys.clone(), vec![]));
+        let mut columns = Vec::new();
+        for call in calls {
+            let WindowFunctionParams { args, distinct, filter, null_treatment, .. } = call.params.clone();
+            let parameters =
+                AggregateFunctionParams { args, distinct, filter, order_by: vec![], null_treatment };
+            let order = if distinct { &[] } else { &spec.order_keys[..] };
+            let (function, order) =
+                self.bind_ordered_aggregate(call.fun.name(), &parameters, order, scope, input)?;
+            extend_order(&mut sorted.spec.order_keys, order);
+            let column = Some(sorted.add_function(function, &mut self.types));
+            let function = WindowFunction::Aggregate {
+                aggregate: Aggregate { function: AggregateFunction::Min, column },
+                frame: Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded },
+            };
+            columns.push(spread.add_function(function, &mut self.types));
+        }
+        [sorted, spread].into_iter().for_each(|window| window.apply(input, &[]));
+        Ok(columns)
     }
 
     /// Returns `value` in the first row of each partition that has it, and NULL in the later ones.

@@ -17,6 +17,8 @@ pub struct CallIdentity {
     /// `None` for a constant.
     argument_types: Vec<Option<DataType>>,
     bound: Expr,
+    /// The logical type, which `bound` lacks.
+    result_type: DataType,
 }
 
 impl CallIdentity {
@@ -69,10 +71,11 @@ pub fn identify_call(
         argument_types.push(data_type);
     }
     let template = resolve_constant(state, call.func.call(arguments))?;
-    let mut bound = lower_expr(&template, &Schema::new(fields).try_into()?).map_err(wrap_error)?;
+    let schema = Schema::new(fields).try_into()?;
+    let mut bound = lower_expr(&template, &schema).map_err(wrap_error)?;
     fold_constants(&mut bound);
     let name = if call.name() == "in array" { "in" } else { call.name() };
-    Ok(CallIdentity { name: name.into(), argument_types, bound })
+    Ok(CallIdentity { name: name.into(), argument_types, bound, result_type: template.get_type(&schema)? })
 }
 
 fn fold_constants(expr: &mut Expr) {

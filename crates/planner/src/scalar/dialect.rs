@@ -3,11 +3,13 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, TypedString, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator,
+};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    self, BETWEEN, BOTH, DISTINCT, ESCAPE, EXISTS, FROM, IN, INTERVAL, IS, LEADING, NOT, SYMMETRIC, TRAILING,
-    TRIM,
+    self, ARRAY, BETWEEN, BOTH, DISTINCT, ESCAPE, EXISTS, FROM, IN, INTERVAL, IS, LEADING, NOT, SYMMETRIC,
+    TRAILING, TRIM,
 };
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -118,7 +120,10 @@ impl SqlDialect {
             _ => {}
         }
         self.is_delegating.set(true);
-        let operand = parser.parse_prefix()?;
+        let mut operand = parser.parse_prefix()?;
+        if let Expr::Cast { data_type, array: is_array @ true, .. } = &mut operand {
+            (*data_type, *is_array) = (build_array_type(data_type.clone()), false);
+        }
         let is_expanded =
             matches!(operand, Expr::Nested(_)) && parser.consume_tokens(&[Token::Period, Token::Mul]);
         Ok(if is_expanded { build_call(ALL_FIELDS, [operand]) } else { operand })
@@ -135,6 +140,16 @@ impl SqlDialect {
             if peek_keyword(parser, start) == IN && is_parenthesis(start + 1) && is_parenthesis(start + 2) {
                 (0..start + 2).for_each(|_| parser.advance_token());
                 parse_in_operand(parser, clone_left()?, negated)?
+            } else if matches!(left, Expr::Cast { kind: CastKind::DoubleColon, .. })
+                && peek_keyword(parser, 0) == ARRAY
+            {
+                let mut cast = *clone_left()?;
+                if let Expr::Cast { data_type, .. } = &mut cast {
+                    *data_type = parse_array_keyword(parser, data_type.clone())?;
+                }
+                cast
+            } else if peek_keyword(parser, 0) == ARRAY {
+                return parser.expected("a type before ARRAY", parser.peek_token());
             } else if is_next_isnull(parser) {
                 parser.advance_token();
                 Expr::IsNull(clone_left()?)
@@ -226,16 +241,22 @@ impl Dialect for SqlDialect {
         !matches!(character, '+' | '-' | '/') && PostgreSqlDialect {}.is_custom_operator_part(character)
     }
 
-    /// sqlparser reserves these words for clauses of other dialects.
     fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
-        use Keyword::{FORMAT, OPEN, OUTPUT, SAMPLE, SETTINGS, START};
-        matches!(keyword, FORMAT | OPEN | OUTPUT | SAMPLE | SETTINGS | START)
-            || PostgreSqlDialect {}.is_table_alias(keyword, parser)
+        use Keyword::*;
+        match keyword {
+            // sqlparser reserves these words for clauses of other dialects.
+            FORMAT | OPEN | OUTPUT | SAMPLE | SETTINGS | START => true,
+            // PostgreSQL reserves these, and as aliases they would hide a modifier, as in `t ANY JOIN u`.
+            ALL | AND | ANY | ASC | BOTH | CASE | COLLATE | DESC | DISTINCT | ELSE | FALSE | IN | INTO
+            | IS | NOT | NULL | ONLY | OR | SOME | THEN | TO | TRUE | UNIQUE | WHEN => false,
+            _ => PostgreSqlDialect {}.is_table_alias(keyword, parser),
+        }
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match parser.peek_token_ref().token {
             _ if is_next_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),
+            _ if peek_keyword(parser, 0) == ARRAY => Some(Ok(self.prec_value(Precedence::DoubleColon))),
             _ if is_next_escape_expression(parser) => Some(Ok(self.prec_value(Precedence::Like) + 1)),
             Token::Tilde
             | Token::TildeAsterisk
@@ -280,6 +301,23 @@ impl Dialect for SqlDialect {
         plimsoll_budget::check_budget();
         Self::parse_operator(parser, left, precedence).transpose()
     }
+}
+
+fn build_array_type(element_type: DataType) -> DataType {
+    DataType::Array(ArrayElemTypeDef::SquareBracket(Box::new(element_type), None))
+}
+
+/// Returns an array of `data_type` if `ARRAY` or `ARRAY[n]` follows, and otherwise `data_type`.
+pub fn parse_array_keyword(parser: &mut Parser, data_type: DataType) -> Result<DataType, ParserError> {
+    if !parser.parse_keyword(ARRAY) {
+        return Ok(data_type);
+    }
+    // As in PostgreSQL, the size does not constrain the values.
+    if parser.consume_token(&Token::LBracket) {
+        parser.parse_literal_uint()?;
+        parser.expect_token(&Token::RBracket)?;
+    }
+    Ok(build_array_type(data_type))
 }
 
 /// Parses what follows `IN (`. sqlparser takes a list that starts with a subquery for that subquery.

@@ -36,7 +36,7 @@ pub use common_type::{
 };
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
-pub use dialect::{ALL_FIELDS, SqlDialect};
+pub use dialect::{ALL_FIELDS, SqlDialect, parse_array_keyword};
 pub use function::{
     ARRAY_ELEMENT, AS_OF_MARK, COUNT_OFFSETS, RANGE_OFFSETS, WITH_TIES, build_call as build_logical_call,
 };
@@ -47,11 +47,14 @@ pub use lower::{convert_argument, lower_expr};
 pub use nested_syntax::convert_nested_syntax;
 pub use operators::build_cast as build_logical_cast;
 pub use padding::{has_char_type, is_char_cast, resolve_char_operands};
-pub use parameters::{contains_parameter, get_placeholder, infer_parameter_types, prepend_ctes};
+pub use parameters::{
+    contains_parameter, defer_choice_type, get_placeholder, infer_parameter_types, prepend_ctes,
+};
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
 pub use row_comparison::{bind_shared_operands, share_volatile_operand};
 pub use series::scan_table_function;
+pub use sql_types::resolve_entry_cast;
 pub use syntax::{build_call, get_function_name, has_clause, list_arguments, rewrite_statement};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.

@@ -18,13 +18,14 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
-use super::function::{RANGE_OFFSETS, SqlFunction};
+use super::function::{RANGE_OFFSETS, SqlFunction, build_call};
 use super::literals::is_parameter;
 use super::operators::{build_cast, convert_operator};
 use super::wrap_error;
 use crate::bind::PAIR_AGGREGATES;
+use crate::lineage::list_choices;
 
-/// Its argument is the placeholder's text, such as `$1`.
+/// Its argument is the placeholder's text, such as `$1`, or a call from [`defer_choice_type`].
 pub(super) const PARAMETER: &str = "parameter";
 
 /// Returns the placeholder's text, if `expr` is a parameter.
@@ -36,6 +37,19 @@ pub fn get_placeholder(expr: &Expr) -> Option<&str> {
         }
         _ => None,
     }
+}
+
+/// Hides the type of a call such as `coalesce($1, '0')`, which is `text` unless another use types the parameter first.
+pub fn defer_choice_type(expr: Expr) -> Expr {
+    let Expr::ScalarFunction(call) = &expr else { return expr };
+    let mut choices = list_choices(call.name(), &call.args);
+    choices.retain(|choice| !matches!(choice.as_literal(), Some(ScalarValue::Null | ScalarValue::Utf8(_))));
+    let is_deferred = !choices.is_empty()
+        && choices
+            .iter()
+            .all(|choice| matches!(choice, Expr::ScalarFunction(call) if call.name() == PARAMETER))
+        && expr.get_type(&DFSchema::empty()).is_ok_and(|data_type| data_type.is_string());
+    if is_deferred { build_call(PARAMETER, vec![expr]) } else { expr }
 }
 
 pub(super) fn has_parameter(expr: &Expr) -> bool {
@@ -104,6 +118,12 @@ impl Inference {
         let apply_type = |expr| {
             Ok(match get_placeholder(&expr).and_then(|placeholder| self.types.get(placeholder)) {
                 Some(data_type) if !data_type.is_string() => Transformed::yes(build_cast(expr, data_type)),
+                None if let Expr::ScalarFunction(call) = &expr
+                    && let (PARAMETER, [choice @ Expr::ScalarFunction(_)]) =
+                        (call.name(), &call.args[..]) =>
+                {
+                    Transformed::yes(choice.clone())
+                }
                 _ => Transformed::no(expr),
             })
         };

@@ -8,7 +8,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::literals::type_column;
 use super::syntax::{
-    build_call, build_null, build_operation, build_text, get_function_name, negate_if, remove_parentheses,
+    build_call, build_null, build_operation, build_text, get_function_name, list_arguments, negate_if,
+    remove_parentheses,
 };
 use crate::sql::build_number;
 
@@ -23,6 +24,16 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
     };
     let mut array_elements;
     let (value, operator, elements, connective) = match &expr {
+        Expr::Between { expr: row, negated, low, high } if matches!(**row, Expr::Tuple(_)) => {
+            return Ok(negate_if(*negated, test_row_range(row, [low, high], repeated_bytes)?));
+        }
+        Expr::Function(call)
+            if get_function_name(&call.name).is_some_and(|name| name == "between symmetric")
+                && let Some([row @ Expr::Tuple(_), first, second]) = list_arguments(call).as_deref() =>
+        {
+            let ascending = test_row_range(row, [first, second], repeated_bytes)?;
+            return Ok(build_operation(ascending, Or, test_row_range(row, [second, first], repeated_bytes)?));
+        }
         Expr::BinaryOp { left, op: operator, right }
             if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
         {
@@ -42,7 +53,7 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
                 // The operand stays, because it may be the query's only aggregate.
                 (_, is_any) if array_elements.is_empty() => {
                     let mut terms =
-                        [test_fields("is null", (**left).clone()), Expr::value(Value::Boolean(!is_any))];
+                        [test_fields(true, (**left).clone()), Expr::value(Value::Boolean(!is_any))];
                     return Ok(connect_all(&mut terms, if is_any { &And } else { &Or }));
                 }
                 // PostgreSQL compares such rows as records, in which NULL is a value.
@@ -79,6 +90,19 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
     Ok(bind_shared_operands(shared, connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective)))
 }
 
+/// Returns `row >= low AND row <= high`.
+fn test_row_range(row: &Expr, [low, high]: [&Expr; 2], repeated_bytes: &mut usize) -> Result<Expr> {
+    let mut compare = |op, bound: &Expr| {
+        let comparison = Expr::BinaryOp { left: Box::new(row.clone()), op, right: Box::new(bound.clone()) };
+        rewrite_comparison(comparison, repeated_bytes)
+    };
+    Ok(build_operation(
+        compare(BinaryOperator::GtEq, low)?,
+        BinaryOperator::And,
+        compare(BinaryOperator::LtEq, high)?,
+    ))
+}
+
 /// If `operand` is volatile, moves it to `shared` and leaves a variable, which can be repeated.
 pub fn share_volatile_operand(operand: &mut Expr, shared: &mut Vec<Expr>) {
     let search = visit_expressions(operand, |expr| match expr {
@@ -97,16 +121,14 @@ pub fn bind_shared_operands(shared: Vec<Expr>, body: Expr) -> Expr {
     if shared.is_empty() { body } else { build_call("let", shared.into_iter().chain([body])) }
 }
 
-/// Applies the predicate `name` to a value, or to every field of a row.
-pub(super) fn test_fields(name: &str, operand: Expr) -> Expr {
-    let fields = match operand {
-        Expr::Tuple(fields) => fields,
-        value => vec![value],
+/// Returns `operand IS [NOT] NULL`, which tests each field of a row as one value, even if that is a struct.
+pub(super) fn test_fields(is_null: bool, operand: Expr) -> Expr {
+    let Expr::Tuple(fields) = operand else {
+        return build_call(if is_null { "is null" } else { "is not null" }, [operand]);
     };
-    connect_all(
-        &mut Vec::from_iter(fields.into_iter().map(|field| build_call(name, [field]))),
-        &BinaryOperator::And,
-    )
+    let name = if is_null { "is not distinct from" } else { "is distinct from" };
+    let tests = fields.into_iter().map(|field| build_call(name, [field, build_null()]));
+    connect_all(&mut Vec::from_iter(tests), &BinaryOperator::And)
 }
 
 /// Returns `left IS [NOT] DISTINCT FROM right`, for values or rows.

@@ -1,18 +1,20 @@
 //! PostgreSQL's type names in casts.
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    Array, ArrayElemTypeDef, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo,
-    UnaryOperator,
+    Array, ArrayElemTypeDef, CharLengthUnits, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr,
+    TimezoneInfo, UnaryOperator,
 };
 use plimsoll_expr::{IdType, build_timestamptz_type};
 use plimsoll_protocol::{Result, bail};
 
-use super::function::BPCHAR_MARK;
-use super::literals::is_quoted;
+use super::function::{ARRAY_ENTRY, BPCHAR_MARK, CHAR_CAST};
+use super::literals::{is_quoted, is_untyped};
 use super::padding::{check_padded_cast, get_padded_length};
 use super::row_comparison::list_array_elements;
-use super::syntax::{build_call, build_text, remove_parentheses};
+use super::syntax::{build_call, build_text, get_function_name, remove_parentheses};
 use crate::sql::{build_number, derive_type_name};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -40,6 +42,12 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
             &plimsoll_expr::SqlType::Id(id_type).get_logical_type().to_string(),
         ));
     }
+    if let SqlType::Custom(name, modifiers) = &sql_type
+        && modifiers.is_empty()
+        && get_function_name(name).is_some_and(|name| name == "char")
+    {
+        return Ok(build_call(CHAR_CAST, [expr]));
+    }
     let target = convert_type(&sql_type)?;
     let cast = |expr| build_named_cast(expr, &target.to_string());
     Ok(match sql_type {
@@ -51,6 +59,10 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         }
         SqlType::Time(Some(digit_count @ ..6), _) => {
             bail!(Unsupported, "type time({digit_count}) is not supported: use time")
+        }
+        SqlType::Custom(..) if derive_type_name(&sql_type) == "oid" => build_call("wrap oid", [cast(expr)]),
+        SqlType::Custom(..) if derive_type_name(&sql_type) == "name" => {
+            build_call("truncate name", [cast(expr)])
         }
         _ if get_padded_length(&sql_type).is_some() => build_call(BPCHAR_MARK, [cast(expr)]),
         _ => cast(expr),
@@ -65,7 +77,14 @@ fn build_array_cast(expr: Expr, element_type: SqlType) -> Result<Expr> {
     let expr = match list_array_elements(&expr)? {
         Some(elements) if elements.is_empty() => build_text("{}"),
         Some(elements) => {
-            let elements = elements.into_iter().map(|element| build_cast(element, element_type.clone()));
+            let elements = elements.into_iter().map(|element| {
+                let is_untyped =
+                    is_untyped(&element) || matches!(remove_parentheses(&element), Expr::Value(_));
+                build_cast(
+                    if is_untyped { element } else { build_call(ARRAY_ENTRY, [element]) },
+                    element_type.clone(),
+                )
+            });
             return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
         }
         None => expr,
@@ -104,6 +123,28 @@ fn build_array_cast(expr: Expr, element_type: SqlType) -> Result<Expr> {
     Ok(build_named_cast(expr, &EngineType::Array(target.into()).get_physical_type().to_string()))
 }
 
+/// Completes the root of `expr`, if it is the cast of an entry of `ARRAY[...]`. An entry that is an array stays one.
+pub fn resolve_entry_cast(expr: logical::Expr) -> datafusion::common::Result<logical::Expr> {
+    use plimsoll_expr::SqlType as EngineType;
+    let logical::Expr::ScalarFunction(mut call) = expr else { return Ok(expr) };
+    let entry = match call.args.first_mut() {
+        Some(logical::Expr::ScalarFunction(mark)) if mark.name() == ARRAY_ENTRY => {
+            mark.args.pop().unwrap_or_default()
+        }
+        _ => return Ok(logical::Expr::ScalarFunction(call)),
+    };
+    let schema = DFSchema::empty();
+    if !matches!(EngineType::from_arrow(&entry.get_type(&schema)?), Ok(EngineType::Array(_))) {
+        call.args[0] = entry;
+        return Ok(logical::Expr::ScalarFunction(call));
+    }
+    call.args[0] = logical::Expr::default();
+    let element_type = logical::Expr::ScalarFunction(call).get_type(&schema)?;
+    let array_type =
+        EngineType::Array(EngineType::from_arrow(&element_type).map_err(super::wrap_error)?.into());
+    Ok(super::operators::build_cast(entry, &array_type.get_physical_type()))
+}
+
 fn build_numeric_cast(expr: Expr, digits: ExactNumberInfo) -> Result<Expr> {
     let (precision, scale) = match digits {
         ExactNumberInfo::None => return Ok(build_call("numeric", [expr])),
@@ -131,8 +172,41 @@ pub(super) fn get_length(length: CharacterLength) -> u64 {
     }
 }
 
+/// Refuses the modifiers of `sql_type` that a cast would not apply.
+fn check_modifiers(sql_type: &SqlType) -> Result<()> {
+    let is_applied = match sql_type {
+        SqlType::SmallInt(width)
+        | SqlType::Int2(width)
+        | SqlType::Int(width)
+        | SqlType::Integer(width)
+        | SqlType::Int4(width)
+        | SqlType::BigInt(width)
+        | SqlType::Int8(width)
+        | SqlType::String(width) => width.is_none(),
+        SqlType::Float(digits) => {
+            matches!(digits, ExactNumberInfo::None | ExactNumberInfo::Precision(1..=53))
+        }
+        SqlType::Double(digits) => *digits == ExactNumberInfo::None,
+        SqlType::Char(length)
+        | SqlType::Character(length)
+        | SqlType::Varchar(length)
+        | SqlType::CharacterVarying(length) => !matches!(
+            length,
+            Some(CharacterLength::IntegerLength { length: _, unit: Some(CharLengthUnits::Octets) })
+        ),
+        SqlType::Custom(_, modifiers) => {
+            modifiers.len() <= usize::from(get_padded_length(sql_type).is_some())
+        }
+        _ => true,
+    };
+    if !is_applied {
+        bail!(Unsupported, "the modifier of type {sql_type} is not supported");
+    }
+    Ok(())
+}
+
 fn convert_type(sql_type: &SqlType) -> Result<DataType> {
-    Ok(match sql_type {
+    let data_type = match sql_type {
         SqlType::Bool | SqlType::Boolean => DataType::Boolean,
         SqlType::SmallInt(_) | SqlType::Int2(_) => DataType::Int16,
         SqlType::Int(_) | SqlType::Integer(_) | SqlType::Int4(_) => DataType::Int32,
@@ -175,5 +249,6 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
             }
         }
         other => bail!(Unsupported, "type {other} is not supported"),
-    })
+    };
+    check_modifiers(sql_type).map(|()| data_type)
 }

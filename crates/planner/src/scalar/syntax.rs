@@ -2,11 +2,13 @@
 
 use std::ops::ControlFlow;
 
+use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
     FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Subscript, TrimWhereField,
     UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
+use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::dialect::ESCAPE_OPERATOR;
@@ -18,7 +20,7 @@ use super::padding::{check_padded_comparison, remove_padding};
 use super::parameters::PARAMETER;
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
 use super::sql_types::{build_cast, build_named_cast};
-use crate::sql::build_number;
+use crate::sql::{build_number, visit_own_exprs};
 
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
@@ -163,8 +165,10 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             let [left, right] = [left, right].map(|operand| Box::new(type_condition(*operand)));
             Expr::BinaryOp { left, op: BinaryOperator::And, right }
         }
-        Expr::IsNull(operand) => test_fields("is null", *operand),
-        Expr::IsNotNull(operand) => test_fields("is not null", *operand),
+        // A row in parentheses is still compared field by field.
+        Expr::Nested(row) if matches!(*row, Expr::Tuple(_)) => *row,
+        Expr::IsNull(operand) => test_fields(true, *operand),
+        Expr::IsNotNull(operand) => test_fields(false, *operand),
         Expr::IsTrue(operand) => build_call("is true", [*operand]),
         Expr::IsFalse(operand) => build_call("is false", [*operand]),
         Expr::IsUnknown(operand) => build_call("is null", [*operand]),
@@ -199,6 +203,27 @@ fn build_try_cast(cast: Expr, operand: Expr) -> Expr {
     };
     let value = build_try_cast(arguments.remove(0), operand);
     build_call("try cast", [value].into_iter().chain(arguments).chain([build_text(name)]))
+}
+
+/// If `expr` casts a quoted literal, makes an invalid one fail when `expr` is evaluated, and not when it is bound.
+fn defer_literal_error(expr: &mut Expr) {
+    let Expr::Function(call) = &*expr else { return };
+    let (Some(name), Some(mut arguments)) = (get_function_name(&call.name), list_arguments(call)) else {
+        return;
+    };
+    let is_scalar_input = match (name.as_str(), &arguments[..]) {
+        ("numeric", [_]) => true,
+        ("cast", [_, Expr::Value(target)]) => {
+            let target = target.clone().into_string().and_then(|name| name.parse::<DataType>().ok());
+            target.is_some_and(|target| !target.is_string() && !is_nested_type(&target))
+        }
+        _ => false,
+    };
+    if is_scalar_input && is_quoted(remove_parentheses(&arguments[0])) {
+        let attempt = build_call("try cast", arguments.iter().cloned().chain([build_text(&name)]));
+        arguments[0] = build_named_cast(arguments[0].clone(), "Utf8View");
+        *expr = build_call("coalesce", [attempt, build_call(&name, arguments)]);
+    }
 }
 
 fn type_condition(condition: Expr) -> Expr {
@@ -389,6 +414,14 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
             array
         }
         "row" => Expr::Tuple(list_values()?),
+        "try" => {
+            visit_own_exprs(&mut function.args, defer_literal_error);
+            build_call(
+                &name,
+                list_arguments(&function)
+                    .ok_or_else(|| error!(Syntax, "try takes only positional arguments"))?,
+            )
+        }
         "make_interval" => build_call("make_interval", order_interval_arguments(function.args)?),
         _ => {
             if let ("count", FunctionArguments::List(list)) = (name.as_str(), &mut function.args)

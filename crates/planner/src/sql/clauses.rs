@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_number, normalize_name};
+use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES};
 use crate::scalar::{WITH_TIES, build_call};
 
 const MARKER_CTE: &str = "?set operation?";
@@ -112,11 +113,10 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");
     }
+    let mut has_ties = false;
     if let Some(ast::Fetch { with_ties, percent, quantity }) = query.fetch.take() {
         refuse_clauses([("FETCH with PERCENT", percent)])?;
-        if with_ties && query.order_by.is_none() {
-            bail!(Syntax, "WITH TIES cannot be specified without ORDER BY clause");
-        }
+        has_ties = with_ties;
         let offset = match query.limit_clause.take() {
             None => None,
             Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
@@ -126,7 +126,11 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         let limit = Some(if with_ties { build_call(WITH_TIES, [count]) } else { count });
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
-    merge_parenthesized_query(query)
+    merge_parenthesized_query(query)?;
+    if has_ties && query.order_by.is_none() {
+        bail!(Syntax, "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    Ok(())
 }
 
 /// As in PostgreSQL, the clauses around a query in parentheses are that query's own.
@@ -167,12 +171,14 @@ pub fn refuse_clauses<const N: usize>(clauses: [(&str, bool); N]) -> Result<()> 
     }
 }
 
-fn check_alias(ast::TableAlias { explicit: _, name: _, columns, at }: &ast::TableAlias) -> Result<()> {
+fn check_alias(ast::TableAlias { explicit: _, name, columns, at }: &ast::TableAlias) -> Result<()> {
+    if name.quote_style == Some('\'') {
+        bail!(Syntax, "unexpected string {name}: put an alias in double quotes");
+    }
     let has_type = columns.iter().any(|ast::TableAliasColumnDef { name: _, data_type }| data_type.is_some());
     refuse_clauses([("a type in a list of column aliases", has_type), ("AT after an alias", at.is_some())])
 }
 
-/// The other kinds of `factor` are refused when they are planned.
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
     let alias = match factor {
         TableFactor::Table {
@@ -212,8 +218,9 @@ pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
             refuse_clauses([("WITH OFFSET", *with_offset)])?;
             alias
         }
-        TableFactor::NestedJoin { table_with_joins: _, alias } => alias,
-        _ => &None,
+        TableFactor::NestedJoin { table_with_joins: _, alias }
+        | TableFactor::Function { lateral: _, name: _, args: _, with_ordinality: _, alias } => alias,
+        _ => bail!(Unsupported, "{factor} is not supported in FROM"),
     };
     alias.iter().try_for_each(check_alias)
 }
@@ -275,18 +282,116 @@ pub fn check_select(select: &ast::Select) -> Result<()> {
 
 /// Turns DuckDB's `f(x IGNORE NULLS)` into the standard's `f(x) IGNORE NULLS`.
 pub fn move_null_treatment(expr: &mut Expr) {
-    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), null_treatment, .. }) =
-        expr
-        && let [ast::FunctionArgumentClause::IgnoreOrRespectNulls(treatment)] = list.clauses[..]
-    {
+    let Expr::Function(ast::Function {
+        args: ast::FunctionArguments::List(list), null_treatment, over, ..
+    }) = expr
+    else {
+        return;
+    };
+    if null_treatment.is_some() {
+        return;
+    }
+    if let [ast::FunctionArgumentClause::IgnoreOrRespectNulls(treatment)] = list.clauses[..] {
         *null_treatment = Some(treatment);
         list.clauses.clear();
+    } else if let (Some(_), Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)))) =
+        (over, list.args.last_mut())
+    {
+        *null_treatment = take_trailing_null_treatment(argument);
     }
 }
 
-/// Refuses the parts of a call that DataFusion or the binder would ignore.
+/// The parser gives the null treatment in `f(1 + g(x) IGNORE NULLS)` to `g`.
+fn take_trailing_null_treatment(expr: &mut Expr) -> Option<ast::NullTreatment> {
+    match expr {
+        Expr::Function(ast::Function { null_treatment, over: None, .. }) => null_treatment.take(),
+        Expr::UnaryOp { expr: last, .. }
+        | Expr::BinaryOp { right: last, .. }
+        | Expr::IsDistinctFrom(_, last)
+        | Expr::IsNotDistinctFrom(_, last)
+        | Expr::Between { high: last, .. }
+        | Expr::Like { pattern: last, .. }
+        | Expr::ILike { pattern: last, .. }
+        | Expr::SimilarTo { pattern: last, .. }
+        | Expr::AtTimeZone { time_zone: last, .. } => take_trailing_null_treatment(last),
+        _ => None,
+    }
+}
+
+/// Refuses the kinds of `expr`, and their parts, that have no effect on the plan.
 pub fn check_expr(expr: &Expr) -> Result<()> {
-    let Expr::Function(ast::Function {
+    use ast::CeilFloorKind::DateTimeField;
+    match expr {
+        Expr::Function(call) => check_call(call),
+        Expr::TypedString(literal) if matches!(literal.value.value, ast::Value::Number(..)) => {
+            bail!(Syntax, "the value in {expr} must be in single quotes")
+        }
+        Expr::Identifier(_)
+        | Expr::CompoundIdentifier(_)
+        | Expr::CompoundFieldAccess { root: _, access_chain: _ }
+        | Expr::IsFalse(_)
+        | Expr::IsNotFalse(_)
+        | Expr::IsTrue(_)
+        | Expr::IsNotTrue(_)
+        | Expr::IsNull(_)
+        | Expr::IsNotNull(_)
+        | Expr::IsUnknown(_)
+        | Expr::IsNotUnknown(_)
+        | Expr::IsDistinctFrom(_, _)
+        | Expr::IsNotDistinctFrom(_, _)
+        | Expr::InList { expr: _, list: _, negated: _ }
+        | Expr::InSubquery { expr: _, subquery: _, negated: _ }
+        | Expr::Between { expr: _, negated: _, low: _, high: _ }
+        | Expr::BinaryOp { left: _, op: _, right: _ }
+        | Expr::Like { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::ILike { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::SimilarTo { negated: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::AnyOp { left: _, compare_op: _, right: _, is_some: _ }
+        | Expr::AllOp { left: _, compare_op: _, right: _ }
+        | Expr::UnaryOp { op: _, expr: _ }
+        | Expr::Cast { kind: _, expr: _, data_type: _, array: false, format: None }
+        | Expr::AtTimeZone { timestamp: _, time_zone: _ }
+        | Expr::Extract { field: _, syntax: _, expr: _ }
+        | Expr::Ceil { expr: _, field: DateTimeField(ast::DateTimeField::NoDateTime) }
+        | Expr::Floor { expr: _, field: DateTimeField(ast::DateTimeField::NoDateTime) }
+        | Expr::Position { expr: _, r#in: _ }
+        | Expr::Substring { expr: _, substring_from: _, substring_for: _, special: _, shorthand: _ }
+        | Expr::Trim { trim_where: _, trim_what: _, expr: _, trim_characters: _ }
+        | Expr::Overlay { expr: _, overlay_what: _, overlay_from: _, overlay_for: _ }
+        | Expr::Collate { expr: _, collation: _ }
+        | Expr::Nested(_)
+        | Expr::Value(_)
+        | Expr::TypedString(ast::TypedString { data_type: _, value: _, uses_odbc_syntax: _ })
+        | Expr::Case { case_token: _, end_token: _, operand: _, conditions: _, else_result: _ }
+        | Expr::Exists { subquery: _, negated: _ }
+        | Expr::Subquery(_)
+        | Expr::GroupingSets(_)
+        | Expr::Cube(_)
+        | Expr::Rollup(_)
+        | Expr::Tuple(_)
+        | Expr::Array(ast::Array { elem: _, named: _ })
+        | Expr::Interval(_) => Ok(()),
+        _ => bail!(Unsupported, "{expr} is not supported"),
+    }
+}
+
+/// Returns whether a call of `name` follows the ORDER BY in its arguments, or has the same result in any order.
+fn accepts_order(name: &str, argument_count: usize) -> bool {
+    match name {
+        "array_agg" | "nth_value" | "string_agg" => true,
+        // The sort key is the value.
+        "percentile_cont" | "percentile_disc" => argument_count == 1,
+        "mode" => argument_count == 0,
+        "avg" | "bit_and" | "bit_or" | "bit_xor" | "bool_and" | "bool_or" | "count" | "every" | "max"
+        | "median" | "min" | "sum" => true,
+        _ if PAIR_AGGREGATES.contains(&name) || VARIANCE_AGGREGATES.contains(&name) => true,
+        // A scalar function gets its own error later.
+        _ => plimsoll_expr::list_function_names().contains(&name),
+    }
+}
+
+fn check_call(call: &ast::Function) -> Result<()> {
+    let ast::Function {
         name,
         uses_odbc_syntax: _,
         parameters,
@@ -295,10 +400,7 @@ pub fn check_expr(expr: &Expr) -> Result<()> {
         null_treatment,
         over,
         within_group: _,
-    }) = expr
-    else {
-        return Ok(());
-    };
+    } = call;
     let name = name.0.last().and_then(|part| part.as_ident()).map(normalize_name).unwrap_or_default();
     let selects_value = matches!(name.as_str(), "lag" | "lead" | "first_value" | "last_value" | "nth_value");
     if *null_treatment == Some(ast::NullTreatment::IgnoreNulls) && !(selects_value && over.is_some()) {
@@ -310,9 +412,7 @@ pub fn check_expr(expr: &Expr) -> Result<()> {
         return Ok(());
     };
     for clause in clauses {
-        // DataFusion would replace the first argument of a percentile by the sort key.
-        let ignores_order = name == "any_value" || name.starts_with("percentile_") && args.len() > 1;
-        if ignores_order || !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)) {
+        if !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)) || !accepts_order(&name, args.len()) {
             bail!(Unsupported, "{clause} is not supported in the arguments of {name}");
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -12,17 +12,17 @@ use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
 use super::from::convert_name;
 use super::limits::{check_copied_bytes, check_lookup_cost};
-use super::query::Planner;
+use super::query::{Level, Planner};
 use super::scope::{
     NamedValue, add_definition, build_qualifier, format_case_hint, get_depth, is_volatile, list_references,
-    reads_definition,
+    mark_output, reads_definition,
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
 use crate::scalar::{
-    ARRAY_ELEMENT, convert_nested_syntax, has_char_type, is_char_cast, resolve_char_operands,
-    type_array_elements, type_in_list, unify_default, wrap_error,
+    ARRAY_ELEMENT, convert_nested_syntax, defer_choice_type, has_char_type, is_char_cast,
+    resolve_char_operands, resolve_entry_cast, type_array_elements, type_in_list, unify_default, wrap_error,
 };
 
 impl Planner<'_> {
@@ -59,7 +59,7 @@ impl Planner<'_> {
         let mut has_char_operands = schema.fields().iter().any(|field| has_char_type(field.data_type()));
         let complete = |expr| {
             plimsoll_budget::check_budget();
-            let expr = self.convert_ids(expr).map_err(wrap_error)?;
+            let expr = self.convert_ids(resolve_entry_cast(expr)?).map_err(wrap_error)?;
             has_char_operands |= is_char_cast(&expr);
             let expr = match expr {
                 Expr::Column(column) => {
@@ -75,12 +75,18 @@ impl Planner<'_> {
                 }
                 Expr::ScalarFunction(call) if call.name() == "in array" => type_array_elements(call)?,
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
-                Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
-                Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
+                Expr::AggregateFunction(ref call) => {
+                    check_filter(call.params.filter.as_deref())?;
+                    self.add_aggregate(expr).map_err(wrap_error)?
+                }
+                Expr::WindowFunction(ref call) => {
+                    check_filter(call.params.filter.as_deref())?;
+                    self.add_window(expr).map_err(wrap_error)?
+                }
                 _ => expr,
             };
             let expr = if has_char_operands { resolve_char_operands(expr)? } else { expr };
-            let state = self.state;
+            let (expr, state) = (defer_choice_type(expr), self.state);
             match &mut self.get_level().key_forms {
                 Some(forms) => forms.normalize_node(state, expr).map(Transformed::yes),
                 None => Ok(Transformed::yes(expr)),
@@ -203,15 +209,16 @@ impl Planner<'_> {
             }
         }
         // An output name inside an expression is an extension, so it never hides a column.
-        let outputs = &self.levels[self.get_depth()].outputs;
-        match self.spellings.find_output(outputs, name)?.map(|index| &outputs[index].value) {
-            Some(value) if is_volatile(value) => {
+        let level @ Level { outputs, .. } = &self.levels[self.get_depth()];
+        match self.spellings.find_output(outputs, name)?.map(|index| (index, &outputs[index].value)) {
+            Some((_, value)) if is_volatile(value) => {
                 bail!(
                     Unsupported,
                     "volatile output \"{name}\" is not supported in an expression; use a subquery"
                 )
             }
-            Some(value) => Ok(value.clone()),
+            Some((index, value)) if level.needs_output_mark(index) => Ok(mark_output(value.clone(), index)),
+            Some((_, value)) => Ok(value.clone()),
             None if self.resolve_relation(&TableReference::bare(name)).is_ok() => {
                 bail!(Unsupported, "the whole row of \"{name}\" is not supported as a value; name a column")
             }
@@ -221,6 +228,19 @@ impl Planner<'_> {
                 bail!(UndefinedColumn, "column \"{name}\" does not exist{hint}")
             }
         }
+    }
+}
+
+/// DataFusion would cast the `condition` of FILTER to boolean.
+fn check_filter(condition: Option<&Expr>) -> datafusion::common::Result<()> {
+    let Some(condition) = condition else { return Ok(()) };
+    match condition.get_type(&DFSchema::empty())? {
+        DataType::Boolean | DataType::Null | DataType::Utf8 => Ok(()),
+        other => Err(wrap_error(error!(
+            TypeMismatch,
+            "argument of FILTER must be type boolean, not type {}",
+            plimsoll_expr::get_type_name(&other)
+        ))),
     }
 }
 

@@ -19,6 +19,8 @@ use super::scope::{NamedValue, Scope, format_case_hint};
 use super::spellings::Spellings;
 use super::subqueries::build_equality;
 use super::syntax::normalize_name;
+use super::unnest::ARRAY_SOURCE;
+use crate::bind::is_as_of_condition;
 use crate::convert_error;
 use crate::declared_scale::is_declared;
 use crate::lineage::find_type_modifier;
@@ -110,6 +112,9 @@ impl Planner<'_> {
             let lateral_scopes = std::mem::replace(&mut self.get_level().scopes, vec![scope]);
             let condition = self.plan_clause("JOIN conditions", condition, &inputs)?;
             scope = std::mem::replace(&mut self.get_level().scopes, lateral_scopes).remove(0);
+            if is_as_of_condition(&condition) && !matches!(join_type, JoinType::Inner | JoinType::Left) {
+                bail!(Unsupported, "ASOF JOIN is supported only as an INNER or LEFT join");
+            }
             Some(condition)
         } else {
             conjunction(equalities).map(|condition| self.attach_expr(condition, &inputs)).transpose()?
@@ -149,7 +154,10 @@ impl Planner<'_> {
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 let hidden_scopes =
                     if lateral { vec![] } else { std::mem::take(&mut self.get_level().scopes) };
-                let relation = self.plan_query(*subquery)?;
+                let relation = match alias.as_ref().is_some_and(|alias| alias.name.value == ARRAY_SOURCE) {
+                    true => self.plan_operand_query(*subquery, 1)?,
+                    false => self.plan_query(*subquery)?,
+                };
                 self.get_level().scopes.extend(hidden_scopes);
                 (relation, None, alias)
             }

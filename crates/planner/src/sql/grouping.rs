@@ -1,6 +1,7 @@
 //! Plans GROUP BY. A key is a target, not an expression: two outputs with one value can be two keys, of which a
 //! grouping set has only one.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -13,9 +14,12 @@ use plimsoll_protocol::{Result, bail};
 use super::key_forms::normalize_logic;
 use super::limits::check_lookup_cost;
 use super::query::{Level, Planner};
-use super::scope::{Definition, build_qualifier, get_depth, is_constant, list_references, reads_definition};
+use super::scope::{
+    Definition, NamedValue, build_qualifier, get_depth, get_output_index, is_constant, list_references,
+    reads_definition,
+};
 use super::subqueries::rewrite_row_operands;
-use super::syntax::{get_bare_name, remove_parentheses};
+use super::syntax::{get_bare_name, remove_parentheses, visit_own_exprs};
 use crate::convert_error;
 use crate::scalar::list_arguments;
 
@@ -112,6 +116,31 @@ fn convert_nested_call(element: ast::Expr) -> ast::Expr {
     };
     list_arguments(call)
         .map_or(element, |keys| build_element(keys.into_iter().map(|key| vec![key]).collect()))
+}
+
+/// Returns the names and numbers in `group_by`, each of which may refer to an output.
+pub fn collect_key_words(group_by: &mut GroupByExpr) -> HashSet<String> {
+    let mut words = HashSet::new();
+    visit_own_exprs(group_by, |expr| match expr {
+        ast::Expr::Value(literal) => _ = words.insert(literal.to_string()),
+        _ => words.extend(get_bare_name(expr)),
+    });
+    words
+}
+
+impl Level {
+    /// Returns whether the output at `index` may be a key of grouping sets that its value does not identify.
+    pub fn needs_output_mark(&self, index: usize) -> bool {
+        let NamedValue { name, value } = &self.outputs[index];
+        match value {
+            _ if self.key_forms.is_none() => false,
+            // Unless it is a key, a quoted literal stays untyped.
+            Expr::Literal(ScalarValue::Utf8(_), _) => {
+                self.key_words.contains(name) || self.key_words.contains(&(index + 1).to_string())
+            }
+            _ => is_constant(value) || self.outputs[..index].iter().any(|other| other.value == *value),
+        }
+    }
 }
 
 impl Planner<'_> {
@@ -217,9 +246,13 @@ impl Grouping {
         self.keys.iter().any(|(_, key)| reads_definition(&key.value, std::slice::from_ref(definition)))
     }
 
-    /// Returns the first target among the keys that equal `value`.
+    /// Returns the first target among the keys that equal `value`, or that it names.
     fn find_key<'k>(keys: &'k Keys, value: &Expr) -> Option<&'k Definition> {
-        keys.iter().filter(|key| key.1.value == *value).min_by_key(|key| key.0).map(|key| &key.1)
+        let output_index = get_output_index(value);
+        keys.iter()
+            .filter(|key| key.1.value == *value || Some(key.0) == output_index)
+            .min_by_key(|key| key.0)
+            .map(|key| &key.1)
     }
 
     /// A constant is never taken for an equal key.
@@ -296,7 +329,10 @@ impl Grouping {
             && call.func.name() == "grouping"
         {
             for argument in &mut call.params.args {
-                let Some((_, key)) = self.keys.iter().find(|key| key.1.value == *argument) else {
+                let output_index = get_output_index(argument);
+                let is_match =
+                    |key: &&(usize, Definition)| key.1.value == *argument || Some(key.0) == output_index;
+                let Some((_, key)) = self.keys.iter().find(is_match) else {
                     bail!(Grouping, "the arguments of GROUPING must be expressions of its query's GROUP BY");
                 };
                 *argument = key.build_alias();

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, Subquery, lit};
@@ -76,6 +76,13 @@ impl KeyForms {
                 {
                     value.clone()
                 }
+                (
+                    name @ ("is distinct from" | "is not distinct from"),
+                    [value, Expr::Literal(ScalarValue::Null, _)],
+                ) if !is_struct(value) => build_logical_call(
+                    if name == "is distinct from" { "is not null" } else { "is null" },
+                    vec![value.clone()],
+                ),
                 ("numeric", [value]) if is_unconstrained_numeric(value) => value.clone(),
                 _ => Expr::ScalarFunction(self.unify_constants(state, expand_casts(state, call))),
             },
@@ -104,6 +111,10 @@ fn expand_casts(state: &SessionState, call: ScalarFunction) -> ScalarFunction {
 
 fn find_type(expr: &Expr) -> Option<SqlType> {
     SqlType::from_arrow(&expr.get_type(&DFSchema::empty()).ok()?).ok()
+}
+
+fn is_struct(expr: &Expr) -> bool {
+    matches!(find_type(expr), Some(SqlType::Struct(_)))
 }
 
 fn is_numeric(expr: &Expr) -> bool {
@@ -250,6 +261,12 @@ fn negate_condition(condition: Expr) -> Expr {
             if call.name() == "or" { "and" } else { "or" },
             call.args.into_iter().map(negate_condition),
         ),
+        // A struct that has both NULL and other fields fails both tests.
+        Expr::ScalarFunction(ref call)
+            if matches!(call.name(), "is null" | "is not null") && call.args.iter().any(is_struct) =>
+        {
+            !condition
+        }
         Expr::ScalarFunction(call)
             if let Some(pair) = OPPOSITES.iter().find(|pair| pair.contains(&call.name())) =>
         {

@@ -42,14 +42,15 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("nvl", "coalesce($1, $2)"),
     ("nvl2", "CASE WHEN ($1) IS DISTINCT FROM NULL THEN $2 ELSE $3 END"),
     ("quarter", "extract(quarter FROM $1)::bigint"),
-    ("regexp_extract", "regexp_substr($1, $2)"),
-    ("regexp_extract", "regexp_substr($1, $2, 1, 1, '', $3)"),
     ("second", "trunc(extract(second FROM $1))::bigint"),
     ("strftime", r#"to_char($1, "translate c format"($2))"#),
     ("to_unixtime", "date_part('epoch', $1)"),
     ("week", "extract(week FROM $1)::bigint"),
     ("year", "extract(year FROM $1)::bigint"),
 ];
+
+/// The result of the aggregates that select a value by a key.
+const SELECTED_VALUE: &str = r#""get field"($1, 'value')"#;
 
 /// Each name with an aggregate, which receives the clauses of the call, and an expression of that aggregate.
 const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
@@ -62,13 +63,13 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
         "arg_max",
         r#"max(CASE WHEN (($1) IS DISTINCT FROM NULL) AND (($2) IS DISTINCT FROM NULL)
             THEN "build row"('key', $2, 'value', $1) END)"#,
-        r#""get field"($1, 'value')"#,
+        SELECTED_VALUE,
     ),
     (
         "arg_min",
         r#"min(CASE WHEN (($1) IS DISTINCT FROM NULL) AND (($2) IS DISTINCT FROM NULL)
             THEN "build row"('key', $2, 'value', $1) END)"#,
-        r#""get field"($1, 'value')"#,
+        SELECTED_VALUE,
     ),
     ("count_if", "count(CASE WHEN $1 THEN true END)", "$1"),
     ("json_agg", "array_agg($1)", r#""finish json_agg"($1)"#),
@@ -88,12 +89,12 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
     (
         "max_by",
         r#"max(CASE WHEN ($2) IS DISTINCT FROM NULL THEN "build row"('key', $2, 'value', $1) END)"#,
-        r#""get field"($1, 'value')"#,
+        SELECTED_VALUE,
     ),
     (
         "min_by",
         r#"min(CASE WHEN ($2) IS DISTINCT FROM NULL THEN "build row"('key', $2, 'value', $1) END)"#,
-        r#""get field"($1, 'value')"#,
+        SELECTED_VALUE,
     ),
     ("quantile_disc", "percentile_disc($2) WITHIN GROUP (ORDER BY $1)", "$1"),
 ];
@@ -125,6 +126,12 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
             bail!(WrongObjectType, "{name} is not an aggregate or window function")
         }
         Some((_, definition, None)) => expand(definition, &arguments)?,
+        Some((_, _, Some(result))) if result == SELECTED_VALUE && has_order(call) => {
+            bail!(
+                Unsupported,
+                "ORDER BY is not supported in {name}: break ties with a row as its second argument"
+            )
+        }
         Some((_, definition, Some(result))) => {
             let mut shared = Vec::new();
             for (argument, number) in arguments.iter_mut().zip(1..) {
@@ -145,6 +152,12 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
         }
     };
     Ok(())
+}
+
+fn has_order(call: &Function) -> bool {
+    let is_order = |clause: &FunctionArgumentClause| matches!(clause, FunctionArgumentClause::OrderBy(_));
+    !call.within_group.is_empty()
+        || matches!(&call.args, FunctionArguments::List(list) if list.clauses.iter().any(is_order))
 }
 
 fn take_arguments(call: &mut Function, name: &str) -> Result<Vec<Expr>> {

@@ -47,7 +47,7 @@ use plimsoll_protocol::{Result, bail};
 pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile, is_volatile_plan};
 pub use set_functions::SERIES_NAME;
-pub use syntax::{build_number, convert_to_flow, normalize_name};
+pub use syntax::{build_number, convert_to_flow, normalize_name, visit_own_exprs};
 use tokio::runtime::Handle;
 pub use unnest::is_table_function;
 

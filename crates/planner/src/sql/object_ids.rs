@@ -132,7 +132,10 @@ impl Planner<'_> {
         match expr {
             Expr::ScalarFunction(mut call) if let Some(id_type) = find_cast_target(&call) => {
                 self.has_object_ids = true;
-                self.convert_to_id(call.args.swap_remove(0), id_type)
+                match call.name() {
+                    "cast" => self.convert_to_id(call.args.swap_remove(0), id_type),
+                    _ => self.try_convert_to_id(call.args.swap_remove(0), id_type),
+                }
             }
             _ if !self.has_object_ids => Ok(expr),
             Expr::InList(InList { expr: value, list, negated })
@@ -265,6 +268,20 @@ impl Planner<'_> {
         Ok(build_logical_cast(id, &target.get_logical_type()))
     }
 
+    /// Like [`Self::convert_to_id`], but an unknown name gives NULL.
+    fn try_convert_to_id(&mut self, mut value: Expr, id_type: IdType) -> Result<Expr> {
+        if matches!(get_type(&value)?, SqlType::Text | SqlType::Varchar | SqlType::Unknown) {
+            let finish = |id, name| {
+                let number =
+                    build_logical_call("try cast", vec![name, lit(DataType::Int64.to_string()), lit("cast")]);
+                build_logical_call("coalesce", vec![id, number])
+            };
+            let name = build_logical_cast(value, &DataType::Utf8View);
+            value = self.apply_conversion(name, id_type, |conversion| &conversion.name_to_id, finish)?;
+        }
+        self.convert_to_id(value, id_type)
+    }
+
     /// Returns the name of `value` if it is an id, the names of an array of ids, and otherwise `value`. An unknown id is its own name.
     fn convert_to_name(&mut self, value: Expr) -> Result<Expr> {
         let value_type = get_type(&value)?;
@@ -324,7 +341,8 @@ impl Planner<'_> {
 }
 
 fn find_cast_target(call: &ScalarFunction) -> Option<IdType> {
-    let ("cast", [_, Expr::Literal(ScalarValue::Utf8(Some(target)), _)]) = (call.name(), &call.args[..])
+    let ("cast" | "try cast", [_, Expr::Literal(ScalarValue::Utf8(Some(target)), _), ..]) =
+        (call.name(), &call.args[..])
     else {
         return None;
     };

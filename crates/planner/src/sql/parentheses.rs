@@ -99,6 +99,12 @@ impl Rewriter<'_> {
             TOP if !matches!(self.tokens.get(position + 1), Some(Token::Number(..) | Token::LParen)) => {
                 self.edits[position].replacement = Some(Some(Token::make_word("top", Some('"'))));
             }
+            // The parser skips this word after a relation, even if no join follows.
+            GLOBAL
+                if !matches!(self.get_keyword(position + 1), JOIN | INNER | LEFT | RIGHT | FULL | CROSS) =>
+            {
+                self.edits[position].replacement = Some(Some(Token::make_word("global", Some('"'))));
+            }
             NATURAL | CROSS => group.is_join_unconditional = true,
             JOIN => {
                 group.last_join_end = position + 1;

@@ -72,6 +72,8 @@ pub struct Level {
     pub ungrouped_clause: Option<&'static str>,
     /// Set after WHERE if the query has grouping sets.
     pub key_forms: Option<KeyForms>,
+    /// The names and numbers in GROUP BY.
+    pub key_words: HashSet<String>,
     pub aggregates: Vec<Definition>,
     pub windows: Vec<Definition>,
     /// The calls of set-returning functions outside FROM.

@@ -50,7 +50,7 @@ impl VisitorMut for Rewriter {
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         convert_to_flow(clauses::check_select(select))?;
         select.projection.iter_mut().for_each(outputs::name_item);
-        convert_to_flow(set_functions::move_call_to_from(select))
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {

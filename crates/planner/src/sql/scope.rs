@@ -6,11 +6,13 @@
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, TableReference};
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{Alias, Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Subquery};
 use plimsoll_protocol::{Result, bail};
 
 use crate::convert_error;
+
+const OUTPUT_MARK: &str = "output";
 
 #[derive(Clone)]
 pub struct NamedValue {
@@ -104,9 +106,23 @@ pub fn is_volatile(expr: &Expr) -> bool {
     expr.exists(|expr| Ok(is_match(expr))).unwrap_or(true)
 }
 
+/// Marks `value` as that of the output at `index`, which as a grouping key is NULL outside its grouping sets.
+pub fn mark_output(value: Expr, index: usize) -> Expr {
+    Expr::Alias(Alias::new(value, Some(OUTPUT_MARK), index.to_string()))
+}
+
+/// The inverse of [`mark_output`].
+pub fn get_output_index(expr: &Expr) -> Option<usize> {
+    let Expr::Alias(Alias { relation: Some(relation), name, .. }) = expr else { return None };
+    name.parse().ok().filter(|_| relation.table() == OUTPUT_MARK)
+}
+
 pub fn is_constant(expr: &Expr) -> bool {
-    let is_variable =
-        |expr: &Expr| Ok(matches!(expr, Expr::OuterReferenceColumn(..)) || get_subquery(expr).is_some());
+    let is_variable = |expr: &Expr| {
+        Ok(matches!(expr, Expr::OuterReferenceColumn(..))
+            || get_subquery(expr).is_some()
+            || get_output_index(expr).is_some())
+    };
     !expr.exists(is_variable).unwrap_or(true) && !is_volatile(expr)
 }
 

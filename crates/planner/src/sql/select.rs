@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildc
 use plimsoll_protocol::{Result, bail, error};
 
 use super::from::{FromItem, convert_name};
+use super::grouping::collect_key_words;
 use super::key_forms::KeyForms;
 use super::key_identity::has_grouping_sets;
 use super::limits::{check_lookup_cost, check_output_count};
@@ -32,6 +33,7 @@ impl Planner<'_> {
             plan = self.add_filter(plan, condition)?;
         }
         self.get_level().key_forms = has_grouping_sets(&mut select.group_by).then(KeyForms::default);
+        self.get_level().key_words = collect_key_words(&mut select.group_by);
         for item in select.projection {
             plimsoll_budget::check_budget();
             let outputs = self.plan_item(item)?;

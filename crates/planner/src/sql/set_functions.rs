@@ -2,12 +2,12 @@
 
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::ExprSchemable;
-use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor, VisitMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor, VisitMut};
 use plimsoll_protocol::Result;
 
 use super::query::Planner;
-use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
-use crate::scalar::{contains_parameter, list_arguments};
+use super::syntax::{build_alias, fill_template, quote_name, visit_own_exprs};
+use crate::scalar::contains_parameter;
 
 pub const SERIES_NAME: &str = "generate_series";
 
@@ -24,30 +24,6 @@ impl Planner<'_> {
         let start_type = self.plan_clause("FROM", start.clone(), &[])?.get_type(&DFSchema::empty());
         Ok(!start_type.is_ok_and(|data_type| data_type.is_temporal()))
     }
-}
-
-/// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
-pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
-    let mut call = None;
-    // PostgreSQL evaluates WHERE and window functions before the call.
-    let is_window = |expr: &Expr| matches!(expr, Expr::Function(ast::Function { over: Some(_), .. }));
-    if select.from.is_empty() && select.selection.is_none() && !has_expr(&mut select.projection, is_window) {
-        visit_own_exprs(&mut select.projection, |expr| {
-            if let Expr::Function(function @ ast::Function { args: FunctionArguments::List(_), .. }) = expr
-                && let Some(name) =
-                    function.name.0.last().and_then(|part| part.as_ident()).map(normalize_name)
-                && name == SERIES_NAME
-                && let (None, Some(arguments)) = (&call, list_arguments(function))
-            {
-                *expr = Expr::Identifier(quote_name(&name));
-                call = Some((name, arguments));
-            }
-        });
-    }
-    if let Some((name, arguments)) = call {
-        select.from.push(build_call_relation(&name, &arguments)?);
-    }
-    Ok(())
 }
 
 /// A function in FROM is lateral with or without the keyword, but the parser gives it another form.

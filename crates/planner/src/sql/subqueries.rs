@@ -119,7 +119,7 @@ impl Planner<'_> {
         Ok((Expr::ScalarSubquery(build_subquery(query)), name))
     }
 
-    fn plan_operand_query(&mut self, query: ast::Query, column_count: usize) -> Result<NamedPlan> {
+    pub fn plan_operand_query(&mut self, query: ast::Query, column_count: usize) -> Result<NamedPlan> {
         let query = self.plan_query(query)?;
         if query.names.len() != column_count {
             bail!(Syntax, "the subquery has {} columns, but must have {column_count}", query.names.len());
@@ -130,6 +130,12 @@ impl Planner<'_> {
     pub fn add_filter(&mut self, input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
         let predicate = self.attach_expr(condition, &[input.schema()])?;
         Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter).map_err(convert_error)
+    }
+
+    /// Unlike [`Self::add_filter`], keeps the marks of outputs, which [`rewrite_row_operands`] resolves.
+    fn add_row_filter(&mut self, input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let predicate = self.attach_expr(condition, &[input.schema()])?;
+        Ok(LogicalPlan::Filter(Filter::new(predicate, Arc::new(input))))
     }
 
     /// Expresses `(a, b) IN (query)` with EXISTS.
@@ -170,14 +176,14 @@ impl Planner<'_> {
             // The DISTINCT makes this a filter of the outer rows, which precedes their join with `rows`.
             let single_row = planner.plan_from(vec![])?.plan;
             let null_operands =
-                LogicalPlanBuilder::new(planner.add_filter(single_row, build_null_test(&operands))?)
+                LogicalPlanBuilder::new(planner.add_row_filter(single_row, build_null_test(&operands))?)
                     .project([lit(1)])
                     .and_then(|builder| builder.distinct()?.cross_join(rows.clone())?.build());
             filters = vec![
-                planner.add_filter(rows.clone(), build_null_test(&elements).and(is_unknown.clone()))?,
-                planner.add_filter(null_operands.map_err(convert_error)?, is_unknown)?,
+                planner.add_row_filter(rows.clone(), build_null_test(&elements).and(is_unknown.clone()))?,
+                planner.add_row_filter(null_operands.map_err(convert_error)?, is_unknown)?,
             ];
-            Ok(NamedPlan::new(planner.add_filter(rows, is_equal)?, vec![]))
+            Ok(NamedPlan::new(planner.add_row_filter(rows, is_equal)?, vec![]))
         })?;
         let build_test = |plan| {
             let query = NamedPlan { plan, names: vec![], outer_references: nested.outer_references.clone() };

@@ -138,7 +138,7 @@ impl Planner<'_> {
                 let indexes = indexes.collect::<Result<std::collections::BTreeSet<_>>>()?;
                 check_lookup_cost(output_count.max(order.len()).max(indexes.len()), values.len())?;
                 let keys = indexes.into_iter().map(build_target_column).collect();
-                Some(DistinctKeys::On(align_distinct_keys(keys, &mut order)?))
+                Some(DistinctKeys::On(align_distinct_keys(keys, &order)?))
             }
         };
         Ok(Targets { values, order, distinct })
@@ -152,24 +152,22 @@ impl Planner<'_> {
                 Ok(self.attach_expr(value, &[input.schema()])?.alias(index.to_string()))
             });
         let values = values.collect::<Result<_>>()?;
-        let plan = build_result(input, Targets { values, ..targets }, names.len());
+        let plan =
+            build_result(input, Targets { values, ..targets }, names.len(), self.get_level().keeps_ties);
         Ok(NamedPlan::new(plan.map_err(convert_error)?, names))
     }
 }
 
 /// Returns the `keys` of DISTINCT ON in the order in which `order`, unless it is empty, starts with them.
-fn align_distinct_keys(mut keys: Vec<Expr>, order: &mut Vec<SortExpr>) -> Result<Vec<Expr>> {
+fn align_distinct_keys(mut keys: Vec<Expr>, order: &[SortExpr]) -> Result<Vec<Expr>> {
     keys.sort_by_cached_key(|key| {
         order.iter().position(|sort_key| sort_key.expr == *key).unwrap_or(usize::MAX)
     });
-    if keys.iter().zip(&*order).any(|(key, sort_key)| sort_key.expr != *key) {
+    if keys.iter().zip(order).any(|(key, sort_key)| sort_key.expr != *key) {
         bail!(
             InvalidColumnReference,
             "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
         );
-    }
-    if !order.is_empty() {
-        order.extend(keys.iter().skip(order.len()).map(|key| key.clone().sort(true, false)));
     }
     Ok(keys)
 }
@@ -178,15 +176,27 @@ fn build_result(
     input: LogicalPlan,
     Targets { values, order, distinct }: Targets,
     output_count: usize,
+    keeps_ties: bool,
 ) -> datafusion::common::Result<LogicalPlan> {
-    let has_hidden_targets = values.len() > output_count;
+    let target_count = values.len();
     let outputs = (0..output_count).map(build_target_column);
     let mut plan = build_projection(values, Arc::new(input))?;
     match distinct {
         Some(DistinctKeys::On(keys)) => {
-            let order = (!order.is_empty()).then_some(order);
-            let distinct = DistinctOn::try_new(keys, outputs.collect(), order, Arc::new(plan))?;
-            return Ok(LogicalPlan::Distinct(Distinct::On(distinct)));
+            let other_keys = keys.iter().skip(order.len()).map(|key| key.clone().sort(true, false));
+            let full_order = (!order.is_empty()).then(|| order.iter().cloned().chain(other_keys).collect());
+            // WITH TIES compares only the keys of ORDER BY, so it needs a sort by those.
+            let column_count = if keeps_ties { target_count } else { output_count };
+            let columns = (0..column_count).map(build_target_column).collect();
+            plan = LogicalPlan::Distinct(Distinct::On(DistinctOn::try_new(
+                keys,
+                columns,
+                full_order,
+                Arc::new(plan),
+            )?));
+            if !keeps_ties {
+                return Ok(plan);
+            }
         }
         Some(DistinctKeys::Outputs) => plan = LogicalPlan::Distinct(Distinct::All(Arc::new(plan))),
         None => {}
@@ -194,7 +204,7 @@ fn build_result(
     if !order.is_empty() {
         plan = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(plan), fetch: None });
     }
-    if has_hidden_targets {
+    if target_count > output_count {
         plan = build_projection(outputs.collect(), Arc::new(plan))?;
     }
     Ok(plan)

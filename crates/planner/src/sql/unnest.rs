@@ -18,6 +18,9 @@ use crate::convert_error;
 use crate::projection::build_projection;
 use crate::scalar::{ARRAY_ELEMENT, build_call, build_logical_call, list_arguments};
 
+/// The alias of the query in `ARRAY(query)`, which must have one column.
+pub const ARRAY_SOURCE: &str = "?array source?";
+
 pub struct SetFunction {
     name: &'static str,
     array_function: &'static str,
@@ -91,8 +94,8 @@ pub fn rewrite_array_subquery(expr: &mut ast::Expr) -> Result<()> {
     if !name.to_string().eq_ignore_ascii_case("array") {
         bail!(Syntax, "a subquery as an argument of {name} needs its own parentheses");
     }
-    let template = "SELECT array_agg(element) FROM (SELECT 1) AS source (element)";
-    let mut query = fill_template(template, |parser| parser.parse_query(), &[])?;
+    let template = format!(r#"SELECT array_agg(element) FROM (SELECT 1) AS "{ARRAY_SOURCE}" (element)"#);
+    let mut query = fill_template(&template, |parser| parser.parse_query(), &[])?;
     if let SetExpr::Select(select) = &mut *query.body
         && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
     {

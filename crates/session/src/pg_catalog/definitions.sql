@@ -37,7 +37,7 @@ SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS relt
     owner_id AS relowner, 0 AS relam, 0 AS reltablespace, 0 AS relpages, -1::real AS reltuples,
     0 AS reltoastrelid, false AS relhasindex, false AS relisshared,
     CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence,
-    CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
+    CASE kind WHEN 'view' THEN 'v' ELSE 'r' END::"char" AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
     NULL::text[] AS reloptions, NULL::text AS relpartbound

@@ -144,6 +144,12 @@ impl Expander {
 
     fn translate_cast(&mut self, operand: &Expr, data_type: &mut DataType) -> Result<Option<Expr>> {
         let Some(type_name) = get_type_name(data_type) else { return Ok(None) };
+        if let DataType::Custom(name, _) = data_type
+            && let [.., schema, _] = &name.0[..]
+            && schema.as_ident().is_none_or(|schema| plimsoll_planner::normalize_name(schema) != "pg_catalog")
+        {
+            bail!(UndefinedObject, "type \"{name}\" does not exist");
+        }
         let sql_type = match type_name.as_str() {
             "regclass" => {
                 if let Some(text) = get_string_literal(operand) {
@@ -168,9 +174,8 @@ impl Expander {
                 }
                 return Ok(None);
             }
-            "oid" => "bigint",
-            "char" => return Ok(Some(build_call("cast to char", [operand.clone()]))),
-            "name" | "regproc" => "text",
+            "char" => return Ok(None),
+            "regproc" => "text",
             other => other,
         };
         let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql_type);

@@ -16,7 +16,7 @@ use plimsoll_protocol::preemption::{CHECK_STEP_COUNT, report_steps};
 use plimsoll_protocol::{Result, bail};
 
 use self::pattern::Pattern;
-use self::syntax::{MAX_GROUP_COUNT, find_letter_blocks};
+use self::syntax::{MAX_GROUP_COUNT, PERL_FLAG, find_letter_blocks};
 use super::Type::{Described, Integer, Text};
 use super::like::parse_escape;
 use super::nested::define_nested;
@@ -63,6 +63,20 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_optional(4)
     .mark_partial_in(&[1, 2, 3, 4, 5]),
+    define_text("regexp_extract", &[Text, Text, Integer], |row, output| {
+        let group = get_group_argument(row, 2)?;
+        let found = apply_pattern(row, PERL_FLAG, |regex| {
+            let Some(found) = regex.find_match(row.get_text(0), 0)? else { return Ok(None) };
+            regex.find_group(
+                row.get_text(0),
+                found,
+                if group == 1 { regex.group_count.min(1) } else { group },
+            )
+        })?;
+        write_match(row, found, output)
+    })
+    .with_optional(1)
+    .mark_partial_in(&[1, 2]),
     define_integer("regexp_instr", &[Text, Text, Integer, Integer, Integer, Text, Integer], |row| {
         let end_option = row.get_or(4, Row::get_integer, 0);
         if !matches!(end_option, 0 | 1) {
@@ -274,16 +288,20 @@ fn iterate_matches(
     })
 }
 
-/// The arguments are the text, pattern, start and occurrence, and from `flags_argument` the flags and group.
-fn find_occurrence(row: &Row, flags_argument: usize) -> Result<Option<Range<usize>>> {
-    let (start, occurrence) = (find_start(row, 2)?, get_positive_argument(row, 3, "n")?);
-    let group = match row.get_or(flags_argument + 1, Row::get_integer, 0) {
+fn get_group_argument(row: &Row, argument: usize) -> Result<usize> {
+    match row.get_or(argument, Row::get_integer, 0) {
         group @ ..0 => bail!(InvalidArgument, "invalid value for parameter \"subexpr\": {group}"),
         group if group > MAX_GROUP_COUNT as i64 => {
             bail!(Unsupported, "only the first {MAX_GROUP_COUNT} groups capture")
         }
-        group => group as usize,
-    };
+        group => Ok(group as usize),
+    }
+}
+
+/// The arguments are the text, pattern, start and occurrence, and from `flags_argument` the flags and group.
+fn find_occurrence(row: &Row, flags_argument: usize) -> Result<Option<Range<usize>>> {
+    let (start, occurrence) = (find_start(row, 2)?, get_positive_argument(row, 3, "n")?);
+    let group = get_group_argument(row, flags_argument + 1)?;
     apply_pattern(row, row.get_or(flags_argument, Row::get_text, ""), |regex| {
         let mut matches = iterate_matches(regex, row, start);
         matches.by_ref().take(occurrence as usize - 1).try_for_each(|skipped| skipped.map(drop))?;

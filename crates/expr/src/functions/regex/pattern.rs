@@ -21,7 +21,7 @@ use regex_syntax::hir::{Hir, HirKind};
 
 use super::case::expand_cases;
 use super::simulation::{Selection, simulate_search};
-use super::syntax::{MAX_GROUP_COUNT, MAX_NESTING_DEPTH, translate_pattern};
+use super::syntax::{MAX_GROUP_COUNT, MAX_NESTING_DEPTH, PERL_FLAG, translate_pattern};
 use crate::values::text::quote_input;
 
 /// The limit on a compiled program, and on its cache of automaton states.
@@ -110,7 +110,7 @@ impl Pattern {
         let mut builder = TreeBuilder::default();
         let (root, summary) =
             builder.build_node(&ast).map_err(|reason| build_pattern_error(pattern, reason))?;
-        let root = Some(root).filter(|_| summary.is_complex || summary.is_mixed());
+        let root = Some(root).filter(|_| flags != PERL_FLAG && (summary.is_complex || summary.is_mixed()));
         let mut sources = Vec::from_iter(builder.indexes.into_iter().filter(|_| root.is_some()));
         sources.sort_by_key(|(_, index)| *index);
         Ok(Self {

@@ -10,6 +10,9 @@ const MAX_PATTERN_BYTES: usize = 4 << 10;
 /// Later groups do not capture. A search needs memory in proportion to groups times states.
 pub const MAX_GROUP_COUNT: usize = 9;
 pub const MAX_NESTING_DEPTH: u32 = 50;
+/// As the only flag, selects the rules of Trino and DuckDB: the first match in backtracking order, `\b` as a word
+/// boundary, and a dot that matches no newline. No literal can contain it.
+pub const PERL_FLAG: &str = "\0";
 const BLOCK_BITS: u32 = 11;
 const BLANK: &str = r"\t\x20\u1680\u2000-\u2006\u2008-\u200a\u205f\u3000";
 const LINE_BREAK: &str = r"\n-\r\u2028\u2029";
@@ -43,22 +46,26 @@ pub fn translate_pattern(pattern: &str, flags: &str, letter_blocks: u64) -> Resu
         !flags.contains('q') && !options.is_empty() && options.bytes().all(|byte| byte.is_ascii_alphabetic())
     });
     let (options, pattern) = embedded.unwrap_or(("", pattern));
-    let flags = [flags, options].concat();
+    let is_perl = flags == PERL_FLAG;
+    let flags = [if is_perl { "" } else { flags }, options].concat();
     if let Some(flag) = flags.chars().find(|flag| !"cgimnpqstwx".contains(*flag)) {
         bail!(InvalidArgument, "invalid regular expression option: \"{flag}\"");
     }
     let get_last_flag = |choices: &str| flags.chars().rfind(|flag| choices.contains(*flag));
     let newline_flag = get_last_flag("mnpsw").unwrap_or('s');
-    let dot_matches_newline = "sw".contains(newline_flag);
+    let (dot_matches_newline, is_multiline) = match is_perl {
+        true => (flags.contains('s'), flags.contains('m')),
+        false => ("sw".contains(newline_flag), "mnw".contains(newline_flag)),
+    };
     let ignores_case = get_last_flag("ci") == Some('i');
-    let mut translator = Translator { letter_blocks, ignores_case, has_letter_class: false };
+    let mut translator = Translator { letter_blocks, ignores_case, is_perl, has_letter_class: false };
     let source = match flags.contains('q') {
         true => regex_syntax::escape(pattern),
-        false => translator.translate_symbols(pattern, dot_matches_newline)?,
+        false => translator.translate_symbols(pattern, dot_matches_newline || is_perl)?,
     };
     let config = Config::new()
         .dot_matches_new_line(dot_matches_newline)
-        .multi_line("mnw".contains(newline_flag))
+        .multi_line(is_multiline)
         .ignore_whitespace(get_last_flag("qtx") == Some('x'))
         .nest_limit(MAX_NESTING_DEPTH);
     let letter_blocks = translator.has_letter_class.then_some(letter_blocks);
@@ -68,6 +75,7 @@ pub fn translate_pattern(pattern: &str, flags: &str, letter_blocks: u64) -> Resu
 struct Translator {
     letter_blocks: u64,
     ignores_case: bool,
+    is_perl: bool,
     has_letter_class: bool,
 }
 
@@ -121,6 +129,9 @@ impl Translator {
             'y' => self.build_word_boundary(r"\b"),
             'Y' => self.build_word_boundary(r"\B"),
             'Z' => r"\z".into(),
+            'z' if self.is_perl => r"\z".into(),
+            'b' if self.is_perl => self.translate_escape('y')?,
+            'B' if self.is_perl => self.translate_escape('Y')?,
             'b' => r"\x08".into(),
             'B' => r"\\".into(),
             'e' => r"\x1b".into(),
@@ -134,14 +145,14 @@ impl Translator {
         })
     }
 
-    /// A negated bracket matches a newline only if the dot does.
-    fn translate_symbols(&mut self, pattern: &str, dot_matches_newline: bool) -> Result<String> {
+    fn translate_symbols(&mut self, pattern: &str, negation_matches_newline: bool) -> Result<String> {
         let mut translated = String::new();
         let (mut symbols, mut group_count) = (pattern.chars(), 0);
         let mut bracket_start = None;
         while let Some(symbol) = symbols.next() {
             let rest = symbols.as_str();
             match (symbol, bracket_start) {
+                ('\\', _) if self.is_perl && rest.starts_with('x') => translated.push('\\'),
                 // The code point has any number of digits.
                 ('\\', _) if rest.starts_with('x') => {
                     let after = rest[1..].trim_start_matches(|digit: char| digit.is_ascii_hexdigit());
@@ -164,7 +175,7 @@ impl Translator {
                     translated.push('[');
                     if rest.starts_with('^') {
                         translated.extend(symbols.next());
-                        translated.push_str(if dot_matches_newline { "" } else { r"\n" });
+                        translated.push_str(if negation_matches_newline { "" } else { r"\n" });
                     }
                     bracket_start = Some(translated.len());
                 }

@@ -118,7 +118,7 @@ impl Numeric {
             Some((unscaled, _)) if unscaled.abs() < POWERS_OF_TEN[usize::from(precision)] => Ok(unscaled),
             _ => {
                 let value = self.constrain(precision.into(), scale.into())?;
-                bail!(Unsupported, "type numeric({precision},{scale}) cannot hold {value}; use numeric")
+                bail!(UnsupportedValue, "type numeric({precision},{scale}) cannot hold {value}; use numeric")
             }
         }
     }
@@ -127,7 +127,7 @@ impl Numeric {
     pub(crate) fn to_integer(&self, data_type: &DataType) -> Result<i64> {
         if !self.is_finite() {
             let name = if self.is_nan() { "NaN" } else { "infinity" };
-            bail!(Unsupported, "cannot convert {name} to {}", get_type_name(data_type));
+            bail!(UnsupportedValue, "cannot convert {name} to {}", get_type_name(data_type));
         }
         let integer = self.round(0).to_small().and_then(|(unscaled, _)| unscaled.to_i64());
         integer.ok_or_else(|| build_range_error(data_type))

@@ -139,9 +139,14 @@ fn build_first_byte(text: Expr) -> Expr {
 
 /// Resolves a separate comparison of `value` with each of `others`.
 fn resolve_pairs(value: &mut Expr, others: Vec<&mut Expr>) -> Result<()> {
-    let (value_type, mut trim_flags) = (find_type(value)?, Vec::new());
+    let (value_type, is_single, mut trim_flags) = (find_type(value)?, others.len() == 1, Vec::new());
     for other in others {
         let other_type = find_type(other)?;
+        if value_type == Char {
+            convert_to_char(other);
+        } else if other_type == Char && is_single {
+            convert_to_char(value);
+        }
         trim_flags.push(needs_trim(value_type, other_type));
         if needs_trim(other_type, value_type) {
             trim_operand(other);
@@ -160,6 +165,9 @@ fn resolve_list(value: &mut Expr, includes_value: bool, list: &mut [Expr]) -> Re
     let (value_type, types) = (find_type(value)?, list_types(&*list)?);
     let mut candidates = includes_value.then_some(value_type).into_iter().chain(types.iter().copied());
     let list_type = candidates.find(is_known).unwrap_or(value_type);
+    if list_type == Char {
+        list.iter_mut().chain([&mut *value]).for_each(convert_to_char);
+    }
     if list_type == Bpchar || needs_trim(list_type, value_type) {
         for (element, element_type) in list.iter_mut().zip(types) {
             if element_type != Bpchar {
@@ -176,6 +184,13 @@ fn resolve_list(value: &mut Expr, includes_value: bool, list: &mut [Expr]) -> Re
 /// A quoted literal or a `varchar` takes the type of the `bpchar` that it is compared with. A `text` does not.
 fn needs_trim(own_type: StringType, other_type: StringType) -> bool {
     other_type == Bpchar && matches!(own_type, Varchar | Parameter | Unknown { has_trailing_space: true })
+}
+
+/// A quoted literal that is compared with a `"char"` is one too, and so has only its first character.
+fn convert_to_char(operand: &mut Expr) {
+    if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = operand {
+        text.truncate(text.ceil_char_boundary(1));
+    }
 }
 
 fn trim_operand(operand: &mut Expr) {
