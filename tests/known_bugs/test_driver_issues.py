@@ -1,14 +1,18 @@
 """Known issues of parameters, uploads and metadata, with the drivers that meet them."""
 
 import asyncio
+from contextlib import suppress
 from datetime import date
 from decimal import Decimal
 
 import asyncpg
+import pyarrow as pa
 import pytest
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from known_issues import check_at_most, check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from pyarrow import flight
 
 from harness.postgres import run_statement
+from harness.wire import build_flight_descriptor
 
 
 @pytest.fixture(scope="module")
@@ -66,3 +70,19 @@ def test_upload_decodes_as_postgres_does(connection, postgres, encoding, content
             return outcome, run_statement(server, "TABLE notes")
 
     check_equal(upload_content(connection), upload_content(postgres))
+
+
+@deterministic_issue
+def test_read_only_default_overrides_the_start_up_option(cluster):
+    with cluster.connect(options="-ctransaction_read_only=off") as connection:
+        connection.execute("SET default_transaction_read_only = on")
+        check_equal(fetch_rows_or_sqlstate(connection, "INSERT INTO parcels VALUES (1)"), "25006")
+
+
+@deterministic_issue
+def test_flight_sends_the_end_of_a_day_as_a_valid_time(cluster):
+    with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
+        with suppress(flight.FlightError, pa.ArrowInvalid):
+            [endpoint] = client.get_flight_info(build_flight_descriptor("SELECT time '24:00'")).endpoints
+            [column] = client.do_get(endpoint.ticket).read_all().columns
+            check_at_most(column.cast(pa.int64())[0].as_py(), 86_400_000_000 - 1)

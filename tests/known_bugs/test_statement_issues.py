@@ -12,13 +12,8 @@ TABLES = """CREATE TABLE items (id int, label varchar(5), tags text[]);
 
 # The last statement of a case is compared. The others must succeed.
 POSTGRES_CASES = {
-    "negative_date": "SELECT '-2024-01-01'::date",
-    "negative_time": "SELECT '-1:30'::time",
-    "array_subquery_with_two_columns": "SELECT ARRAY(SELECT id, label FROM items ORDER BY 1)",
-    "zone_minutes_field": "SELECT to_timestamp('2024-01-01 30', 'YYYY-MM-DD TZM')",
     "zone_hours_after_two_spaces": "SELECT to_timestamp('2000 -10', 'YYYY  TZH')",
     "skipped_hour_of_msk": "SELECT '2011-03-27 02:30 MSK'::timestamptz",
-    "internal_char_literal": "SELECT relkind = 'r ' FROM pg_class WHERE relname = 'items'",
     "alter_table_action_order": """CREATE TABLE t (a int, b int);
         ALTER TABLE t ALTER b SET DEFAULT 3, ALTER b DROP DEFAULT; INSERT INTO t (a) VALUES (1) RETURNING b""",
     "matrix_literal_for_array_column": "INSERT INTO items (tags) VALUES ('{{a},{b}}')",
@@ -29,7 +24,6 @@ POSTGRES_CASES = {
     "fraction_field_with_more_digits": "SELECT to_timestamp('01.123456', 'SS.FF3')",
     "keyword_as_grouping_column": "SELECT cube FROM (SELECT id AS cube FROM items) q GROUP BY cube ORDER BY 1",
     "keyword_as_table_alias": "SELECT view.id FROM items view ORDER BY 1",
-    "ties_after_parentheses": "(SELECT id FROM items ORDER BY id) FETCH FIRST 1 ROW WITH TIES",
     "create_table_with_data": "CREATE TABLE t AS SELECT 1 WITH DATA",
     "commit_and_chain": "COMMIT AND CHAIN",
     "current_schemas_of_empty_path": "SET search_path = missing; SELECT current_schemas(false)",
@@ -40,21 +34,14 @@ POSTGRES_CASES = {
     "backend_pid_as_sort_key": "SELECT 1 ORDER BY pg_backend_pid()",
     "read_only_insert_into_temporary_table": """CREATE TEMP TABLE t (a int); SET TRANSACTION READ ONLY;
         INSERT INTO t VALUES (1)""",
-    "ignored_length_unit": "SELECT 'a'::varchar(2 OCTETS)",
-    "ignored_float_scale": "SELECT 1::float(5,2)",
-    "ignored_schema_of_type": "SELECT 1::missing.int4",
-    "ignored_schema_of_function": "SELECT missing.generate_series(1, 2)",
     "ignored_vacuum_option": "ANALYZE (nonsense) items",
+    "table_of_an_empty_row": "CREATE TABLE t AS SELECT row()",
     "toast_namespace": "SELECT 'pg_toast'::regnamespace",
 }
 
 # PostgreSQL lacks these forms, so each has its expected rows or SQLSTATE.
 EXTENSION_CASES = {
-    "try_cast_of_nan": ("SELECT try_cast(x AS numeric(10,2)) FROM (VALUES ('NaN')) v (x)", [(None,)]),
-    "try_cast_of_infinity": ("SELECT try_cast(x AS date) FROM (VALUES ('infinity')) v (x)", [(None,)]),
-    "try_cast_to_regclass": ("SELECT try_cast('items' AS regclass) IS NOT NULL", [(True,)]),
-    "regexp_extract_word_boundary": (r"SELECT regexp_extract('a word', '\bword\b')", [("word",)]),
-    "regexp_extract_lazy_prefix": (r"SELECT regexp_extract('parcel 123', '.*?(\d+)', 1)", [("123",)]),
+    "listagg_has_a_comma": ("SELECT listagg('a') FROM items", [("a,a",)]),
     "hour_of_date": ("SELECT hour(date '2024-01-01')::int", [(0,)]),
     "date_add_of_quoted_number": ("SELECT date_add(date '2024-01-01', '3')::date::text", [("2024-01-04",)]),
 }

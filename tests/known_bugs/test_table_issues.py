@@ -1,0 +1,108 @@
+"""Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
+
+from datetime import datetime
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from pyiceberg.catalog.sql import SqlCatalog
+
+from harness.cluster import Cluster, ClusterConfig
+
+pytestmark = deterministic_issue
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("tables")
+    config = ClusterConfig(
+        worker_count=1,
+        coordinator_arguments=[f"--external-location={directory}"],
+        environment={"PLIMSOLL_ALLOW_ICEBERG_VERSION_GUESS": "true"},
+    )
+    with Cluster(config, tmp_path_factory.mktemp("state")) as cluster:
+        cluster.table_root = directory
+        yield cluster
+
+
+@pytest.fixture
+def location(cluster, tmp_path):
+    (directory := cluster.table_root / tmp_path.name).mkdir()
+    return directory
+
+
+@pytest.fixture
+def query_table(connection, location):
+    """A function that runs `sql` on the table `t` at `location`, and returns its rows or SQLSTATE."""
+
+    def query(sql="SELECT id FROM t ORDER BY 1", columns=""):
+        definition = f"CREATE OR REPLACE EXTERNAL TABLE t {columns} LOCATION '{location}'"
+        return fetch_rows_or_sqlstate(connection, definition) or fetch_rows_or_sqlstate(connection, sql)
+
+    return query
+
+
+@pytest.fixture
+def iceberg_table(location, tmp_path):
+    """It has the row 1."""
+    catalog = SqlCatalog("test", uri=f"sqlite:///{tmp_path}/catalog.db")
+    catalog.create_namespace("test")
+    table = catalog.create_table("test.t", pa.schema({"id": pa.int64()}), location=f"file://{location}")
+    table.append(pa.table({"id": [1]}))
+    return table
+
+
+def check_rows_or_refusal(outcome, expected):
+    if not isinstance(outcome, str):
+        check_equal(outcome, expected)
+
+
+def test_truncated_delta_commit_is_noticed(location, query_table):
+    write_deltalake(location, pa.table({"id": [1, 2], "key": ["a", "b"]}), partition_by="key")
+    [path] = location.glob("_delta_log/*.json")
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
+    check_rows_or_refusal(query_table(), [(1,), (2,)])
+
+
+def test_moved_iceberg_metadata_is_followed(iceberg_table, location, query_table):
+    with iceberg_table.transaction() as transaction:
+        transaction.set_properties({"write.metadata.path": f"file://{location}/moved"})
+    iceberg_table.append(pa.table({"id": [2]}))
+    check_rows_or_refusal(query_table(), [(1,), (2,)])
+
+
+def test_timestamp_partition_is_not_truncated_to_a_date(location, query_table):
+    write_deltalake(location, pa.table({"id": [1], "at": [datetime(2026, 1, 1, 12)]}), partition_by="at")
+    check_equal(query_table("SELECT at FROM t", "(at date)"), "42804")
+
+
+def test_vacuumed_version_is_not_reported_as_corrupted(location, query_table):
+    write_deltalake(location, pa.table({"id": [1]}))
+    write_deltalake(location, pa.table({"id": [2]}), mode="overwrite")
+    DeltaTable(location).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    check_equal(query_table("SELECT id FROM t VERSION AS OF 0"), "42704")
+
+
+def test_complete_log_needs_no_checkpoint(location, query_table):
+    write_deltalake(location, pa.table({"id": [1]}))
+    DeltaTable(location).create_checkpoint()
+    next(location.glob("_delta_log/*.checkpoint.parquet")).unlink()
+    check_equal(query_table(), [(1,)])
+
+
+def test_empty_delta_log_hides_no_iceberg_table(iceberg_table, location, query_table):
+    (location / "_delta_log").mkdir()
+    check_equal(query_table(), [(1,)])
+
+
+def test_missing_partition_column_is_refused(connection, location):
+    pq.write_table(pa.table({"id": [1]}), location / "0.parquet")
+    sql = f"CREATE EXTERNAL TABLE partitioned PARTITIONED BY (missing) LOCATION '{location}'"
+    check_equal(isinstance(fetch_rows_or_sqlstate(connection, sql), str), True)
+
+
+def test_unnested_field_in_other_letter_case_hides_an_outer_column(location, query_table):
+    pq.write_table(pa.table({"id": [1], "items": [[{"ID": 7}]]}), location / "0.parquet")
+    check_equal(query_table("SELECT (SELECT id FROM unnest(items)) FROM t"), [(7,)])
