@@ -153,13 +153,13 @@ def test_list_of_only_nulls_has_no_type(flight_client):
 
 @pytest.mark.parametrize("decimal_type", [pa.decimal32, pa.decimal64, pa.decimal128, pa.decimal256])
 def test_decimal_parameter_of_any_width_is_numeric(flight_client, decimal_type):
-    values = pa.array([Decimal("9.00"), Decimal("10.00")], decimal_type(9, 2))
+    values = pa.array([Decimal("9.25"), Decimal("10.00")], decimal_type(9, 2))
     parameters = pa.record_batch(
         [values[:1], values[1:], pa.ListArray.from_arrays([0, 2], values)], ["1", "2", "3"]
     )
     with flight_client.cursor() as cursor:
-        cursor.execute("SELECT $1 < $2, 9 = ANY($3)", parameters)
-        assert cursor.fetchall() == [(True, True)]
+        cursor.execute("SELECT $1 < $2, 9.25 = ANY($3), $1::text", parameters)
+        assert cursor.fetchall() == [(True, True, "9.25")]
 
 
 def test_rows_of_a_query_that_gives_a_warning_before_it_reaches_the_workers(tmp_path):

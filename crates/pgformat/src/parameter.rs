@@ -9,6 +9,7 @@ use postgres_types::{Kind, Type};
 
 use crate::column::{Column, cast_values, quote_tail};
 use crate::numeric::{NON_FINITE_SIGNS, NUMERIC_NEGATIVE, write_numeric_text};
+use crate::types::get_array_type;
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 /// Bounds the text that a binary `numeric` of a few bytes may expand to.
@@ -56,7 +57,7 @@ impl Parameter {
         let (column, mut text) = (Column::new(array, Zone::UTC)?, Vec::new());
         let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
         let value_type =
-            if values.data_type().is_null() { Type::UNKNOWN } else { get_postgres_type(array.data_type()) };
+            if values.data_type().is_null() { Type::UNKNOWN } else { get_parameter_type(array.data_type()) };
         Self::decode(value_type, ValueFormat::Text, content)
     }
 
@@ -69,6 +70,16 @@ impl Parameter {
         };
         let elements = parse_array(text)?.into_iter();
         Ok(Some(elements.map(|text| Self { value_type: value_type.clone(), text }).collect()))
+    }
+}
+
+/// Only a parameter can be a `Decimal256`, which a [`Column`] has only as text.
+fn get_parameter_type(data_type: &DataType) -> Type {
+    match data_type {
+        DataType::Decimal256(..) => Type::NUMERIC,
+        DataType::Dictionary(_, values) => get_parameter_type(values),
+        DataType::List(element) => get_array_type(&get_parameter_type(element.data_type())),
+        _ => get_postgres_type(data_type),
     }
 }
 

@@ -18,7 +18,7 @@ pub fn get_postgres_type(data_type: &DataType) -> Type {
         Int8 | UInt8 | Int16 => Type::INT2,
         UInt16 | Int32 => Type::INT4,
         UInt32 | Int64 => Type::INT8,
-        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::NUMERIC,
+        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) => Type::NUMERIC,
         _ if is_numeric_type(data_type) => Type::NUMERIC,
         Float16 | Float32 => Type::FLOAT4,
         Float64 => Type::FLOAT8,
