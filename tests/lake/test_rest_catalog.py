@@ -8,6 +8,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import pyarrow as pa
 import pytest
 from pyiceberg.exceptions import NoSuchNamespaceError, NoSuchTableError
+from pyiceberg.types import IntegerType
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import commit_delete_file
@@ -18,6 +19,7 @@ class CatalogHandler(BaseHTTPRequestHandler):
     """Serves `server.catalog` to the clients that have `server.token`."""
 
     def send_json(self, status, content):
+        status, content = self.server.edit_response(urlsplit(self.path).path, status, content)
         body = json.dumps(content).encode()
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))
@@ -62,6 +64,7 @@ class CatalogHandler(BaseHTTPRequestHandler):
 def server(catalog):
     with ThreadingHTTPServer(("127.0.0.1", 0), CatalogHandler) as server:
         server.catalog, server.token, server.secret = catalog, "first", "hunter2"
+        server.edit_response = lambda path, status, content: (status, content)
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -79,7 +82,7 @@ def orders(catalog):
 def cluster(server, orders, tmp_path):
     (tmp_path / "properties").write_text("# OAuth\ncredential = plimsoll:hunter2\n\nwarehouse=main\n")
     arguments = [
-        f"--iceberg-catalog=http://127.0.0.1:{server.server_port}",
+        f"--iceberg-catalog=http://service:hunter2@127.0.0.1:{server.server_port}",
         f"--iceberg-properties-file={tmp_path}/properties",
         f"--external-location={tmp_path}/warehouse",
     ]
@@ -154,3 +157,120 @@ def test_expired_token_is_renewed_and_a_refusal_spares_other_tables(cluster, ser
         cluster.fetch_rows("SELECT * FROM sales.orders")
     assert ("managed",) in cluster.fetch_rows("SELECT table_name FROM information_schema.tables")
     assert "hunter2" not in cluster.coordinators[0].log_path.read_text()
+
+
+def fail_requests(server, failure_status, path_suffix=""):
+    """With the status 200, this ends the failure."""
+
+    def edit_response(path, status, content):
+        is_failed = failure_status != 200 and path.endswith(path_suffix)
+        return (failure_status, "no route") if is_failed else (status, content)
+
+    server.edit_response = edit_response
+
+
+def create_orders(catalog, namespace):
+    catalog.create_namespace(namespace)
+    rows = pa.table({"id": [7]})
+    catalog.create_table(f"{namespace}.orders", rows.schema).append(rows)
+
+
+def test_every_statement_finds_a_namespace_that_was_never_listed(cluster, connection, catalog):
+    connection.execute("CREATE TABLE orders AS SELECT 100 AS id, 'confirmed' AS note")
+    statements = [
+        "DROP TABLE orders",
+        "TRUNCATE orders",
+        "INSERT INTO orders VALUES (5)",
+        "ALTER TABLE orders DROP COLUMN note",
+        "COMMENT ON TABLE orders IS 'other'",
+    ]
+    for index, sql in enumerate(statements):
+        for namespace in [f"region_{index}", f"sales.region_{index}"]:
+            create_orders(catalog, namespace)
+            connection.execute(f'SET search_path = absent, "{namespace}", public')
+            with raises_sqlstate("42501", "read-only"):
+                connection.execute(sql)
+    assert cluster.fetch_rows("SELECT * FROM orders") == [(100, "confirmed")]
+
+
+def test_nested_namespace_in_search_path(connection, catalog):
+    create_orders(catalog, "sales.europe")
+    connection.execute('SET search_path = "sales.absent", "sales.europe", sales')
+    assert connection.execute("SELECT id FROM orders").fetchall() == [(7,)]
+
+
+def test_no_failed_request_changes_what_a_name_means(cluster, connection, server):
+    connection.execute("CREATE TABLE orders AS SELECT 100 AS id; SET search_path = sales, public")
+    assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(3,)]
+    for status in [404, 400, 503]:
+        for path_suffix in ["", "/tables", "/orders"]:
+            fail_requests(server, status, path_suffix)
+            with raises_sqlstate("58030", str(status)):
+                connection.execute("SELECT sum(id) FROM orders")
+            with raises_sqlstate("42501" if path_suffix == "/orders" else "58030"):
+                connection.execute("DROP TABLE orders")
+    fail_requests(server, 503)
+    connection.execute("SET search_path = public, sales")
+    assert connection.execute("TABLE orders").fetchall() == [(100,)]
+
+
+def test_schema_cannot_hide_a_namespace(cluster, catalog, server):
+    create_orders(catalog, "sales.europe")
+    fail_requests(server, 503)
+    with raises_sqlstate("58030"):
+        cluster.execute("CREATE SCHEMA sales")
+    fail_requests(server, 200)
+    with raises_sqlstate("42P06"):
+        cluster.execute('CREATE SCHEMA "sales.europe"')
+    cluster.execute('CREATE SCHEMA "sales.asia"')
+
+
+@pytest.mark.parametrize("path_suffix", ["/tokens", "/config", "/orders"])
+def test_errors_have_no_secret(cluster, server, path_suffix):
+    secrets = {"config": {"s3.secret-access-key": "hunter2"}, "access_token": ["hunter2"]}
+    secrets |= {"defaults": "hunter2", "metadata": "hunter2"}
+    for failure_status in [200, 500]:
+        server.token += "_renewed"
+        server.edit_response = lambda path, status, content, failure_status=failure_status: (
+            (failure_status, secrets) if path.endswith(path_suffix) and status == 200 else (status, content)
+        )
+        with raises_sqlstate("58030", "Iceberg catalog"):
+            cluster.fetch_rows("SELECT * FROM sales.orders")
+        assert "hunter2" not in str(cluster.fetch_rows("SELECT * FROM system.relations"))
+    assert "hunter2" not in str(cluster.fetch_rows("SELECT * FROM system.queries"))
+    assert "hunter2" not in cluster.coordinators[0].log_path.read_text()
+
+
+def test_unreadable_table_fails_only_its_own_queries(cluster, catalog, server):
+    for name in ["denied", "depots"]:
+        catalog.create_table(f"sales.{name}", pa.schema({"position": pa.string()}))
+
+    def edit_response(path, status, content):
+        if path.endswith("/depots"):
+            content["metadata"]["schemas"][0]["fields"][0]["type"] = "geometry"
+        return (403, {}) if path.endswith("/denied") else (status, content)
+
+    server.edit_response = edit_response
+    sql = "SELECT DISTINCT table_name FROM information_schema.columns WHERE table_schema = 'sales'"
+    assert cluster.fetch_rows(sql) == [("orders",)]
+    for name, sqlstate in [("denied", "42501"), ("depots", "0A000")]:
+        with raises_sqlstate(sqlstate):
+            cluster.fetch_rows(f"SELECT * FROM sales.{name}")
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_default_value_and_dropped_partition_column(cluster, catalog, format_version):
+    rows = pa.table({"id": [1], "city": ["Bern"]})
+    table = catalog.create_table("sales.legacy", rows.schema, properties={"format-version": format_version})
+    table.append(rows)
+    table.update_spec().add_identity("city").commit()
+    table.update_spec().remove_field("city").commit()
+    table.update_schema().delete_column("city").add_column(
+        "quantity", IntegerType(), default_value=7
+    ).commit()
+    assert cluster.fetch_rows("SELECT * FROM sales.legacy") == [(1, 7)]
+
+
+def test_empty_page_token_ends_a_listing(cluster, server):
+    server.edit_response = lambda path, status, content: (status, content | {"next-page-token": ""})
+    assert ("orders",) in cluster.fetch_rows("SELECT table_name FROM information_schema.tables")

@@ -211,9 +211,11 @@ fn collect_scans<'a>(relation: &'a Relation, row_limit: Option<u64>, tables: &mu
 }
 
 pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {
-    let mut collector = NameCollector(NameUsage::default());
+    let mut collector = NameCollector::default();
     _ = statement.visit(&mut collector);
-    collector.0
+    collector.usage.has_natural_join |= collector.has_wildcard && collector.has_operation_by_name;
+    collector.usage.may_expand_structs |= collector.has_wildcard;
+    collector.usage
 }
 
 /// Passes `usage` to each table that `plan` scans.
@@ -235,19 +237,48 @@ pub fn visit_tables(plan: &LogicalPlan, mut visit: impl FnMut(&ParquetTable)) ->
     plan.apply_with_subqueries(visit_scan).map(drop)
 }
 
-struct NameCollector(NameUsage);
+#[derive(Default)]
+struct NameCollector {
+    usage: NameUsage,
+    has_wildcard: bool,
+    has_operation_by_name: bool,
+}
 
 impl Visitor for NameCollector {
     type Break = ();
 
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        use ast::SetQuantifier::{AllByName, ByName, DistinctByName};
+        let mut pending = vec![&*query.body];
+        while let Some(body) = pending.pop() {
+            if let ast::SetExpr::SetOperation { set_quantifier, left, right, .. } = body {
+                self.has_operation_by_name |= matches!(set_quantifier, ByName | AllByName | DistinctByName);
+                pending.extend([&**left, &**right]);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        self.0.has_natural_join |= select.from.iter().any(has_natural_join);
+        self.usage.has_natural_join |= select.from.iter().any(has_natural_join);
+        for item in &select.projection {
+            if let ast::SelectItem::Wildcard(options) | ast::SelectItem::QualifiedWildcard(_, options) = item
+            {
+                self.has_wildcard = true;
+                self.usage.has_partial_wildcard |= options.opt_exclude.is_some()
+                    || options.opt_except.is_some()
+                    || options.opt_replace.is_some()
+                    || options.opt_ilike.is_some();
+            }
+        }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
-        if let ast::Expr::Identifier(name) = expr {
-            self.0.names.insert(normalize_name(name));
+        match expr {
+            ast::Expr::Identifier(name) => _ = self.usage.names.insert(normalize_name(name)),
+            ast::Expr::IsNull(_) | ast::Expr::IsNotNull(_) => self.usage.may_expand_structs = true,
+            _ => {}
         }
         ControlFlow::Continue(())
     }

@@ -1,4 +1,4 @@
-//! Durations, for which Parquet has no type: an INT64 whose unit is only in the file's Arrow schema.
+//! Durations and pandas' periods, for which Parquet has no type: an INT64 whose meaning is only in the file's Arrow schema.
 
 use std::sync::Arc;
 
@@ -11,8 +11,15 @@ use plimsoll_protocol::{Result, error};
 use crate::metadata::FileMetadata;
 use crate::types::advise_declaration;
 
-/// Returns the name of each column that has durations, with the unit of each of its leaves.
-pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, Vec<Option<TimeUnit>>)>> {
+#[derive(Clone, Copy, PartialEq)]
+pub enum IntegerMeaning {
+    Duration(TimeUnit),
+    /// The number of periods since 1970.
+    Period,
+}
+
+/// Returns the name of each column that has durations or periods, with the meaning of each of its leaves.
+pub fn list_integer_meanings(metadata: &FileMetadata) -> Option<Vec<(String, Vec<Option<IntegerMeaning>>)>> {
     const CONTINUATION_MARKER: &[u8] = &[0xff; 4];
     let encoded = BASE64_STANDARD.decode(metadata.get_property("ARROW:schema")?).ok()?;
     // The marker precedes the message's length.
@@ -20,21 +27,28 @@ pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, Vec<O
         encoded.strip_prefix(CONTINUATION_MARKER).map_or(Some(&encoded[..]), |rest| rest.get(4..))?;
     let fields = ipc::root_as_message(message).ok()?.header_as_schema()?.fields()?;
     let describe_field = |field: ipc::Field| {
-        let mut units = Vec::new();
-        collect_leaf_units(field, &mut units);
-        Some((field.name().filter(|_| units.iter().any(Option::is_some))?.to_owned(), units))
+        let mut meanings = Vec::new();
+        collect_leaf_meanings(field, &mut meanings);
+        Some((field.name().filter(|_| meanings.iter().any(Option::is_some))?.to_owned(), meanings))
     };
     Some(fields.iter().filter_map(describe_field).collect())
 }
 
-fn collect_leaf_units(field: ipc::Field, units: &mut Vec<Option<TimeUnit>>) {
+/// The verifier of the message has limited its depth.
+fn collect_leaf_meanings(field: ipc::Field, meanings: &mut Vec<Option<IntegerMeaning>>) {
+    let is_period = field.custom_metadata().into_iter().flatten().any(|property| {
+        (property.key(), property.value()) == (Some("ARROW:extension:name"), Some("pandas.period"))
+    });
     match field.children().filter(|children| !children.is_empty()) {
-        Some(children) => children.iter().for_each(|child| collect_leaf_units(child, units)),
-        None => units.push(field.type_as_duration().map(|duration| match duration.unit() {
-            ipc::TimeUnit::SECOND => TimeUnit::Second,
-            ipc::TimeUnit::MILLISECOND => TimeUnit::Millisecond,
-            ipc::TimeUnit::MICROSECOND => TimeUnit::Microsecond,
-            _ => TimeUnit::Nanosecond,
+        Some(children) => children.iter().for_each(|child| collect_leaf_meanings(child, meanings)),
+        None if is_period => meanings.push(Some(IntegerMeaning::Period)),
+        None => meanings.push(field.type_as_duration().map(|duration| {
+            IntegerMeaning::Duration(match duration.unit() {
+                ipc::TimeUnit::SECOND => TimeUnit::Second,
+                ipc::TimeUnit::MILLISECOND => TimeUnit::Millisecond,
+                ipc::TimeUnit::MICROSECOND => TimeUnit::Microsecond,
+                _ => TimeUnit::Nanosecond,
+            })
         })),
     }
 }

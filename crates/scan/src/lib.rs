@@ -25,7 +25,7 @@ pub use range_index::RangeIndex;
 pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
-pub use schema::{Group, GroupKind};
+pub use schema::{Group, GroupKind, measure_schema_depth};
 pub use summary::{
     ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, VARIABLE_SCALE_PREFIX, summarize_file,
 };

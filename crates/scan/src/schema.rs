@@ -3,8 +3,9 @@
 use plimsoll_expr::SqlType;
 use plimsoll_expr::nested::{MAX_DEPTH, MAX_LEAF_COUNT};
 use plimsoll_protocol::scan::{ColumnFormat, Levels};
+use plimsoll_protocol::{Result, error};
 
-use crate::metadata::SchemaElement;
+use crate::metadata::{FileMetadata, SchemaElement};
 use crate::{FileColumn, StatedValues};
 
 const REQUIRED: i64 = 0;
@@ -34,6 +35,22 @@ pub(crate) struct Subtree<'a> {
     descendants: &'a [SchemaElement<'a>],
     /// An index among all leaves of the file.
     pub first_leaf: usize,
+}
+
+/// Returns the greatest number of ancestors of an element of the schema in the footer `footer_bytes`.
+pub fn measure_schema_depth(footer_bytes: &[u8]) -> Result<usize> {
+    let is_tree = |metadata: &FileMetadata| {
+        Subtree::from_schema(&metadata.schema).and_then(Subtree::list_children).is_some()
+    };
+    let metadata = FileMetadata::parse(footer_bytes).filter(is_tree);
+    let (mut pending_counts, mut max_depth) = (Vec::new(), 0);
+    for element in metadata.ok_or_else(|| error!(DataCorrupted, "the footer is invalid"))?.schema {
+        max_depth = max_depth.max(pending_counts.len());
+        pending_counts.last_mut().into_iter().for_each(|count| *count -= 1);
+        pending_counts.push(element.child_count);
+        while pending_counts.pop_if(|count| *count == 0).is_some() {}
+    }
+    Ok(max_depth)
 }
 
 /// Describes a leaf that has the given maximum levels.

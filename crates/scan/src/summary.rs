@@ -12,7 +12,7 @@ use plimsoll_protocol::scan::{
 };
 use plimsoll_protocol::{Result, bail, error};
 
-use crate::duration::list_duration_units;
+use crate::duration::{IntegerMeaning, list_integer_meanings};
 use crate::metadata::{ChunkMetadata, FileMetadata, Statistics};
 use crate::prune::{bound_prefix, compare_scalars};
 use crate::range_index::{RangeIndex, list_range_indexes};
@@ -175,7 +175,7 @@ pub fn summarize_file(
         bail!(DataCorrupted, "a row group does not have the schema's {leaf_count} columns");
     }
     let writer = Writer::identify(metadata, is_managed);
-    let duration_units = HashMap::<_, _>::from_iter(list_duration_units(metadata).unwrap_or_default());
+    let integer_meanings = HashMap::<_, _>::from_iter(list_integer_meanings(metadata).unwrap_or_default());
     let numeric_types =
         HashMap::<_, _>::from_iter(metadata.properties.iter().filter_map(parse_numeric_property));
     let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
@@ -196,10 +196,15 @@ pub fn summarize_file(
             _ => format,
         });
         let is_integer = format.as_ref().is_ok_and(|format| format.stored_type == DataType::Int64);
-        let duration_unit = duration_units
+        let meaning = integer_meanings
             .get(column.element.name)
             .filter(|_| is_integer)
-            .and_then(|units| *units.get(leaf - column.first_leaf)?);
+            .and_then(|meanings| *meanings.get(leaf - column.first_leaf)?);
+        let (format, duration_unit) = match meaning {
+            Some(IntegerMeaning::Period) => (Err("pandas.period".into()), None),
+            Some(IntegerMeaning::Duration(unit)) => (format, Some(unit)),
+            None => (format, None),
+        };
         let stated_values = format.as_ref().ok().and_then(|format| {
             let order = metadata.column_orders.get(leaf).copied().or(Some(TYPE_DEFINED_ORDER));
             let chunks =

@@ -1,6 +1,6 @@
 //! The namespaces of `--iceberg-catalog`, as read-only schemas. A schema of the store hides a namespace of its name.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub struct IcebergSchemas {
     catalog: Option<Arc<RestCatalog>>,
     /// The result of the last listing.
     cached_names: Mutex<Vec<String>>,
+    /// The nested namespaces that existed when a statement last named them. No listing has them.
+    nested_names: Mutex<HashSet<String>>,
 }
 
 pub fn is_reserved_name(name: &str) -> bool {
@@ -48,7 +50,7 @@ impl IcebergSchemas {
             config.iceberg_properties_file.as_deref().map(read_properties).transpose()?.unwrap_or_default();
         let catalog =
             config.iceberg_catalog.as_deref().map(|url| RestCatalog::new(url, properties)).transpose()?;
-        Ok(Self { catalog, cached_names: Mutex::default() })
+        Ok(Self { catalog, cached_names: Mutex::default(), nested_names: Mutex::default() })
     }
 
     pub async fn refresh_names(&self) -> Result<()> {
@@ -65,8 +67,28 @@ impl IcebergSchemas {
         _ = tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, self.refresh_names()).await;
     }
 
+    pub fn get_redacted_url(&self) -> &str {
+        self.catalog.as_ref().map_or("", |catalog| catalog.get_redacted_url())
+    }
+
     pub fn has_cached_name(&self, name: &str) -> bool {
-        self.cached_names.lock().iter().any(|other| other == name)
+        self.cached_names.lock().iter().any(|other| other == name) || self.nested_names.lock().contains(name)
+    }
+
+    /// Asks the catalog, and fails if it is down.
+    pub async fn has_schema(&self, name: &str) -> Result<bool> {
+        if is_reserved_name(name) {
+            return Ok(false);
+        }
+        if !name.contains('.') {
+            return self.refresh_names().await.map(|()| self.has_cached_name(name));
+        }
+        let exists = self.list_table_names(name).await?.is_some();
+        match exists {
+            true => self.nested_names.lock().insert(name.into()),
+            false => self.nested_names.lock().remove(name),
+        };
+        Ok(exists)
     }
 
     /// Returns the names that no schema of `store_catalog` hides.
@@ -79,16 +101,18 @@ impl IcebergSchemas {
             .collect()
     }
 
-    pub async fn has_table(&self, schema_name: &str, name: &str) -> Result<bool> {
-        let Some(catalog) = &self.catalog else { return Ok(false) };
-        Ok(catalog.list_tables(schema_name).await?.iter().any(|other| other == name))
+    /// Returns `None` if the namespace does not exist.
+    pub async fn list_table_names(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
+        match &self.catalog {
+            Some(catalog) if !is_reserved_name(schema_name) => catalog.list_tables(schema_name).await,
+            _ => Ok(None),
+        }
     }
 
     async fn list_tables(&self, store_catalog: &Catalog) -> Result<Vec<(String, String)>> {
-        let Some(catalog) = &self.catalog else { return Ok(Vec::new()) };
         self.refresh_names().await?;
         let list_schema = |schema_name: String| async move {
-            let names = catalog.list_tables(&schema_name).await?;
+            let names = self.list_table_names(&schema_name).await?.unwrap_or_default();
             Ok(Vec::from_iter(names.into_iter().map(|name| (schema_name.clone(), name))))
         };
         stream::iter(self.list_cached_names(store_catalog))

@@ -1,6 +1,6 @@
 //! The names of schemas, and the relations that exist when a query starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use datafusion::common::TableReference;
@@ -13,7 +13,6 @@ use plimsoll_store::{
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
-use crate::iceberg_schemas::is_reserved_name;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::remove_version;
 use crate::{Service, Session, pg_catalog};
@@ -83,14 +82,25 @@ pub fn quote_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// What a name means.
+enum Resolution<'a> {
+    /// A relation of the catalog, or a table of `--data`.
+    Relation(RelationKey),
+    /// A table of `--iceberg-catalog` in this schema.
+    IcebergTable(&'a str),
+    Missing,
+}
+
 pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
-    /// The schemas of `search_path` that exist. Unless it names the temporary one, that is first.
+    /// The names in `search_path`. Unless it has the temporary schema, that is first.
     pub search_path: Vec<String>,
-    /// Where a new relation goes by default.
-    current_schema: Option<String>,
+    /// The names in `search_path` up to the first that is built in or in `catalog`, where a new relation goes by default.
+    creation_path: Vec<String>,
+    /// The tables of each namespace of `--iceberg-catalog` that the statement has searched.
+    iceberg_tables: tokio::sync::Mutex<HashMap<String, Vec<String>>>,
     service: Arc<Service>,
     /// It is read only for a name that is not in the catalog, since its mount may hang.
     data_directory: OnceCell<DataDirectory>,
@@ -110,54 +120,58 @@ impl Namespace {
         self.table_claim.release_unopened_tables();
     }
 
-    /// Returns `None` unless `name` means a relation of the catalog or a table of `--data`.
-    pub async fn find_relation(&self, name: &RelationName) -> Result<Option<RelationKey>> {
-        for schema_name in name.schema.as_ref().map_or(&self.search_path[..], std::slice::from_ref) {
-            let Some(schema) = self.catalog.schemas.get(schema_name) else { continue };
-            let key = RelationKey { schema_id: schema.id, name: name.name.clone() };
-            if self.catalog.get_relation(&key).is_some() || self.is_data_table(&key).await? {
-                return Ok(Some(key));
+    /// A schema that the catalog lacks may be a namespace of `--iceberg-catalog`, so this fails if that is down.
+    async fn resolve_name<'a>(&self, schema_names: &'a [String], name: &str) -> Result<Resolution<'a>> {
+        for schema_name in schema_names {
+            if let Some(schema) = self.catalog.schemas.get(schema_name) {
+                let key = RelationKey { schema_id: schema.id, name: name.into() };
+                if self.catalog.get_relation(&key).is_some() || self.is_data_table(&key).await? {
+                    return Ok(Resolution::Relation(key));
+                }
+            } else if self.has_iceberg_table(schema_name, name).await? {
+                return Ok(Resolution::IcebergTable(schema_name));
             }
         }
-        Ok(None)
+        Ok(Resolution::Missing)
+    }
+
+    async fn has_iceberg_table(&self, schema_name: &str, name: &str) -> Result<bool> {
+        let mut tables = self.iceberg_tables.lock().await;
+        if !tables.contains_key(schema_name) {
+            let names = self.service.iceberg_schemas.list_table_names(schema_name).await?;
+            tables.insert(schema_name.into(), names.unwrap_or_default());
+        }
+        Ok(tables[schema_name].iter().any(|other| other == name))
+    }
+
+    fn list_searched_schemas<'a>(&'a self, name: &'a RelationName) -> &'a [String] {
+        name.schema.as_ref().map_or(&self.search_path[..], std::slice::from_ref)
+    }
+
+    /// Returns `None` unless `name` means a relation of the catalog or a table of `--data`.
+    pub async fn find_relation(&self, name: &RelationName) -> Result<Option<RelationKey>> {
+        Ok(match self.resolve_name(self.list_searched_schemas(name), &name.name).await? {
+            Resolution::Relation(key) => Some(key),
+            _ => None,
+        })
     }
 
     /// Returns the schema of `--iceberg-catalog` that has the unqualified `name`, if it is the first in `search_path`.
     pub async fn find_iceberg_schema(&self, name: &str) -> Result<Option<&str>> {
-        let schemas = &self.service.iceberg_schemas;
-        let is_iceberg_schema =
-            |name: &String| !self.catalog.schemas.contains_key(name) && schemas.has_cached_name(name);
-        let count = self.search_path.iter().rposition(is_iceberg_schema).map_or(0, |index| index + 1);
-        for schema_name in &self.search_path[..count] {
-            if self
-                .find_relation(&RelationName { schema: Some(schema_name.clone()), name: name.into() })
-                .await?
-                .is_some()
-            {
-                break;
-            }
-            if is_iceberg_schema(schema_name) && schemas.has_table(schema_name, name).await? {
-                return Ok(Some(schema_name));
-            }
-        }
-        Ok(None)
+        Ok(match self.resolve_name(&self.search_path, name).await? {
+            Resolution::IcebergTable(schema_name) => Some(schema_name),
+            _ => None,
+        })
     }
 
     /// Returns whether `name` means a table of `--iceberg-catalog`.
     pub async fn is_iceberg_table(&self, name: &RelationName) -> Result<bool> {
-        match &name.schema {
-            Some(schema_name) => Ok(self.is_iceberg_schema(schema_name).await?
-                && self.service.iceberg_schemas.has_table(schema_name, &name.name).await?),
-            None => Ok(self.find_iceberg_schema(&name.name).await?.is_some()),
-        }
+        let resolution = self.resolve_name(self.list_searched_schemas(name), &name.name).await?;
+        Ok(matches!(resolution, Resolution::IcebergTable(_)))
     }
 
     pub async fn is_iceberg_schema(&self, name: &str) -> Result<bool> {
-        if self.catalog.schemas.contains_key(name) || is_reserved_name(name) {
-            return Ok(false);
-        }
-        self.service.iceberg_schemas.refresh_names().await?;
-        Ok(self.service.iceberg_schemas.has_cached_name(name))
+        Ok(!self.catalog.schemas.contains_key(name) && self.service.iceberg_schemas.has_schema(name).await?)
     }
 
     /// Returns the relation of the catalog that `name` means. It is `None` only with `if_exists`.
@@ -183,7 +197,10 @@ impl Namespace {
 
     /// Returns where a new relation with `name` goes.
     pub fn locate_new_relation(&self, name: &RelationName) -> Result<RelationKey> {
-        let Some(schema_name) = name.schema.as_ref().or(self.current_schema.as_ref()) else {
+        let current_schema = self.creation_path.iter().find(|name| {
+            is_known_schema(&self.catalog, name) || self.service.iceberg_schemas.has_cached_name(name)
+        });
+        let Some(schema_name) = name.schema.as_ref().or(current_schema) else {
             bail!(UndefinedSchema, "cannot create \"{}\", because no schema of search_path exists", name.name)
         };
         Ok(RelationKey { schema_id: self.get_changeable_schema(schema_name)?, name: name.name.clone() })
@@ -232,20 +249,26 @@ impl Namespace {
     }
 }
 
+fn is_known_schema(catalog: &Catalog, name: &str) -> bool {
+    catalog.schemas.contains_key(name) || BUILTIN_SCHEMAS.contains(&name)
+}
+
 impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
         let committed = store.read_catalog().await?;
         let table_claim = store.claim_tables(committed.clone());
         let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
-        let mut search_path = self.list_visible_schemas(&catalog).search_path;
-        let current_schema = search_path.first().cloned();
+        let mut search_path = self.list_search_path();
+        let mut creation_paths = search_path.split_inclusive(|name| is_known_schema(&catalog, name));
+        let creation_path = creation_paths.next().unwrap_or_default().to_vec();
         if !search_path.contains(&TEMPORARY_SCHEMA.into()) {
             search_path.insert(0, TEMPORARY_SCHEMA.into());
         }
         Ok(Namespace {
             search_path,
-            current_schema,
+            creation_path,
+            iceberg_tables: Default::default(),
             catalog,
             committed,
             service: self.service.clone(),

@@ -149,7 +149,7 @@ impl Session {
         let iceberg_tables = iceberg_tables.iter().map(|(schema_name, name)| {
             (
                 (name.clone(), schema_name.as_str()),
-                define_external(self.service.config.iceberg_catalog.clone().unwrap_or_default()),
+                define_external(self.service.iceberg_schemas.get_redacted_url().into()),
             )
         });
         let defined = catalog.list_relations().map(|(key, relation)| {

@@ -15,8 +15,8 @@ impl Execution<'_> {
         if name.starts_with("pg_") {
             bail!(ReservedName, "schema name \"{name}\" is reserved, because it starts with \"pg_\"");
         }
-        self.session.service.iceberg_schemas.refresh_names_briefly().await;
-        let is_iceberg_schema = self.session.service.iceberg_schemas.has_cached_name(name);
+        let is_iceberg_schema = !self.resolver.get_namespace().await?.catalog.schemas.contains_key(name)
+            && self.session.service.iceberg_schemas.has_schema(name).await?;
         let (name, id) = (name.to_owned(), SchemaId::generate());
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             if catalog.schemas.contains_key(&name)

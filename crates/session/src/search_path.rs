@@ -19,17 +19,26 @@ pub struct VisibleSchemas {
 }
 
 impl Session {
-    pub(crate) fn list_visible_schemas(&self, catalog: &Catalog) -> VisibleSchemas {
-        let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
-        all.extend(catalog.schemas.keys().cloned());
-        all.extend(self.service.iceberg_schemas.list_cached_names(catalog));
+    /// Returns the distinct names in `search_path`, whether or not such schemas exist.
+    pub(crate) fn list_search_path(&self) -> Vec<String> {
         let mut search_path = Vec::new();
         for name in parse_names(self.get_settings().get_search_path()).unwrap_or_default() {
             let name = if name == USER_PLACEHOLDER { self.identity.user_name.clone() } else { name };
-            if all.contains(&name) && !search_path.contains(&name) {
+            if !search_path.contains(&name) {
                 search_path.push(name);
             }
         }
+        search_path
+    }
+
+    /// The namespaces of `--iceberg-catalog` are those that were last seen, so no relation is resolved by the result.
+    pub(crate) fn list_visible_schemas(&self, catalog: &Catalog) -> VisibleSchemas {
+        let iceberg_schemas = &self.service.iceberg_schemas;
+        let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
+        all.extend(catalog.schemas.keys().cloned());
+        all.extend(iceberg_schemas.list_cached_names(catalog));
+        let mut search_path = self.list_search_path();
+        search_path.retain(|name| all.contains(name) || iceberg_schemas.has_cached_name(name));
         VisibleSchemas { search_path, all }
     }
 

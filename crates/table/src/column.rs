@@ -11,6 +11,7 @@ use plimsoll_scan::types::{advise_declaration, format_type, is_convertible, is_e
 use plimsoll_scan::{FileColumn, Footer, RangeIndex};
 
 use crate::file::File;
+use crate::partition::cast_value;
 
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
@@ -54,6 +55,8 @@ pub struct TableColumn {
     /// A struct's fields, an array's elements, or a map's keys and values. If it is empty, files identify fields by their names.
     pub parts: Vec<TableColumn>,
     pub(crate) type_source: TypeSource,
+    /// Its type in the log, if it is declared with another. Its default and partition values have this type.
+    pub(crate) logged_type: Option<DataType>,
     /// Its index in each file's [`crate::FileStatistics`].
     pub statistics_index: Option<usize>,
     /// The unit of a `bigint` that the files mark as a duration.
@@ -70,6 +73,9 @@ pub(crate) enum PartitionRole {
     Duplicate,
     /// Files store other values, such as the times within the partition's day.
     Label,
+    /// It is the value only if the file lacks the column. A writer that derives it from a file's bounds ignores the
+    /// NULLs beside it, and makes it NULL if the file has no bounds.
+    Fallback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,7 +105,12 @@ pub struct NameUsage {
     pub names: HashSet<String>,
     /// Those of `names` that a subquery's own tables lack.
     pub outer_names: HashSet<String>,
+    /// Whether columns are matched by their names: by a natural join, or by a set operation `BY NAME` of wildcards.
     pub has_natural_join: bool,
+    /// Whether a wildcard leaves out columns, as `* EXCLUDE` does. Any scan may then stand for it.
+    pub has_partial_wildcard: bool,
+    /// Whether a wildcard or a test for NULL may have been expanded to the fields of a struct.
+    pub may_expand_structs: bool,
 }
 
 fn describe_type(data_type: &DataType) -> String {
@@ -150,6 +161,7 @@ impl TableColumn {
             variable_scale: None,
             parts: Vec::new(),
             type_source: TypeSource::Declaration,
+            logged_type: None,
             statistics_index: None,
             duration_unit: None,
             partition_role: PartitionRole::Source,
@@ -232,13 +244,36 @@ impl TableColumn {
             return self.locate_chunk(stored);
         }
         if let FieldId::Number { default_value, .. } = &self.id {
-            return Ok(Placement::Constant(default_value.clone()));
+            return self.convert_logged_value(default_value.clone()).map(Placement::Constant);
+        }
+        if self.type_source == TypeSource::Log {
+            return Ok(Placement::Constant(Scalar::Null));
         }
         let indexes = footer.range_indexes.iter().filter(|index| self.id.matches_name(&index.column_name));
         match indexes.min_by_key(|index| index.column_name != self.name) {
             Some(index) => self.locate_range(index),
             None => Ok(Placement::Constant(Scalar::Null)),
         }
+    }
+
+    /// Converts a value from the log to the declared type. Fails unless that is exact.
+    pub(crate) fn convert_logged_value(&self, value: Scalar) -> Result<Scalar> {
+        let Some(logged_type) = self.logged_type.as_ref().filter(|_| value != Scalar::Null) else {
+            return Ok(value);
+        };
+        let is_exact = |converted: &Scalar| {
+            cast_value(converted.clone(), &self.data_type, logged_type)
+                .is_ok_and(|restored| restored == value)
+        };
+        cast_value(value.clone(), logged_type, &self.data_type).ok().filter(is_exact).ok_or_else(|| {
+            error!(
+                TypeMismatch,
+                "column \"{}\" has a default or partition value of type {} that is not exactly a value of type {}",
+                self.name,
+                format_type(logged_type),
+                format_type(&self.data_type)
+            )
+        })
     }
 
     pub(crate) fn locate_chunk(&self, stored: &FileColumn) -> Result<Placement<'static>> {

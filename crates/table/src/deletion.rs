@@ -87,7 +87,7 @@ pub(crate) async fn load_deleted_rows(
 
 impl Deletion {
     async fn load_rows(&self, storage: &MetadataStorage) -> Result<Arc<RoaringTreemap>> {
-        let cache = &storage.caches.deletions.positions;
+        let (cache, failures) = (&storage.caches.deletions.positions, &storage.caches.failures);
         let (positions, data_path) = match self {
             Self::InlineVector(bytes) => return decode_vector(bytes).map(Arc::new),
             Self::Vector { url, byte_range } => {
@@ -96,10 +96,12 @@ impl Deletion {
                     let rows = rows.map_err(|error| name_file(url, error))?;
                     Result::<_>::Ok(Arc::new([(String::new(), Arc::new(rows))].into()))
                 };
+                let reading = failures.share_failure(url, reading);
                 (cache.get_or_insert_async(&(url.clone(), byte_range.start), reading).await?, "")
             }
             Self::Positions { url, bytes, data_path } => {
-                let reading = read_positions(storage, File::from_log(url.clone(), *bytes));
+                let reading =
+                    failures.share_failure(url, read_positions(storage, File::from_log(url.clone(), *bytes)));
                 (cache.get_or_insert_async(&(url.clone(), 0), reading).await?, &**data_path)
             }
         };

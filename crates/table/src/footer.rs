@@ -3,11 +3,10 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::BlockChecksums;
-use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
 use plimsoll_storage::{Fetcher, identify_location};
@@ -22,7 +21,7 @@ use plimsoll_scan::{
 pub const MAGIC: &[u8; 4] = b"PAR1";
 const ENCRYPTED_MAGIC: &[u8; 4] = b"PARE";
 /// The footer's length, and the magic bytes.
-const TRAILER_BYTES: u64 = 8;
+pub(crate) const TRAILER_BYTES: u64 = 8;
 /// The end of a file that the first request reads. Most footers fit in it.
 const TAIL_BYTES: u64 = 32 << 10;
 const MAX_FOOTER_BYTES: u64 = 64 << 20;
@@ -34,8 +33,6 @@ const MAX_FETCHER_COUNT: usize = 4096;
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
     footers: quick_cache::sync::Cache<ContentId, Arc<Footer>, FooterWeighter>,
-    /// The latest failed read of a URL, and when it ended.
-    failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
     /// One for each directory, so that requests which hang below one prefix delay no others.
     fetchers: quick_cache::sync::Cache<String, Arc<Fetcher>>,
     reads: Semaphore,
@@ -110,7 +107,6 @@ impl Default for FooterCache {
                 Default::default(),
                 Default::default(),
             ),
-            failures: quick_cache::sync::Cache::new(MAX_CONCURRENT_READS),
             fetchers: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             table_reads: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
@@ -138,17 +134,7 @@ impl FooterCache {
     /// Concurrent calls for one file version share a read, also if the storage fails it.
     pub async fn load_footer(&self, storage: &MetadataStorage, file: &File) -> Result<Arc<Footer>> {
         let key = file.get_content_id();
-        let start_time = Instant::now();
-        let reading = async {
-            if let Some((_, error)) = self.failures.get(&file.url).filter(|(time, _)| *time > start_time) {
-                return Err(error);
-            }
-            self.read_footer(storage, file).await.inspect_err(|error| {
-                if error.kind == ErrorKind::Io {
-                    self.failures.insert(file.url.clone(), (Instant::now(), error.clone()));
-                }
-            })
-        };
+        let reading = storage.caches.failures.share_failure(&file.url, self.read_footer(storage, file));
         let footer = self.footers.get_or_insert_async(&key, reading).await?;
         // A file of an earlier release gains its checksums later.
         if matches!(file.origin, Origin::Managed { .. }) && footer.checksums.is_none() {
@@ -202,7 +188,7 @@ async fn read_verified_range(
 }
 
 /// Returns `tail` without the trailer, and the footer's length.
-fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
+pub(crate) fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
     if tail.ends_with(ENCRYPTED_MAGIC) {
         bail!(Unsupported, "encrypted Parquet files are not supported");
     }

@@ -25,6 +25,7 @@ mod partition;
 mod record;
 mod row_sample;
 mod selector;
+mod shared_failures;
 mod snapshot;
 mod source;
 mod splits;

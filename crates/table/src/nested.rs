@@ -13,7 +13,10 @@ use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, NestedLeaf, NestedNode
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{FileColumn, Group, GroupKind};
 
-use crate::column::{FieldId, INTERVAL, Placement, TableColumn, TableDefinition, TypeSource, is_same_name};
+use crate::column::{
+    FieldId, INTERVAL, PartitionRole, Placement, TableColumn, TableDefinition, TypeSource, is_same_name,
+};
+use crate::partition::{Partition, find_partition_text};
 
 pub(crate) struct FieldColumn {
     /// Its `name` is its path.
@@ -70,6 +73,7 @@ impl TableDefinition {
 }
 
 /// A column or a field column in one file.
+#[derive(Clone, Copy)]
 pub(crate) struct StoredField<'a> {
     /// The array around a repeated field column.
     pub array: Option<&'a Group>,
@@ -77,15 +81,22 @@ pub(crate) struct StoredField<'a> {
 }
 
 impl FieldColumn {
-    pub fn find_in_parent<'a>(&self, mut parent: StoredField<'a>) -> Result<StoredField<'a>> {
+    /// Returns the array around a repeated field, and the struct that has the field.
+    pub fn find_struct<'a>(
+        &self,
+        mut parent: StoredField<'a>,
+    ) -> Result<(Option<&'a Group>, Option<&'a Group>)> {
         if self.is_repeated && parent.array.is_none() {
             let array = get_group(parent.value, GroupKind::Array)?;
             parent = StoredField { array, value: array.map(|array| &array.parts[0]) };
         }
+        Ok((parent.array, get_group(parent.value, GroupKind::Struct)?))
+    }
+
+    pub fn find_in_parent<'a>(&self, parent: StoredField<'a>) -> Result<StoredField<'a>> {
+        let (array, group) = self.find_struct(parent)?;
         let field = if self.is_repeated { &self.column.parts[0] } else { &self.column };
-        let value = get_group(parent.value, GroupKind::Struct)?
-            .map_or(Ok(None), |group| field.find_in_struct(group))?;
-        Ok(StoredField { value, ..parent })
+        Ok(StoredField { array, value: group.map_or(Ok(None), |group| field.find_in_struct(group))? })
     }
 
     pub fn locate_values(&self, stored: StoredField) -> Result<Placement<'static>> {
@@ -209,6 +220,12 @@ impl TableColumn {
             found_count += usize::from(stored.is_some());
             parts.push(stored.map_or(Ok(NestedNode::Null), |stored| part.build_node(stored, leaves))?);
         }
+        self.check_field_count(group, found_count)?;
+        Ok(self.finish_group(group, parts, first_leaf, leaves))
+    }
+
+    /// `found_count` of this column's parts are in `group`.
+    pub(crate) fn check_field_count(&self, group: &Group, found_count: usize) -> Result<()> {
         if self.type_source == TypeSource::Files && found_count < group.parts.len() {
             bail!(
                 TypeMismatch,
@@ -216,7 +233,33 @@ impl TableColumn {
                 self.name
             );
         }
-        Ok(self.finish_group(group, parts, first_leaf, leaves))
+        Ok(())
+    }
+
+    /// Fails if `stored` lacks a field that has a value in `partition`. Only a field column can be a constant.
+    pub(crate) fn check_partition_fields(
+        &self,
+        stored: Option<&FileColumn>,
+        partition: &Partition,
+    ) -> Result<()> {
+        let group = stored.and_then(|stored| self.match_group(stored));
+        for (index, part) in self.parts.iter().enumerate() {
+            let stored = group.map_or(Ok(None), |group| part.find_in_group(group, index))?;
+            if stored.is_none()
+                && part.partition_role != PartitionRole::Source
+                && let Some(Some(_)) = find_partition_text(partition, part)?
+            {
+                bail!(
+                    Unsupported,
+                    "the field \"{}\" of \"{}\" is only in the file's partition, so reading the whole struct is not \
+                     supported: select its fields",
+                    part.name,
+                    self.name
+                );
+            }
+            part.check_partition_fields(stored, partition)?;
+        }
+        Ok(())
     }
 
     fn finish_group(

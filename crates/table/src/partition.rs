@@ -1,5 +1,6 @@
 //! The values that a partition gives to columns, which are text until a column's type is known.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
@@ -25,7 +26,7 @@ pub type Partition = Arc<[(String, Option<String>)]>;
 /// Whether a partition may hold rows that a query needs. It rejects every extension of one that it rejects.
 pub type PartitionFilter<'a> = &'a (dyn Fn(&Partition) -> bool + Sync);
 
-/// Returns the first type of which each of `values` is a printed form.
+/// Returns the first type of which each of `values` is a printed form, and in which they stay distinct.
 pub fn infer_value_type(values: &[&str]) -> DataType {
     use DataType::*;
     let Some(first) = values.first() else { return Utf8View };
@@ -46,9 +47,36 @@ pub fn infer_value_type(values: &[&str]) -> DataType {
         Some(Timestamp(TimeUnit::Microsecond, None)),
         Some(Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
     ];
-    let is_match = |data_type: &DataType| values.iter().all(|value| is_printed_form(value, data_type));
+    let is_match = |data_type: &DataType| {
+        values.iter().all(|value| is_printed_form(value, data_type))
+            && list_equal_spellings(values.iter().copied(), data_type).is_empty()
+    };
     let data_type = candidates.into_iter().flatten().find(is_match);
     data_type.and_then(|data_type| get_engine_type(&data_type).ok()).unwrap_or(Utf8View)
+}
+
+/// Returns each group of different `texts` that are one value of `data_type`, such as `1` and `1.0`.
+pub fn list_equal_spellings<'a>(
+    texts: impl Iterator<Item = &'a str>,
+    data_type: &DataType,
+) -> Vec<Vec<&'a str>> {
+    if matches!(data_type, DataType::Int64 | DataType::Date32 | DataType::Utf8View) {
+        return Vec::new();
+    }
+    let mut texts = Vec::from_iter(texts.filter(|&text| text != NULL_LITERAL));
+    texts.sort_unstable();
+    texts.dedup();
+    let mut spellings = HashMap::<_, Vec<_>>::new();
+    for text in texts {
+        let value = match parse_value(text, data_type, "UTC") {
+            Some(Scalar::Float(bits)) if f64::from_bits(bits).is_nan() => Scalar::Float(f64::NAN.to_bits()),
+            Some(Scalar::Float(bits)) if f64::from_bits(bits) == 0.0 => Scalar::Float(0),
+            Some(value) => value,
+            None => continue,
+        };
+        spellings.entry(value).or_default().push(text);
+    }
+    spellings.into_values().filter(|texts| texts.len() > 1).collect()
 }
 
 pub fn is_typed_value(text: &str) -> bool {
@@ -177,6 +205,13 @@ pub fn parse_partition_value(text: Option<&str>, column: &TableColumn, time_zone
     if column.type_source == TypeSource::Log && *data_type == DataType::BinaryView {
         return cast_value(Scalar::Text(text.into()), &DataType::Utf8View, data_type);
     }
+    // Text converts to and from any type.
+    if let Some(logged_type) = &column.logged_type
+        && ![logged_type, data_type].contains(&&DataType::Utf8View)
+        && let Some(value) = parse_value(text, logged_type, time_zone)
+    {
+        return column.convert_logged_value(value);
+    }
     let is_accepted = column.type_source != TypeSource::Partitions
         || text == NULL_LITERAL
         || is_printed_form(text, data_type);
@@ -199,7 +234,7 @@ pub fn format_partition_value(value: Scalar, data_type: &DataType) -> Result<Opt
     })
 }
 
-fn cast_value(value: Scalar, from: &DataType, to: &DataType) -> Result<Scalar> {
+pub fn cast_value(value: Scalar, from: &DataType, to: &DataType) -> Result<Scalar> {
     let literal: Expr = Expr::Literal(value, from.clone());
     evaluate_constant(&Binder::new(&[], "UTC").cast(literal, to)?)
 }

@@ -124,7 +124,10 @@ impl Selector {
     }
 
     fn get_column(&self, index: usize) -> &TableColumn {
-        let table_index = self.column_indexes[index];
+        self.get_table_column(self.column_indexes[index])
+    }
+
+    fn get_table_column(&self, table_index: usize) -> &TableColumn {
         self.get_field_column(table_index)
             .map_or_else(|| &self.definition.columns[table_index], |field| &field.column)
     }
@@ -139,6 +142,38 @@ impl Selector {
         self.column_indexes.iter().filter(|&&index| index < column_count).count() == column_count
     }
 
+    /// Returns the indexes of the structs of which the scan has each field, or with `may_skip_fields` any field.
+    pub fn list_expanded_structs(&self, may_skip_fields: bool) -> Vec<usize> {
+        let (mut read_indexes, mut expanded) =
+            (BTreeSet::from_iter(self.column_indexes.iter().copied()), Vec::new());
+        let mut end = self.definition.columns.len() + self.field_columns.len();
+        // A struct's fields follow it, and are adjacent.
+        for fields in self.field_columns.chunk_by(|left, right| left.parent_index == right.parent_index).rev()
+        {
+            let read_count = read_indexes.range(end - fields.len()..end).count();
+            if read_count == fields.len() || may_skip_fields && read_count > 0 {
+                read_indexes.insert(fields[0].parent_index);
+                expanded.push(fields[0].parent_index);
+            }
+            end -= fields.len();
+        }
+        expanded
+    }
+
+    /// Fails if the file gives the struct at `table_index` a field that inference has missed.
+    pub fn check_no_other_field(&self, table_index: usize, footer: &Footer) -> Result<()> {
+        let start = self.field_columns.partition_point(|field| field.parent_index < table_index);
+        let fields = self.field_columns[start..].iter().take_while(|field| field.parent_index == table_index);
+        let (parent, mut found_count) = (self.find_stored_column(table_index, footer)?, 0);
+        for field in fields {
+            found_count += usize::from(field.find_in_parent(parent)?.value.is_some());
+        }
+        match self.field_columns[start].find_struct(parent)?.1 {
+            Some(group) => self.get_table_column(table_index).check_field_count(group, found_count),
+            None => Ok(()),
+        }
+    }
+
     fn find_stored_column<'a>(&self, table_index: usize, footer: &'a Footer) -> Result<StoredField<'a>> {
         match self.get_field_column(table_index) {
             Some(field) => field.find_in_parent(self.find_stored_column(field.parent_index, footer)?),
@@ -149,17 +184,36 @@ impl Selector {
         }
     }
 
+    /// Only Iceberg partitions by a struct's field. Elsewhere, a key with a field's name belongs to another column.
+    fn find_partition_value<'a>(
+        &self,
+        index: usize,
+        partition: &'a Partition,
+    ) -> Result<Option<Option<&'a str>>> {
+        match self.get_field_column(self.column_indexes[index]) {
+            Some(field) if field.is_repeated || field.column.partition_role == PartitionRole::Source => {
+                Ok(None)
+            }
+            _ => find_partition_text(partition, self.get_column(index)),
+        }
+    }
+
     /// Returns whether the values of `partition` allow a matching row. An invalid value allows any, so that it fails
     /// the scan only if the partition has rows.
     pub fn select_partition(&self, partition: &Partition) -> bool {
         let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
         for &index in &self.filter_columns {
             let column = self.get_column(index);
-            if column.partition_role == PartitionRole::Source
-                && let Ok(Some(text)) = find_partition_text(partition, column)
+            if let Ok(Some(text)) = self.find_partition_value(index, partition)
                 && let Ok(value) = parse_partition_value(text, column, &self.definition.time_zone)
             {
-                domains[index] = Domain::from_constant(&value);
+                domains[index] = match column.partition_role {
+                    PartitionRole::Source => Domain::from_constant(&value),
+                    PartitionRole::Fallback if value != Scalar::Null => {
+                        Domain { may_be_null: true, ..Domain::from_constant(&value) }
+                    }
+                    _ => Domain::UNKNOWN,
+                };
             }
         }
         self.list_unproven_conjuncts(&domains).is_some()
@@ -187,12 +241,8 @@ impl Selector {
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = self.find_stored_column(self.column_indexes[index], footer)?;
-        if let Some(field) = self.get_field_column(self.column_indexes[index]) {
-            return field.locate_values(stored);
-        }
-        let stored = stored.value;
-        if let Some(text) = find_partition_text(&file.partition, column)? {
-            let has_partition_value = match stored {
+        if let Some(text) = self.find_partition_value(index, &file.partition)? {
+            let has_partition_value = match stored.value {
                 None => true,
                 Some(_) if file.origin == Origin::Logged => column.partition_role == PartitionRole::Source,
                 // NULLs are a placeholder only if the other files repeat the value of their partition.
@@ -212,7 +262,13 @@ impl Selector {
                 return parse_partition_value(text, column, time_zone).map(Placement::Constant);
             }
         }
-        column.locate_values(footer, stored)
+        if file.origin == Origin::Logged && !file.partition.is_empty() && stored.array.is_none() {
+            column.check_partition_fields(stored.value, &file.partition)?;
+        }
+        match self.get_field_column(self.column_indexes[index]) {
+            Some(field) => field.locate_values(stored),
+            None => column.locate_values(footer, stored.value),
+        }
     }
 
     /// Returns `None` if no row can match.

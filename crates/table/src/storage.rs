@@ -12,6 +12,7 @@ use crate::directory::SharedListings;
 use crate::footer::FooterCache;
 use crate::lake::{LogCache, MissingFiles};
 use crate::row_sample::SampleCache;
+use crate::shared_failures::SharedFailures;
 use crate::snapshot::FileGroup;
 use crate::weak_map::WeakMap;
 
@@ -29,6 +30,8 @@ pub struct MetadataStorage {
 pub(crate) struct Caches {
     pub footers: FooterCache,
     pub deletions: DeletionCache,
+    /// Those of footers and deletions by their file, and those of a log's file list by its table.
+    pub failures: SharedFailures,
     pub samples: SampleCache,
     pub logs: LogCache,
     /// The files from logs that were recently found to be missing, or whose deletions were.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{RowGroup, ScanColumn, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_storage::name_file;
 use tokio::sync::OnceCell;
 
 use crate::column::{NameUsage, TableDefinition};
@@ -159,6 +160,8 @@ impl Table {
             total.names.extend(usage.names.iter().filter(is_unknown).cloned());
             total.outer_names.extend(usage.outer_names.iter().filter(is_unknown).cloned());
             total.has_natural_join |= usage.has_natural_join;
+            total.has_partial_wildcard |= usage.has_partial_wildcard;
+            total.may_expand_structs |= usage.may_expand_structs;
         }
     }
 
@@ -253,15 +256,29 @@ impl Table {
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let (selector, snapshot) = self.prepare_scan(&spec, runtime_predicate).await?;
         let snapshot = selector.prune_files(&snapshot);
-        let reads_all_columns = selector.reads_all_columns();
+        let usage = self.name_usage.lock().clone();
+        let reads_all_columns = selector.reads_all_columns() || usage.has_partial_wildcard;
+        let expanded_structs = match usage.may_expand_structs {
+            true => selector.list_expanded_structs(usage.has_partial_wildcard),
+            false => Vec::new(),
+        };
         let row_groups =
             load_footers(self.source.get_storage(), snapshot.iterate_files()).map(move |loaded| {
                 let (file, footer) = loaded?;
                 let selected = selector.select_row_groups(&file, &footer)?;
                 if snapshot.definition.may_lack_columns {
-                    let (names, needs_all_columns) =
-                        (&self.name_usage.lock().names, reads_all_columns && !selected.is_empty());
-                    snapshot.definition.check_no_other_column(&file, &footer, names, needs_all_columns)?;
+                    let needs_all_columns = reads_all_columns && !selected.is_empty();
+                    snapshot.definition.check_no_other_column(
+                        &file,
+                        &footer,
+                        &usage.names,
+                        needs_all_columns,
+                    )?;
+                    for &index in expanded_structs.iter().filter(|_| !selected.is_empty()) {
+                        selector
+                            .check_no_other_field(index, &footer)
+                            .map_err(|error| name_file(&file.url, error))?;
+                    }
                 }
                 let row_groups: Vec<_> = selected
                     .into_iter()

@@ -10,6 +10,7 @@ use plimsoll_storage::{Entries, FileEntry};
 
 use super::change_times::is_settled;
 use super::commit_markers::remove_uncommitted_files;
+use super::empty_files::remove_empty_files;
 use super::formats::check_directory;
 use super::links::{LinkTargets, remove_aliases};
 use super::names::{remove_hidden_entries, remove_staging_entries};
@@ -99,6 +100,7 @@ impl Contents {
             None => remove_uncommitted_files(storage, url, &mut entries.files).await?,
         }
         remove_hidden_entries(&mut entries);
+        remove_empty_files(url, &mut entries.files).await?;
         remove_staging_entries(url, &mut entries)?;
         let link_targets = remove_aliases(directory, &mut entries).await?;
         let Entries { files, directories: directory_names, is_atomic, change_times, .. } = entries;

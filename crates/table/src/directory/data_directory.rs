@@ -5,6 +5,7 @@ use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_storage::{Entries, FileEntry, describe_link_target, normalize_url};
 use tokio::time::{Duration, timeout};
 
+use super::empty_files::remove_empty_files;
 use super::names::remove_hidden_entries;
 use super::tree::{CONCURRENT_LISTINGS, Root, find_root};
 use crate::MetadataStorage;
@@ -62,6 +63,7 @@ impl DataDirectory {
             }
         }
         remove_hidden_entries(&mut entries);
+        remove_empty_files(&self.url, &mut entries.files).await?;
         let directories = entries.directories.iter().filter(|name| !name.is_empty());
         let mut tables: Vec<_> =
             directories.map(|name| (name.clone(), format!("{}/{name}", self.url))).collect();

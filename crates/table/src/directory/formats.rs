@@ -1,5 +1,6 @@
 //! Recognizes the table formats whose directories also hold deleted or uncommitted rows, at a location or above it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -14,6 +15,47 @@ use crate::partition::is_number;
 /// The subdirectories by which a table's root is recognized.
 const MARKER_NAMES: [&str; 7] =
     ["_delta_log", ".hoodie", "metadata", "schema", "snapshot", "manifest", STREAM_LOG_NAME];
+
+/// The files by which a format is recognized.
+pub struct Marker {
+    /// The subdirectory of the table's root that has them.
+    directory: &'static str,
+    is_match: fn(&str) -> bool,
+    /// Each table has such a file in one of these ranges of names.
+    name_ranges: &'static [Range<&'static str>],
+}
+
+pub const ICEBERG_MARKER: Marker = Marker {
+    directory: "metadata",
+    is_match: is_iceberg_metadata,
+    name_ranges: &["v".."w", "snap-".."snap.", "0".."1"],
+};
+const PAIMON_SCHEMA_MARKER: Marker = Marker {
+    directory: "schema",
+    is_match: |name| name.strip_prefix("schema-").is_some_and(is_number),
+    name_ranges: &["schema-".."schema."],
+};
+const PAIMON_SNAPSHOT_MARKER: Marker = Marker {
+    directory: "snapshot",
+    is_match: |name| name.strip_prefix("snapshot-").is_some_and(is_number),
+    name_ranges: &["snapshot-".."snapshot."],
+};
+
+impl Marker {
+    /// Other files may fill the first page of a listing.
+    pub async fn is_in_table(&self, storage: &MetadataStorage, table_url: &str) -> Result<bool> {
+        let url = format!("{table_url}/{}", self.directory);
+        let Some(preview) = storage.preview_directory(&url).await? else { return Ok(false) };
+        let mut is_found = preview.names.iter().any(|name| (self.is_match)(name));
+        for Range { start, end } in self.name_ranges {
+            if !is_found && !preview.is_complete {
+                let files = storage.list_file_range(&url, start.to_string()..end.to_string()).await?;
+                is_found = files.iter().any(|(file, _)| (self.is_match)(&file.name));
+            }
+        }
+        Ok(is_found)
+    }
+}
 
 /// Fails if the directory `url`, which has `entries`, is part of a table in one of these formats.
 pub async fn check_directory(storage: &MetadataStorage, url: &str, entries: &Entries) -> Result<()> {
@@ -70,19 +112,22 @@ async fn check_ancestor(
 
 /// Returns `None` also if listing `url` is not permitted.
 async fn preview_directory(storage: &MetadataStorage, url: &str) -> Result<Option<Preview>> {
-    match storage.preview_directory(url).await {
-        Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(None),
+    allow_denial(storage.preview_directory(url).await)
+}
+
+fn allow_denial<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(T::default()),
         outcome => outcome,
     }
 }
 
 async fn check_names(storage: &MetadataStorage, url: &str, names: &[&str]) -> Result<()> {
-    let has_file = |directory: &'static str, is_match: fn(&str) -> bool| async move {
-        if !names.contains(&directory) {
-            return Ok(false);
+    let has_file = |marker: &'static Marker| async move {
+        match names.contains(&marker.directory) {
+            true => allow_denial(marker.is_in_table(storage, url).await),
+            false => Ok(false),
         }
-        let preview = preview_directory(storage, &format!("{url}/{directory}")).await?;
-        Result::<_>::Ok(preview.is_some_and(|preview| preview.names.iter().any(|name| is_match(name))))
     };
     let paimon_name_count =
         ["schema", "snapshot", "manifest"].iter().filter(|name| names.contains(name)).count();
@@ -92,11 +137,10 @@ async fn check_names(storage: &MetadataStorage, url: &str, names: &[&str]) -> Re
         "Hudi"
     } else if is_hive_acid_directory(url, names) {
         "Hive ACID"
-    } else if has_file("metadata", is_iceberg_metadata).await? {
+    } else if has_file(&ICEBERG_MARKER).await? {
         return refuse_files(url, "Iceberg");
     } else if paimon_name_count >= 2
-        && (has_file("schema", |name| name.strip_prefix("schema-").is_some_and(is_number)).await?
-            || has_file("snapshot", |name| name.strip_prefix("snapshot-").is_some_and(is_number)).await?)
+        && (has_file(&PAIMON_SCHEMA_MARKER).await? || has_file(&PAIMON_SNAPSHOT_MARKER).await?)
     {
         "Paimon"
     } else {
@@ -120,7 +164,7 @@ fn refuse_format(url: &str, format: &str) -> Result<()> {
 }
 
 /// Matches `v3.metadata.json`, `00003-UUID.metadata.json`, their compressed forms, manifests and manifest lists.
-pub fn is_iceberg_metadata(name: &str) -> bool {
+fn is_iceberg_metadata(name: &str) -> bool {
     if let Some(stem) = name.strip_suffix(".avro") {
         return stem.starts_with("snap-")
             || stem.rsplit_once("-m").is_some_and(|(_, index)| is_number(index));

@@ -9,6 +9,7 @@ mod commit_markers;
 mod consistency;
 mod contents;
 mod data_directory;
+mod empty_files;
 mod formats;
 mod inference;
 mod links;
@@ -29,7 +30,7 @@ use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::normalize_url;
 
 pub use self::data_directory::DataDirectory;
-pub(crate) use self::formats::is_iceberg_metadata;
+pub(crate) use self::formats::ICEBERG_MARKER;
 pub(crate) use self::inference::infer_file_columns;
 use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
@@ -199,6 +200,7 @@ impl TableSource for DirectorySource {
         let directories =
             consistency::list_directories(&self.storage, &self.root, &is_selected, request.row_limit).await?;
         self.check_declared_columns(directories.first().unwrap_or(&self.root), request.scans).await?;
+        partition_keys::check_distinct_values(&self.definition.columns, &directories)?;
         Ok(TableSnapshot::new(
             self.definition.clone(),
             links::list_distinct_files(&self.storage, &directories),

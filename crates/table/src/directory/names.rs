@@ -52,7 +52,7 @@ fn has_parquet_extension(name: &str) -> bool {
 }
 
 /// Also accepts a name such as `a.parquet.gzip`.
-fn is_parquet_name(name: &str) -> bool {
+pub fn is_parquet_name(name: &str) -> bool {
     const CODECS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy", "zst", "zstd"];
     has_parquet_extension(strip_extension(name, CODECS).unwrap_or(name))
 }
@@ -169,7 +169,7 @@ pub fn is_data_file(file: &FileEntry) -> bool {
 }
 
 pub fn remove_hidden_entries(entries: &mut Entries) {
-    entries.files.retain(is_data_file);
+    entries.files.retain(|file| !is_hidden_file(&file.name));
     entries.directories.retain(|name| !is_hidden_directory(name));
     // `_day=1` or `_old_day=1` beside `day=2` is a hidden partition, not one of another key.
     let mut keys =

@@ -1,10 +1,11 @@
 //! Infers partition columns from the names of the directories that hold rows.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::Footer;
 
 use super::names::is_staged_value;
@@ -12,7 +13,9 @@ use super::sample::{SampleLimits, SampledFile, visit_sample};
 use super::tree::Directory;
 use crate::MetadataStorage;
 use crate::column::{TableColumn, TypeSource, is_same_name};
-use crate::partition::{NULL_LITERAL, Partition, infer_value_type, is_non_finite, is_printed_form};
+use crate::partition::{
+    NULL_LITERAL, Partition, infer_value_type, is_non_finite, is_printed_form, list_equal_spellings,
+};
 
 struct Key<'a> {
     spellings: Vec<&'a str>,
@@ -94,10 +97,53 @@ pub async fn infer_partition_columns(
             index = 0;
         }
     }
+    // The directories that are left fit their keys' types, but two values may be equal in that type.
+    for index in 0..keys.0.len() {
+        let (key, name) = (&keys.0[index], keys.0[index].spellings[0]);
+        let texts = candidates.iter().filter_map(|directory| find_last_value(&directory.partition, name));
+        let groups =
+            list_equal_spellings(texts.chain(key.values.iter().copied()), &infer_value_type(&key.values));
+        let equal_texts = HashSet::<_>::from_iter(groups.into_iter().flatten());
+        for &directory in &candidates {
+            if let Some(text) =
+                find_last_value(&directory.partition, name).filter(|text| equal_texts.contains(text))
+                && has_rows(storage, directory).await?
+            {
+                keys.0[index].values.push(text);
+            }
+        }
+    }
     let build_column = |key: &Key| {
         TableColumn::from_spellings(&key.spellings, infer_value_type(&key.values), TypeSource::Partitions)
     };
     Ok(keys.0.iter().map(build_column).collect())
+}
+
+fn find_last_value<'a>(partition: &'a Partition, name: &str) -> Option<&'a str> {
+    partition.last().filter(|(key, _)| is_same_name(key, name))?.1.as_deref().filter(is_evidence)
+}
+
+/// Fails if inference has missed that two of `directories` would get the same value from different names.
+pub fn check_distinct_values(columns: &[TableColumn], directories: &[Arc<Directory>]) -> Result<()> {
+    for column in columns.iter().filter(|column| column.type_source == TypeSource::Partitions) {
+        let filled = directories.iter().filter(|directory| !directory.get_contents().group.files.is_empty());
+        let entries = filled.flat_map(|directory| directory.partition.iter());
+        let texts =
+            entries.filter(|(key, _)| column.id.matches_name(key)).filter_map(|(_, text)| text.as_deref());
+        let texts = texts.filter(|text| is_printed_form(text, &column.data_type));
+        if let Some(texts) = list_equal_spellings(texts, &column.data_type).into_iter().min() {
+            bail!(
+                TypeMismatch,
+                "the partition values \"{}\" and \"{}\" of {} are equal in the type of the sampled ones: declare the \
+                 type of column \"{}\" in CREATE EXTERNAL TABLE",
+                texts[0],
+                texts[1],
+                directories[0].url,
+                column.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn collect_known_directories<'a>(parent: &'a Directory, directories: &mut Vec<&'a Arc<Directory>>) {

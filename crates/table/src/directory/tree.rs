@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 
 use super::batch_listing::list_in_batches;
 use super::contents::Contents;
+use super::empty_files::remove_empty_files;
 use super::formats::check_ancestors;
 use super::names::parse_partition_name;
 use super::shared_listings::{ListingKey, SharedListing};
@@ -92,7 +93,9 @@ impl Directory {
             Root::Directory(None) => Vec::new(),
             Root::File { parent_url, entry } => {
                 root = Self::create_root(&parent_url, &parent_url, HashMap::new());
-                Vec::from_iter((entry.bytes > 0).then_some(entry))
+                let mut files = vec![entry];
+                remove_empty_files(&parent_url, &mut files).await?;
+                files
             }
         };
         let listing = root.build_listing(Contents::from_files(storage, &root, files).into(), None)?;

@@ -6,10 +6,10 @@ use std::time::Duration;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::normalize_url;
 
-use super::iceberg::{self, RestCatalog};
+use super::iceberg::RestCatalog;
 use super::source::LakeSource;
 use super::{Revision, TableVersion, delta};
-use crate::directory::{Declaration, is_iceberg_metadata, open_directory};
+use crate::directory::{Declaration, ICEBERG_MARKER, open_directory};
 use crate::{MetadataStorage, TableSource};
 
 /// A log is looked for once opening a directory has failed or taken this long, so other tables pay no request for it.
@@ -24,14 +24,14 @@ pub enum Format {
 #[derive(Clone)]
 pub enum TableLocation {
     Directory { url: String, format: Format },
-    Catalog { catalog: Arc<RestCatalog>, table: ::iceberg::TableIdent },
+    Catalog { catalog: Arc<RestCatalog>, schema_name: String, name: String },
 }
 
 impl TableLocation {
     pub fn get_name(&self) -> String {
         match self {
             Self::Directory { url, .. } => url.clone(),
-            Self::Catalog { table, .. } => table.to_string(),
+            Self::Catalog { schema_name, name, .. } => format!("{schema_name}.{name}"),
         }
     }
 
@@ -54,8 +54,8 @@ impl TableLocation {
                 cache.record_size(key, |size| size.metadata_bytes = bytes);
                 logs.iceberg.select_version(url, metadata, revision)?
             }
-            Self::Catalog { catalog, table } => {
-                let metadata = catalog.load_metadata(table).await?;
+            Self::Catalog { catalog, schema_name, name } => {
+                let metadata = catalog.load_metadata(schema_name, name).await?;
                 let url = super::files::convert_absolute_path(metadata.location().trim_end_matches('/'))?;
                 (storage.check_location)(url.clone()).await?;
                 logs.iceberg.select_version(&url, metadata, revision)?
@@ -80,7 +80,11 @@ pub(crate) async fn open_any_format(
             revision,
         )
     };
-    if let Some(format) = formats.get(url) {
+    if let Some(mut format) = formats.get(url) {
+        if format == Format::Iceberg && has_delta_log(storage, url).await? {
+            format = Format::Delta;
+            formats.insert(url.clone(), format);
+        }
         match open_log(format).await {
             Err(error) if error.kind == ErrorKind::UndefinedTable => _ = formats.remove(url),
             outcome => return outcome,
@@ -104,16 +108,14 @@ pub(crate) async fn open_any_format(
     open_log(format).await
 }
 
+async fn has_delta_log(storage: &MetadataStorage, url: &str) -> Result<bool> {
+    Ok(storage.preview_directory(&format!("{url}/{}", delta::LOG_DIRECTORY)).await?.is_some())
+}
+
 /// Delta comes first, since its writers can derive Iceberg metadata, which may lag.
 async fn find_format(storage: &MetadataStorage, url: &str) -> Result<Option<Format>> {
-    if storage.preview_directory(&format!("{url}/{}", delta::LOG_DIRECTORY)).await?.is_some() {
+    if has_delta_log(storage, url).await? {
         return Ok(Some(Format::Delta));
     }
-    let preview = storage.preview_directory(&format!("{url}/{}", iceberg::METADATA_DIRECTORY)).await?;
-    Ok(preview
-        .unwrap_or_default()
-        .names
-        .iter()
-        .any(|name| is_iceberg_metadata(name))
-        .then_some(Format::Iceberg))
+    Ok(ICEBERG_MARKER.is_in_table(storage, url).await?.then_some(Format::Iceberg))
 }

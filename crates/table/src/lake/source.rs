@@ -111,7 +111,11 @@ impl OpenedVersion {
         }
         let files = successor.load_files().await?;
         if let Some(error) = files.iterate_files().find_map(|file| missing_files.remove(&file.get_id())) {
-            return Err(error);
+            // A cleanup removes the files of earlier versions before their commits.
+            return Err(match self.revision {
+                Revision::Latest => error,
+                _ => error!(UndefinedObject, "the requested version has expired: {}", error.message),
+            });
         }
         // If no commit explains the failure, a file was copied or restored, and its cached version is stale.
         if self.files.get().is_some_and(|earlier| !earlier.has_removed_file(files)) {
@@ -166,6 +170,7 @@ fn apply_declaration(version: &dyn TableVersion, declaration: &Declaration) -> R
         *column = TableColumn {
             parts: std::mem::take(&mut column.parts),
             type_source: column.type_source,
+            logged_type: Some(column.data_type.clone()).filter(|logged_type| *logged_type != data_type),
             partition_role: column.partition_role,
             statistics_index: column.statistics_index.filter(|_| column.data_type == data_type),
             ..TableColumn::new(column.id.clone(), name, data_type)

@@ -8,14 +8,17 @@ use delta_kernel::{
     Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, JsonHandler, KernelError,
     KernelResult, KernelResultIteratorStatic, ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
+use delta_kernel_default_engine::executor::TaskExecutor;
 use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
 use delta_kernel_default_engine::{DefaultEngine, DefaultEngineBuilder};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::{Error, error};
 use plimsoll_storage::FileEntry;
 use url::Url;
 
 use super::LOG_DIRECTORY;
 use super::log_store::LogStore;
+use super::nesting::check_checkpoint_depth;
 use crate::MetadataStorage;
 
 /// The URL by which the kernel knows every table. Given a file URL, it would access the file system itself.
@@ -24,15 +27,16 @@ const CONCURRENT_READS: NonZero<usize> = NonZero::new(16).unwrap();
 
 pub struct LogEngine {
     store: LogStore,
+    executor: Arc<TokioMultiThreadExecutor>,
     engine: DefaultEngine<TokioMultiThreadExecutor>,
 }
 
 impl LogEngine {
     pub fn new(storage: &MetadataStorage, url: &str) -> Self {
-        let (store, executor) =
-            (LogStore::new(storage, url), TokioMultiThreadExecutor::new(storage.get_runtime().clone()));
+        let store = LogStore::new(storage, url);
+        let executor = Arc::new(TokioMultiThreadExecutor::new(storage.get_runtime().clone()));
         let builder = DefaultEngineBuilder::new(Arc::new(store.clone())).with_buffer_size(CONCURRENT_READS);
-        Self { store, engine: builder.with_task_executor(Arc::new(executor)).build() }
+        Self { store, engine: builder.with_task_executor(executor.clone()).build(), executor }
     }
 
     pub fn get_url(&self) -> &str {
@@ -79,13 +83,31 @@ impl Engine for LogEngine {
     }
 
     fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
-        Arc::new(CheckpointReader(self.engine.parquet_handler()))
+        let (store, executor) = (self.store.clone(), self.executor.clone());
+        Arc::new(CheckpointReader { handler: self.engine.parquet_handler(), store, executor })
+    }
+}
+
+/// Checks each file before `handler` reads it.
+struct CheckpointReader {
+    handler: Arc<dyn ParquetHandler>,
+    store: LogStore,
+    executor: Arc<TokioMultiThreadExecutor>,
+}
+
+impl CheckpointReader {
+    fn check_files(&self, files: &[FileMeta]) -> KernelResult<()> {
+        files.iter().try_for_each(check_location)?;
+        let start_check = |file: &FileMeta| {
+            let (store, file) = (self.store.clone(), file.clone());
+            async move { check_checkpoint_depth(&store, &file).await }.boxed()
+        };
+        let checks = stream::iter(Vec::from_iter(files.iter().map(start_check)));
+        Ok(self.executor.block_on(checks.buffered(CONCURRENT_READS.get()).try_collect())?)
     }
 }
 
 /// A checkpoint can name a sidecar by any URL, and the default handler would request an HTTP one itself.
-struct CheckpointReader(Arc<dyn ParquetHandler>);
-
 fn check_location(FileMeta { location, .. }: &FileMeta) -> KernelResult<()> {
     match location.as_str().starts_with(TABLE_ROOT) {
         true => Ok(()),
@@ -102,13 +124,13 @@ impl ParquetHandler for CheckpointReader {
         schema: SchemaRef,
         predicate: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        files.iter().try_for_each(check_location)?;
-        self.0.read_parquet_files(files, schema, predicate)
+        self.check_files(files)?;
+        self.handler.read_parquet_files(files, schema, predicate)
     }
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
-        check_location(file)?;
-        self.0.read_parquet_footer(file)
+        self.check_files(std::slice::from_ref(file))?;
+        self.handler.read_parquet_footer(file)
     }
 
     fn write_parquet_file(

@@ -18,6 +18,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_storage::{FileEntry, is_local, name_file};
 
 use super::LOG_DIRECTORY;
+use super::nesting::check_json_depth;
 use crate::{File, MetadataStorage};
 
 #[derive(Clone)]
@@ -58,7 +59,7 @@ impl LogStore {
         }
     }
 
-    fn record_error(&self, path: &Path, error: Error) -> store::Error {
+    pub fn record_error(&self, path: &Path, error: Error) -> store::Error {
         if error.kind == ErrorKind::SourceChanged {
             return store::Error::NotFound { path: path.to_string(), source: error.into() };
         }
@@ -77,12 +78,17 @@ impl LogStore {
             }
             None => File::find_logged_file(&self.storage, url).await?,
         };
+        // The kernel reads only JSON files whole.
+        let is_json = options.range.is_none();
         let range = match options.range {
             _ if options.head => 0..0,
             Some(range) => range.as_range(file.bytes).map_err(|source| error!(DataCorrupted, "{source}"))?,
             None => 0..file.bytes,
         };
         let bytes = file.read_range_with_timeout(&self.storage, range.clone()).await?;
+        if is_json {
+            check_json_depth(&bytes)?;
+        }
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed()),
             meta: describe_object(path.clone(), file.bytes, SystemTime::UNIX_EPOCH),

@@ -4,10 +4,12 @@ mod actions;
 mod engine;
 mod file_index;
 mod log_store;
+mod nesting;
 mod schema;
 mod statistics;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
@@ -178,14 +180,17 @@ impl TableVersion for DeltaVersion {
     }
 
     async fn load_files(&self, storage: &MetadataStorage) -> Result<Arc<VersionFiles>> {
+        let (caches, wait_start) = (storage.caches.clone(), Instant::now());
         let mut loaded = self.loaded.clone().lock_owned().await;
         if let Some(loaded) = loaded.as_ref().filter(|loaded| loaded.version >= self.snapshot.version()) {
             return Ok(loaded.files.clone());
         }
+        caches.failures.check_failure(&self.url, wait_start)?;
         // The thread holds the lock, so that later statements use the result even if this one is cancelled.
         let (version, engine) = (self.clone(), LogEngine::new(storage, &self.url));
         run_blocking(move || {
-            let later = version.read_files(&engine, loaded.take())?;
+            let later = version.read_files(&engine, loaded.take());
+            let later = later.inspect_err(|error| caches.failures.record_failure(&version.url, error))?;
             Ok(loaded.insert(later).files.clone())
         })
         .await

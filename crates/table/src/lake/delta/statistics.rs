@@ -37,8 +37,12 @@ pub fn parse_statistics(json: Option<&str>, schema: &DeltaSchema) -> FileRecord 
             return Domain::UNKNOWN;
         }
         let bounds = statistics.min_values.get(name).zip(statistics.max_values.get(name));
+        // deltalake counts no NULL in a column for which the file has no statistics.
+        let null_count = statistics.null_count.get(name).and_then(Value::as_u64);
+        let has_bounds = bounds.is_some_and(|(min, max)| !min.is_null() && !max.is_null());
+        let null_count = null_count.filter(|&count| count > 0 || has_bounds);
         let bounds = bounds.and_then(|(min, max)| parse_bounds(min, max, &schema.columns[index].data_type));
-        build_domain(bounds, statistics.null_count.get(name).and_then(Value::as_u64), statistics.num_records)
+        build_domain(bounds, null_count, statistics.num_records)
     });
     FileRecord {
         row_count: statistics.num_records,

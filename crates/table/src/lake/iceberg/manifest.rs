@@ -5,14 +5,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH;
-use iceberg::spec::{ManifestFile, PartitionSpecRef, PrimitiveLiteral, TableMetadata, Transform, Type};
+use iceberg::spec::{PartitionSpecRef, PrimitiveLiteral, TableMetadata, Transform, Type};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::prune::Domain;
 use plimsoll_storage::{FileEntry, name_file};
 
 use super::TableContext;
-use super::manifest_entry::{Record, decode_value, iterate_live_entries};
+use super::manifest_entry::{Record, decode_value, visit_entries};
+use super::manifest_list::ManifestFile;
 use super::schema::{convert_primitive, widen_primitive};
 use crate::file::Origin;
 use crate::lake::equality_deletes::DeleteKey;
@@ -22,6 +23,7 @@ use crate::partition::{Partition, format_partition_value};
 use crate::record::build_domain;
 use crate::{Deletion, FileGroup, FileRecord, FileStatistics, MetadataStorage};
 
+const DELETED_STATUS: i64 = 2;
 /// The values of a file's `content`.
 const DATA: i64 = 0;
 const POSITION_DELETES: i64 = 1;
@@ -88,18 +90,20 @@ impl ManifestReader {
     }
 
     pub async fn read_files(self, storage: &MetadataStorage) -> Result<ManifestFiles> {
-        if self.manifest.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) {
+        if self.manifest.is_encrypted {
             bail!(Unsupported, "Iceberg table {} uses encryption, which is not supported", self.table.url);
         }
-        let (url, mut bytes) = self.table.read_file(storage, &self.manifest.manifest_path).await?;
-        run_blocking(move || self.convert_entries(&mut bytes).map_err(|error| name_file(&url, error))).await
+        let (url, bytes) = self.table.read_file(storage, &self.manifest.manifest_path).await?;
+        run_blocking(move || self.convert_entries(&bytes).map_err(|error| name_file(&url, error))).await
     }
 
-    fn convert_entries(&self, bytes: &mut [u8]) -> Result<ManifestFiles> {
+    fn convert_entries(&self, bytes: &[u8]) -> Result<ManifestFiles> {
         let (mut files, mut file_count) = (ManifestFiles::default(), 0);
         let (mut group_indexes, mut groups) = (HashMap::new(), Vec::new());
-        for entry in iterate_live_entries(bytes)? {
-            let entry = entry?;
+        visit_entries(bytes, |entry| {
+            if entry.get_integer("status") == Some(DELETED_STATUS) {
+                return Ok(());
+            }
             let (Some(path), Some(bytes)) =
                 (entry.get_text("file_path"), entry.get_size("file_size_in_bytes"))
             else {
@@ -129,7 +133,7 @@ impl ManifestReader {
                     sequence_number,
                     kind,
                 });
-                continue;
+                return Ok(());
             }
             let index =
                 *group_indexes.entry((group_url.to_owned(), partition_key)).or_insert_with_key(|key| {
@@ -137,10 +141,10 @@ impl ManifestReader {
                     groups.len() - 1
                 });
             groups[index].2.extend([(file, self.build_record(&entry), (path.into(), sequence_number))]);
-        }
+            Ok(())
+        })?;
         // An Avro file that is truncated between two blocks is valid.
-        let counts = [self.manifest.added_files_count, self.manifest.existing_files_count];
-        let expected_count: u64 = counts.into_iter().flatten().map(u64::from).sum();
+        let expected_count = self.manifest.live_file_count.unwrap_or(0);
         if file_count < expected_count {
             bail!(DataCorrupted, "the manifest has {file_count} files instead of {expected_count}");
         }
@@ -177,9 +181,8 @@ impl ManifestReader {
     fn build_partition(&self, values: &[Option<PrimitiveLiteral>]) -> Result<Partition> {
         let mut partition = Vec::new();
         for (source, value) in self.spec.fields().iter().zip(values) {
-            let mut columns = self.table.schema.iterate_fields().zip(&self.table.schema.columns);
             if source.transform == Transform::Identity
-                && let Some((field, column)) = columns.find(|(field, _)| field.id == source.source_id)
+                && let Some((field, column)) = self.table.schema.find_field(source.source_id)
             {
                 let Some(value) = value
                     .as_ref()
@@ -205,6 +208,8 @@ impl ManifestReader {
         let [null_counts, nan_counts] =
             ["null_value_counts", "nan_value_counts"].map(|name| entry.collect_counts(name));
         let row_count = entry.get_size("record_count");
+        // pyiceberg's bounds leave out each row group that has a string of over 4 KiB.
+        let has_string_bounds = entry.get_items("split_offsets").len() <= 1;
         let domains = self.table.schema.iterate_fields().map(|field| {
             let field_type = &*field.field_type;
             if !field_type.is_primitive() {
@@ -216,7 +221,8 @@ impl ManifestReader {
             // The bounds leave out NaN, which is the greatest value. Old writers could make it the lower bound.
             let mut bounds = min
                 .filter(|min| !matches!(min, Scalar::Float(bits) if f64::from_bits(*bits).is_nan()))
-                .zip(max);
+                .zip(max)
+                .filter(|(min, _)| has_string_bounds || !matches!(min, Scalar::Text(_) | Scalar::Binary(_)));
             if let Some((_, Scalar::Float(max))) = &mut bounds
                 && nan_counts.get(&field.id) != Some(&0)
             {

@@ -3,13 +3,58 @@
 //! An Avro file that is truncated between two blocks is valid, and nothing records a list's size. Only the totals in
 //! the snapshot's summary show that manifests are missing.
 
-use iceberg::spec::{ManifestFile, ManifestList, Snapshot};
-use plimsoll_protocol::{Result, bail};
+use iceberg::spec::Snapshot;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::name_file;
 
-use super::manifest_entry::configure_avro;
-use super::{IcebergVersion, convert_error};
+use super::IcebergVersion;
+use super::manifest_entry::{Record, visit_entries};
 use crate::MetadataStorage;
 use crate::lake::run_blocking;
+
+/// An entry of a manifest list.
+pub struct ManifestFile {
+    pub manifest_path: String,
+    pub partition_spec_id: i32,
+    pub sequence_number: i64,
+    pub min_sequence_number: i64,
+    pub added_snapshot_id: i64,
+    /// Its added and its existing files. Format version 1 may omit the counts.
+    pub live_file_count: Option<u64>,
+    pub is_encrypted: bool,
+}
+
+impl ManifestFile {
+    /// Returns `None` if `entry` lacks a required field.
+    fn from_entry(entry: &Record) -> Option<Self> {
+        // Early writers have the second name.
+        let get_count = |status| {
+            let names = [format!("{status}_files_count"), format!("{status}_data_files_count")];
+            names.iter().find_map(|name| u32::try_from(entry.get_integer(name)?).ok()).map(u64::from)
+        };
+        Some(Self {
+            manifest_path: entry.get_text("manifest_path")?.into(),
+            partition_spec_id: entry.get_integer("partition_spec_id")?.try_into().ok()?,
+            sequence_number: entry.get_integer("sequence_number").unwrap_or(0),
+            min_sequence_number: entry.get_integer("min_sequence_number").unwrap_or(0),
+            added_snapshot_id: entry.get_integer("added_snapshot_id").unwrap_or(0),
+            live_file_count: ["added", "existing"].into_iter().map(get_count).sum(),
+            is_encrypted: entry.has_bytes("key_metadata"),
+        })
+    }
+}
+
+fn parse_manifest_list(bytes: &[u8]) -> Result<Vec<ManifestFile>> {
+    let mut manifests = Vec::new();
+    visit_entries(bytes, |entry| {
+        let manifest = ManifestFile::from_entry(&entry);
+        manifests.push(
+            manifest.ok_or_else(|| error!(DataCorrupted, "an entry lacks a path or a partition spec"))?,
+        );
+        Ok(())
+    })?;
+    Ok(manifests)
+}
 
 /// Returns 0 if the summary lacks `property`.
 fn get_summary_count(snapshot: &Snapshot, property: &str) -> u64 {
@@ -21,9 +66,7 @@ fn get_summary_count(snapshot: &Snapshot, property: &str) -> u64 {
 fn count_unlisted_files(snapshot: &Snapshot, manifests: &[ManifestFile]) -> u64 {
     let total_count =
         get_summary_count(snapshot, "total-data-files") + get_summary_count(snapshot, "total-delete-files");
-    let counts =
-        manifests.iter().flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count]);
-    let listed_count: Option<u64> = counts.map(|count| count.map(u64::from)).sum();
+    let listed_count: Option<u64> = manifests.iter().map(|manifest| manifest.live_file_count).sum();
     listed_count.map_or(0, |listed_count| total_count.saturating_sub(listed_count))
 }
 
@@ -58,13 +101,14 @@ impl IcebergVersion {
         storage: &MetadataStorage,
         snapshot: &Snapshot,
     ) -> Result<Vec<ManifestFile>> {
+        if snapshot.manifest_list().is_empty() {
+            bail!(
+                Unsupported,
+                "Iceberg table {} has a snapshot without a manifest list, which is not supported",
+                self.table.url
+            );
+        }
         let (url, bytes) = self.table.read_file(storage, snapshot.manifest_list()).await?;
-        configure_avro();
-        let format_version = self.metadata.format_version();
-        let parse_list = move || {
-            ManifestList::parse_with_version(&bytes, format_version)
-                .map_err(|source| convert_error(&url, source))
-        };
-        Ok(Vec::from_iter(run_blocking(parse_list).await?.consume_entries()))
+        run_blocking(move || parse_manifest_list(&bytes).map_err(|error| name_file(&url, error))).await
     }
 }

@@ -9,17 +9,15 @@ use iceberg::spec::TableMetadata;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::FileEntry;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
+use serde_json::{Map, Value};
 
+use super::metadata_json::{convert_json_error, parse_metadata};
 use super::{MAX_METADATA_FILE_BYTES, METADATA_DIRECTORY, read_whole_file};
 use crate::MetadataStorage;
 use crate::lake::run_blocking;
 
 const HINT_NAME: &str = "version-hint.text";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-const MAX_FORMAT_VERSION: u64 = 3;
 const MEMORY_BYTES_PER_JSON_BYTE: u64 = 4;
 
 /// Metadata, and an estimate of its memory in bytes.
@@ -27,32 +25,28 @@ type SizedMetadata = (Arc<TableMetadata>, u64);
 
 /// The metadata that was last read, with the files by which it was chosen.
 #[derive(Default)]
-pub struct MetadataFiles(Mutex<Option<(Vec<FileEntry>, SizedMetadata)>>);
+pub struct MetadataFiles(Mutex<Option<(Choice, SizedMetadata)>>);
 
+#[derive(PartialEq)]
+struct Choice {
+    current: FileEntry,
+    /// The files whose content can show that `current` is not.
+    others: Vec<(FileEntry, Check)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    /// A table that was dropped can leave higher numbers behind.
+    SameTable,
+    /// A writer may not maintain the hint.
+    NoLaterCommit { is_older_than_hint: bool },
+}
+
+#[derive(Clone, Copy)]
 struct Candidate<'a> {
     number: u64,
     file: &'a FileEntry,
     modification_time: SystemTime,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct Header {
-    format_version: u64,
-    table_uuid: Option<String>,
-    #[serde(default)]
-    schemas: Value,
-}
-
-/// Returns a type in `schemas` for which the `iceberg` crate rejects the whole table.
-fn find_unsupported_type(schemas: &Value) -> Option<&str> {
-    match schemas {
-        Value::Array(items) => items.iter().find_map(find_unsupported_type),
-        Value::Object(members) => ["fields", "type", "element", "key", "value"]
-            .iter()
-            .find_map(|&key| find_unsupported_type(members.get(key)?)),
-        _ => schemas.as_str().filter(|name| name.starts_with("geo") || *name == "unknown"),
-    }
 }
 
 /// Returns the number of `v3.metadata.json`, `00003-UUID.metadata.json` and their compressed forms.
@@ -68,36 +62,63 @@ fn parse_file_number(name: &str) -> Option<u64> {
 impl MetadataFiles {
     pub async fn read_current(&self, storage: &MetadataStorage, table_url: &str) -> Result<SizedMetadata> {
         let url = &format!("{table_url}/{METADATA_DIRECTORY}");
-        let files = choose_files(storage, url).await?;
-        if let Some((_, metadata)) = self.0.lock().as_ref().filter(|(known_files, _)| *known_files == files) {
+        let choice = choose_files(storage, url).await?;
+        if let Some((_, metadata)) = self.0.lock().as_ref().filter(|(known, _)| *known == choice) {
             return Ok(metadata.clone());
         }
-        let (current_url, json, header) = read_json(storage, url, &files[0]).await?;
-        if header.format_version > MAX_FORMAT_VERSION {
-            bail!(
-                Unsupported,
-                "{current_url} has Iceberg's format version {}, which is not supported",
-                header.format_version
-            );
-        }
-        if let Some(name) = find_unsupported_type(&header.schemas) {
-            bail!(Unsupported, "{current_url} has a column of the type {name}, which is not supported");
-        }
-        for other in &files[1..] {
-            if read_json(storage, url, other).await?.2.table_uuid != header.table_uuid {
-                return Err(build_ambiguity_error(url, &files[0], other, "belong to different tables"));
+        let (current_url, json, json_bytes) = read_json(storage, url, &choice.current).await?;
+        for (other, check) in &choice.others {
+            if let Some(cause) = check.find_conflict(&json, &read_json(storage, url, other).await?.1) {
+                return Err(build_ambiguity_error(url, &choice.current, other, cause));
             }
         }
-        let memory_bytes = json.len() as u64 * MEMORY_BYTES_PER_JSON_BYTE;
-        let metadata = (run_blocking(move || parse_metadata(&current_url, &json)).await?, memory_bytes);
-        *self.0.lock() = Some((files, metadata.clone()));
+        let memory_bytes = json_bytes as u64 * MEMORY_BYTES_PER_JSON_BYTE;
+        let metadata = (run_blocking(move || parse_metadata(&current_url, json)).await?, memory_bytes);
+        *self.0.lock() = Some((choice, metadata.clone()));
         Ok(metadata)
     }
 }
 
-/// Returns the current file, and then those that must be of the same table: one that was dropped can leave higher
-/// numbers behind.
-async fn choose_files(storage: &MetadataStorage, url: &str) -> Result<Vec<FileEntry>> {
+impl Check {
+    /// Returns why `other` makes it doubtful that `current` is the current metadata.
+    fn find_conflict(self, current: &Map<String, Value>, other: &Map<String, Value>) -> Option<&'static str> {
+        let is_same_table = other.get("table-uuid") == current.get("table-uuid");
+        let Self::NoLaterCommit { is_older_than_hint } = self else {
+            return (!is_same_table).then_some("belong to different tables");
+        };
+        if !is_same_table {
+            return (!is_older_than_hint).then_some("belong to different tables");
+        }
+        // The log has the time of each file from which `other` descends. A file that has a descendant was committed.
+        let current_time = current.get("last-updated-ms")?.as_i64()?;
+        let ancestor_time = other.get("metadata-log")?.as_array()?.last()?["timestamp-ms"].as_i64()?;
+        (ancestor_time > current_time || ancestor_time == current_time && !is_older_than_hint)
+            .then_some("are the hinted version and a later one")
+    }
+}
+
+impl Candidate<'_> {
+    /// Creating `vN.metadata.json` is itself the commit. Only a catalog knows whether another file was committed.
+    fn is_commit(&self) -> bool {
+        self.file.name.starts_with('v')
+    }
+
+    /// The hint can lag behind the files that are commits.
+    fn matches_hint(&self, hint: &str) -> bool {
+        match hint.parse::<u64>() {
+            Ok(hinted) => self.number == hinted || self.number > hinted && self.is_commit(),
+            Err(_) => {
+                self.file.name.strip_prefix(hint).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+            }
+        }
+    }
+}
+
+fn find_newest<'a>(candidates: &[Candidate<'a>]) -> Option<Candidate<'a>> {
+    candidates.iter().copied().max_by_key(|candidate| candidate.modification_time)
+}
+
+async fn choose_files(storage: &MetadataStorage, url: &str) -> Result<Choice> {
     // The hint is read first, so that the listing has the file that it names.
     let hint = read_hint(storage, url).await?;
     let listing = storage.list_file_range(url, "0".into().."w".into()).await?;
@@ -105,39 +126,54 @@ async fn choose_files(storage: &MetadataStorage, url: &str) -> Result<Vec<FileEn
         Vec::from_iter(listing.iter().filter(|(file, _)| file.bytes > 0).filter_map(|(file, time)| {
             Some(Candidate { number: parse_file_number(&file.name)?, file, modification_time: *time })
         }));
-    // Creating `vN.metadata.json` is itself the commit, and the hint can lag. Other files can be uncommitted.
-    if candidates.iter().all(|candidate| candidate.file.name.starts_with('v')) {
-        let last_number = candidates.iter().map(|candidate| candidate.number).max();
-        if let Some(number) =
-            hint.and_then(|hint| hint.parse().ok()).filter(|&number| Some(number) > last_number)
-        {
-            bail!(DataCorrupted, "{url} lacks the version {number} that {HINT_NAME} names");
-        }
-    } else if let Some(hint) = hint {
-        candidates.retain(|Candidate { number, file, .. }| match hint.parse::<u64>() {
-            Ok(hinted) => *number == hinted || *number > hinted && file.name.starts_with('v'),
-            Err(_) => {
-                file.name.strip_prefix(&hint).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
-            }
-        });
-        if candidates.is_empty() {
-            bail!(DataCorrupted, "{url} lacks the version \"{hint}\" that {HINT_NAME} names");
-        }
-    }
     candidates.sort_by_key(|candidate| candidate.number);
-    let current = match &candidates[..] {
+    let hint_time = listing.iter().find(|(file, _)| &*file.name == HINT_NAME).map(|(_, time)| *time);
+    let mut unhinted = Vec::new();
+    match (candidates.iter().find(|candidate| !candidate.is_commit()), hint, hint_time) {
+        (None, hint, _) => {
+            let last_number = candidates.last().map(|candidate| candidate.number);
+            if let Some(number) =
+                hint.and_then(|hint| hint.parse().ok()).filter(|&number| Some(number) > last_number)
+            {
+                bail!(DataCorrupted, "{url} lacks the version {number} that {HINT_NAME} names");
+            }
+        }
+        (_, Some(hint), Some(_)) => {
+            (candidates, unhinted) =
+                candidates.into_iter().partition(|candidate| candidate.matches_hint(&hint));
+            if candidates.is_empty() {
+                bail!(DataCorrupted, "{url} lacks the version \"{hint}\" that {HINT_NAME} names");
+            }
+        }
+        (_, None, None) => {}
+        _ => bail!(SourceChanged, "{url}/{HINT_NAME} is empty, or is being replaced"),
+    }
+    let current = match candidates[..] {
         [] => bail!(UndefinedTable, "{url} has no Iceberg metadata file"),
         [.., other, last] if other.number == last.number => {
             return Err(build_ambiguity_error(url, other.file, last.file, "have the same version"));
         }
         [.., last] => last,
     };
-    let newest_time = candidates.iter().map(|candidate| candidate.modification_time).max();
-    let newest = candidates.iter().rfind(|candidate| Some(candidate.modification_time) == newest_time);
-    let others =
-        candidates.iter().take_while(|candidate| candidate.number == candidates[0].number).chain(newest);
-    let others = others.filter(|candidate| candidate.number != current.number);
-    Ok([current].into_iter().chain(others).map(|candidate| candidate.file.clone()).collect())
+    let lowest = candidates.iter().copied().take_while(|candidate| candidate.number == candidates[0].number);
+    let earlier =
+        lowest.chain(find_newest(&candidates)).filter(|candidate| candidate.number != current.number);
+    // A catalog in which the table is registered later can start its numbers again.
+    unhinted.retain(|other| {
+        !other.is_commit()
+            && (current.is_commit()
+                || other.number > current.number
+                || Some(other.modification_time) > hint_time)
+    });
+    let later = unhinted.last().copied().into_iter().chain(find_newest(&unhinted)).map(|other| {
+        (
+            other.file.clone(),
+            Check::NoLaterCommit { is_older_than_hint: Some(other.modification_time) < hint_time },
+        )
+    });
+    let mut others = Vec::from_iter(earlier.map(|other| (other.file.clone(), Check::SameTable)).chain(later));
+    others.dedup();
+    Ok(Choice { current: current.file.clone(), others })
 }
 
 fn build_ambiguity_error(
@@ -168,12 +204,12 @@ async fn read_hint(storage: &MetadataStorage, url: &str) -> Result<Option<String
     }
 }
 
-/// Returns the file's URL, its decompressed bytes and its header.
+/// Returns the file's URL, its members and its decompressed size.
 async fn read_json(
     storage: &MetadataStorage,
     directory_url: &str,
     file: &FileEntry,
-) -> Result<(String, Vec<u8>, Header)> {
+) -> Result<(String, Map<String, Value>, usize)> {
     let url = format!("{directory_url}/{}", file.name);
     let mut json = read_whole_file(storage, &url).await?;
     run_blocking(move || {
@@ -183,33 +219,8 @@ async fn read_json(
                 GzDecoder::new(&compressed[..]).take(MAX_METADATA_FILE_BYTES).read_to_end(&mut json);
             outcome.map_err(|source| error!(DataCorrupted, "{url} cannot be decompressed: {source}"))?;
         }
-        parse_json(&url, &json).map(|header| (url, json, header))
+        let members = serde_json::from_slice(&json).map_err(|source| convert_json_error(&url, source))?;
+        Ok((url, members, json.len()))
     })
     .await
-}
-
-/// Also accepts the remains of format version 1 that the `iceberg` crate rejects.
-fn parse_metadata(url: &str, json: &[u8]) -> Result<Arc<TableMetadata>> {
-    const UNUSED_SPEC_ID: i32 = -1;
-    let mut metadata: Value = parse_json(url, json)?;
-    // Java omits a sequence number of 0, also after an upgrade to version 3.
-    if let Some(Value::Array(snapshots)) = metadata.get_mut("snapshots") {
-        for snapshot in snapshots.iter_mut().filter_map(Value::as_object_mut) {
-            snapshot.entry("sequence-number").or_insert(0.into());
-        }
-    }
-    // The default spec keeps a removed field, whose source column may have been dropped. Only writers need a default.
-    if let Some(Value::Array(specs)) = metadata.get_mut("partition-specs") {
-        specs.push(json!({"spec-id": UNUSED_SPEC_ID, "fields": []}));
-        metadata["default-spec-id"] = UNUSED_SPEC_ID.into();
-    }
-    serde_json::from_value(metadata).map_err(|source| convert_json_error(url, source))
-}
-
-fn convert_json_error(url: &str, source: serde_json::Error) -> plimsoll_protocol::Error {
-    error!(DataCorrupted, "{url} is not valid Iceberg metadata: {source}")
-}
-
-fn parse_json<T: DeserializeOwned>(url: &str, json: &[u8]) -> Result<T> {
-    serde_json::from_slice(json).map_err(|source| convert_json_error(url, source))
 }

@@ -1,27 +1,34 @@
-//! Apache Iceberg. The `iceberg` crate parses the metadata and manifest lists, which this project's storage reads.
+//! Apache Iceberg. The `iceberg` crate parses the metadata, which this project's storage reads.
 
+mod avro;
 mod deletes;
 mod manifest;
 mod manifest_entry;
 mod manifest_list;
 mod metadata_files;
+mod metadata_json;
 mod rest_catalog;
+mod rest_client;
 mod schema;
+mod snapshot_log;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{ManifestFile, SnapshotRef, TableMetadata};
+use iceberg::spec::{Snapshot, SnapshotRef, TableMetadata};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::name_file;
 use tokio::sync::Mutex;
 
 use self::manifest::{ManifestFiles, ManifestReader};
+use self::manifest_list::ManifestFile;
 use self::metadata_files::MetadataFiles;
 pub use self::rest_catalog::RestCatalog;
 use self::schema::IcebergSchema;
+use self::snapshot_log::find_snapshot_id;
 use super::files::{VersionFiles, convert_absolute_path, split_url};
 use super::{Revision, TableVersion, run_blocking};
 use crate::{File, MetadataStorage, TableColumn};
@@ -81,10 +88,7 @@ impl IcebergLog {
         let snapshot = match revision {
             Revision::Latest => metadata.current_snapshot(),
             Revision::Version(id) => Some(find_snapshot(Some(id))?),
-            Revision::Time(time) => {
-                let entry = metadata.history().iter().rfind(|entry| entry.timestamp_ms <= time);
-                Some(find_snapshot(entry.map(|entry| entry.snapshot_id))?)
-            }
+            Revision::Time(time) => Some(find_snapshot(find_snapshot_id(&metadata, time))?),
         };
         let schema = match snapshot.filter(|_| revision != Revision::Latest) {
             Some(snapshot) => snapshot.schema(&metadata).map_err(|source| convert_error(url, source))?,
@@ -148,19 +152,33 @@ async fn read_whole_file(storage: &MetadataStorage, url: &str) -> Result<Vec<u8>
 }
 
 impl IcebergVersion {
-    /// Reads only the manifests that the last loaded snapshot lacks.
     async fn load_snapshot(
         self,
         storage: MetadataStorage,
         snapshot: SnapshotRef,
     ) -> Result<Arc<VersionFiles>> {
-        let path = snapshot.manifest_list().to_owned();
+        let (failures, url, wait_start) = (&storage.caches.failures, &self.table.url, Instant::now());
         let mut loaded = self.loaded.lock().await;
         let earlier = loaded.as_ref().filter(|earlier| earlier.table == self.table);
-        if let Some(earlier) = earlier.filter(|earlier| earlier.manifest_list_path == path) {
+        if let Some(earlier) =
+            earlier.filter(|earlier| earlier.manifest_list_path == snapshot.manifest_list())
+        {
             return Ok(earlier.files.clone());
         }
-        let mut entries = self.list_manifests(&storage, &snapshot).await?;
+        failures.check_failure(url, wait_start)?;
+        let later = self.read_snapshot(&storage, &snapshot, earlier).await;
+        Ok(loaded.insert(later.inspect_err(|error| failures.record_failure(url, error))?).files.clone())
+    }
+
+    /// Reads only the manifests that `earlier` lacks.
+    async fn read_snapshot(
+        &self,
+        storage: &MetadataStorage,
+        snapshot: &Snapshot,
+        earlier: Option<&LoadedFiles>,
+    ) -> Result<LoadedFiles> {
+        let path = snapshot.manifest_list().to_owned();
+        let mut entries = self.list_manifests(storage, snapshot).await?;
         entries.sort_by_key(|entry| entry.min_sequence_number);
         let load_manifest = |entry: ManifestFile| async {
             let path = entry.manifest_path.clone();
@@ -168,7 +186,7 @@ impl IcebergVersion {
                 Some(files) => files.clone(),
                 None => Arc::new(
                     ManifestReader::new(self.table.clone(), &self.metadata, entry)?
-                        .read_files(&storage)
+                        .read_files(storage)
                         .await?,
                 ),
             };
@@ -193,7 +211,7 @@ impl IcebergVersion {
                 files,
             })
         };
-        Ok(loaded.insert(run_blocking(combine_manifests).await?).files.clone())
+        run_blocking(combine_manifests).await
     }
 }
 

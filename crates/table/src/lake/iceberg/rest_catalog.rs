@@ -1,81 +1,152 @@
 //! An Iceberg REST catalog. Only metadata comes from it: files are read with this cluster's own credentials.
+//!
+//! A proxy answers with the status 404 too. A namespace or a table is therefore absent only if a listing lacks it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::BoxFuture;
-use iceberg::io::MemoryStorageFactory;
 use iceberg::spec::TableMetadata;
-use iceberg::{Catalog, CatalogBuilder, NamespaceIdent, TableIdent};
-use iceberg_catalog_rest::{REST_CATALOG_PROP_URI, RestCatalogBuilder};
-use parking_lot::Mutex;
-use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use iceberg_reqwest::StatusCode;
+use plimsoll_protocol::{Error, Result, bail, error};
+use serde::Deserialize;
+use serde_json::{Map, Value};
 
+use super::metadata_json::parse_metadata;
+use super::rest_client::{RestClient, RestSession, parse_response};
 use crate::directory::Declaration;
-use crate::lake::Revision;
 use crate::lake::location::TableLocation;
 use crate::lake::source::LakeSource;
+use crate::lake::{Revision, run_blocking};
 use crate::{MetadataStorage, Table};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
+/// It separates the levels of a namespace in a request. In a schema's name, a dot does.
+const LEVEL_SEPARATOR: &str = "\x1f";
 
-pub struct RestCatalog {
-    url: String,
-    properties: HashMap<String, String>,
-    http_client: iceberg_reqwest::Client,
-    /// It does not renew its OAuth token, so it is replaced after a failure.
-    client: Mutex<Option<Arc<dyn Catalog>>>,
+pub struct RestCatalog(RestClient);
+
+/// A page of namespaces or of tables.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct ListingPage {
+    namespaces: Option<Vec<Vec<String>>>,
+    identifiers: Option<Vec<TableIdentifier>>,
+    next_page_token: Option<String>,
 }
 
-/// The levels of a nested namespace are joined with dots.
-fn parse_namespace(schema_name: &str) -> NamespaceIdent {
-    NamespaceIdent::from_strs(schema_name.split('.')).expect("a split has one part at least")
+#[derive(Deserialize)]
+struct TableIdentifier {
+    name: String,
 }
 
-/// The client puts names in a URL's path without escaping them.
+#[derive(Deserialize)]
+struct LoadedTable {
+    metadata: Map<String, Value>,
+}
+
+/// Names are put in a URL's path without escaping them.
 fn is_path_segment(name: &str) -> bool {
     !name.trim_matches('.').is_empty()
         && name.trim() == name
         && !name.contains(|character: char| "/\\?#%".contains(character) || character.is_control())
 }
 
+fn format_tables_path(schema_name: &str) -> String {
+    format!("namespaces/{}/tables", schema_name.replace('.', LEVEL_SEPARATOR))
+}
+
+fn build_not_found_error(subject: &str) -> Error {
+    error!(Io, "the response for {subject} has the status {}", StatusCode::NOT_FOUND)
+}
+
+impl RestSession {
+    /// Returns `None` for the status 404.
+    async fn list_names(&self, path: &str, parent: Option<&str>) -> Result<Option<Vec<String>>> {
+        let (mut names, mut page_token) = (Vec::new(), None::<String>);
+        loop {
+            let query = [("parent", parent), ("pageToken", page_token.as_deref())];
+            let query = Vec::from_iter(query.into_iter().filter_map(|(name, value)| Some((name, value?))));
+            let response = self.get_resource(path, &query).await?;
+            if response.status() == StatusCode::NOT_FOUND {
+                return Ok(None);
+            }
+            let page: ListingPage = parse_response(response, "a listing").await?;
+            match (page.namespaces, page.identifiers) {
+                (Some(namespaces), _) => names.extend(namespaces.iter().map(|levels| levels.join("."))),
+                (_, Some(tables)) => names.extend(tables.into_iter().map(|table| table.name)),
+                _ => bail!(Io, "the response for a listing has neither namespaces nor identifiers"),
+            }
+            page_token = page.next_page_token.filter(|token| !token.is_empty());
+            if page_token.is_none() {
+                return Ok(Some(names));
+            }
+        }
+    }
+
+    async fn list_namespaces(&self, parent_name: Option<&str>) -> Result<Vec<String>> {
+        let parent = parent_name.map(|name| name.replace('.', LEVEL_SEPARATOR));
+        let names = self.list_names("namespaces", parent.as_deref()).await?;
+        names.ok_or_else(|| build_not_found_error("the list of namespaces"))
+    }
+
+    /// Returns `None` if the namespace does not exist.
+    async fn list_tables(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
+        if let Some(names) = self.list_names(&format_tables_path(schema_name), None).await? {
+            return Ok(Some(names));
+        }
+        let mut parent_name = None;
+        for end in schema_name.match_indices('.').map(|(index, _)| index).chain([schema_name.len()]) {
+            let (names, name) = (self.list_namespaces(parent_name).await?, &schema_name[..end]);
+            if !names.iter().any(|other| other == name) {
+                return Ok(None);
+            }
+            parent_name = Some(name);
+        }
+        Err(build_not_found_error("the tables of a listed namespace"))
+    }
+
+    /// Returns `None` if the table does not exist.
+    async fn load_table(&self, schema_name: &str, name: &str) -> Result<Option<LoadedTable>> {
+        let response = self.get_resource(&format!("{}/{name}", format_tables_path(schema_name)), &[]).await?;
+        match response.status() {
+            StatusCode::FORBIDDEN => {
+                bail!(PermissionDenied, "access to table \"{schema_name}.{name}\" is denied")
+            }
+            StatusCode::NOT_FOUND => match self.list_tables(schema_name).await? {
+                Some(names) if names.iter().any(|other| other == name) => {
+                    Err(build_not_found_error("a listed table"))
+                }
+                _ => Ok(None),
+            },
+            _ => parse_response(response, "a table").await.map(Some),
+        }
+    }
+}
+
 impl RestCatalog {
     /// `properties` are those of Iceberg's REST clients, such as `warehouse`, `token` and `credential`.
-    pub fn new(url: &str, mut properties: HashMap<String, String>) -> Result<Arc<Self>> {
-        if !url::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
-            bail!(InvalidArgument, "the Iceberg catalog \"{url}\" is not an http:// or https:// URL");
-        }
-        properties.insert(REST_CATALOG_PROP_URI.into(), url.trim_end_matches('/').into());
-        // It fails only if a provider is installed already.
-        _ = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let http_client = iceberg_reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).build();
-        let http_client =
-            http_client.map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))?;
-        Ok(Arc::new(Self { url: url.into(), properties, http_client, client: Mutex::default() }))
+    pub fn new(url: &str, properties: HashMap<String, String>) -> Result<Arc<Self>> {
+        RestClient::new(url, properties).map(|client| Arc::new(Self(client)))
+    }
+
+    /// Returns the catalog's URL without its credentials.
+    pub fn get_redacted_url(&self) -> &str {
+        &self.0.redacted_url
     }
 
     /// Returns the names of the top-level namespaces.
     pub async fn list_schemas(&self) -> Result<Vec<String>> {
-        let namespaces =
-            self.send_request(|client| Box::pin(async move { client.list_namespaces(None).await })).await?;
-        Ok(namespaces
-            .iter()
-            .map(|namespace| namespace.join("."))
-            .filter(|name| is_path_segment(name))
-            .collect())
+        let mut names =
+            self.0.run_operation(|session| async move { session.list_namespaces(None).await }).await?;
+        names.retain(|name| is_path_segment(name));
+        Ok(names)
     }
 
-    /// A namespace that does not exist has no tables.
-    pub async fn list_tables(&self, schema_name: &str) -> Result<Vec<String>> {
-        let namespace = &parse_namespace(schema_name);
-        match self.send_request(|client| Box::pin(async move { client.list_tables(namespace).await })).await {
-            Err(error) if error.kind == ErrorKind::UndefinedTable => Ok(Vec::new()),
-            tables => {
-                Ok(tables?.into_iter().map(|table| table.name).filter(|name| is_path_segment(name)).collect())
-            }
+    /// Returns `None` if the namespace does not exist.
+    pub async fn list_tables(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
+        if !is_path_segment(schema_name) {
+            return Ok(None);
         }
+        self.0.run_operation(|session| async move { session.list_tables(schema_name).await }).await
     }
 
     pub async fn open_table(
@@ -85,66 +156,29 @@ impl RestCatalog {
         name: &str,
         revision: Revision,
     ) -> Result<Arc<Table>> {
-        let table = TableIdent::new(parse_namespace(schema_name), name.into());
         if !is_path_segment(schema_name) || !is_path_segment(name) {
-            return Err(build_missing_error(&table));
+            return Err(build_missing_error(schema_name, name));
         }
-        let location = TableLocation::Catalog { catalog: self.clone(), table };
+        let location = TableLocation::Catalog {
+            catalog: self.clone(),
+            schema_name: schema_name.into(),
+            name: name.into(),
+        };
         Ok(Table::from_source(
             LakeSource::open(storage, location, &Declaration::default(), revision).await?,
             None,
         ))
     }
 
-    pub(crate) async fn load_metadata(&self, table: &TableIdent) -> Result<Arc<TableMetadata>> {
-        match self.send_request(|client| Box::pin(async move { client.load_table(table).await })).await {
-            Err(error) if error.kind == ErrorKind::UndefinedTable => Err(build_missing_error(table)),
-            loaded => Ok(loaded?.metadata_ref()),
-        }
-    }
-
-    /// A request that fails is sent once more, by a new client.
-    async fn send_request<'a, T>(
-        &self,
-        send: impl Fn(Arc<dyn Catalog>) -> BoxFuture<'a, iceberg::Result<T>>,
-    ) -> Result<T> {
-        let send_once = || async {
-            let sending = async { send(self.connect_client().await?).await };
-            match tokio::time::timeout(REQUEST_TIMEOUT, sending).await {
-                Ok(outcome) => outcome.map_err(|source| self.convert_error(source)),
-                Err(_) => {
-                    bail!(Io, "no answer from the Iceberg catalog {} within {REQUEST_TIMEOUT:?}", self.url)
-                }
-            }
-        };
-        match send_once().await {
-            Err(error) if error.kind == ErrorKind::Io => *self.client.lock() = None,
-            outcome => return outcome,
-        }
-        send_once().await
-    }
-
-    async fn connect_client(&self) -> iceberg::Result<Arc<dyn Catalog>> {
-        if let Some(client) = self.client.lock().clone() {
-            return Ok(client);
-        }
-        // The client requires a storage, which nothing accesses.
-        let builder = RestCatalogBuilder::default().with_storage_factory(Arc::new(MemoryStorageFactory));
-        let client =
-            builder.with_client(self.http_client.clone()).load("iceberg", self.properties.clone()).await?;
-        Ok(self.client.lock().insert(Arc::new(client)).clone())
-    }
-
-    fn convert_error(&self, source: iceberg::Error) -> Error {
-        match source.kind() {
-            iceberg::ErrorKind::TableNotFound | iceberg::ErrorKind::NamespaceNotFound => {
-                error!(UndefinedTable, "{source}")
-            }
-            _ => error!(Io, "a request to the Iceberg catalog {} failed: {source}", self.url),
-        }
+    pub(crate) async fn load_metadata(&self, schema_name: &str, name: &str) -> Result<Arc<TableMetadata>> {
+        let table =
+            self.0.run_operation(|session| async move { session.load_table(schema_name, name).await });
+        let table = table.await?.ok_or_else(|| build_missing_error(schema_name, name))?;
+        let subject = format!("the metadata of table \"{schema_name}.{name}\"");
+        run_blocking(move || parse_metadata(&subject, table.metadata)).await
     }
 }
 
-fn build_missing_error(table: &TableIdent) -> Error {
-    error!(UndefinedTable, "relation \"{table}\" does not exist")
+fn build_missing_error(schema_name: &str, name: &str) -> Error {
+    error!(UndefinedTable, "relation \"{schema_name}.{name}\" does not exist")
 }

@@ -44,6 +44,21 @@ impl IcebergSchema {
         self.schema.as_struct().fields().iter().map(AsRef::as_ref)
     }
 
+    /// Returns a column, or a field of a struct at any depth.
+    pub fn find_field(&self, id: i32) -> Option<(&NestedField, &TableColumn)> {
+        let mut pending = Vec::from_iter(self.iterate_fields().zip(&self.columns));
+        while let Some((field, column)) = pending.pop() {
+            match &*field.field_type {
+                _ if field.id == id => return Some((field, column)),
+                Type::Struct(members) => {
+                    pending.extend(members.fields().iter().map(AsRef::as_ref).zip(&column.parts))
+                }
+                _ => {}
+            }
+        }
+        None
+    }
+
     pub fn convert_field(&self, field: &NestedField, statistics_index: Option<usize>) -> TableColumn {
         let mapping = self.name_mapping.as_ref().map(|mapping| Vec::from_iter(mapping.fields()));
         convert_mapped_field(field, mapping.as_deref(), statistics_index)
@@ -73,14 +88,12 @@ fn convert_mapped_field(
         _ if default_value.is_none() => {
             return build_column(Err("a nested or nanosecond type with an initial-default"));
         }
-        // pyiceberg rounds a partition value of this type to 32 bits.
-        Type::Primitive(PrimitiveType::Double) => {
-            return TableColumn {
-                partition_role: PartitionRole::Label,
-                ..build_column(Ok(DataType::Float64))
-            };
+        Type::Primitive(primitive) => {
+            // pyiceberg rounds a partition value of type `double` to 32 bits.
+            let is_rounded = *primitive == PrimitiveType::Double;
+            let partition_role = if is_rounded { PartitionRole::Label } else { PartitionRole::Fallback };
+            return TableColumn { partition_role, ..build_column(Ok(convert_type(primitive))) };
         }
-        Type::Primitive(primitive) => return build_column(Ok(convert_type(primitive))),
         Type::Variant(_) => return build_column(Err("variant")),
         Type::List(list) => (GroupKind::Array, vec![&list.element_field]),
         Type::Map(map) => (GroupKind::Map, vec![&map.key_field, &map.value_field]),

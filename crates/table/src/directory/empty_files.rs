@@ -1,0 +1,41 @@
+//! Tells an empty file that never had rows from one that a writer has truncated to overwrite it.
+
+use std::fs::Metadata;
+use std::time::Duration;
+
+use plimsoll_protocol::Result;
+use plimsoll_storage::{FileEntry, get_path, is_local, limit_file_request, run_file_access};
+
+use super::names::is_parquet_name;
+
+/// `touch` sets the modification time of a file just after it creates it.
+const CREATION_DURATION: Duration = Duration::from_millis(10);
+/// How long an empty file counts as truncated, on a file system that records no creation times.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(3600);
+
+fn is_truncated(metadata: &Metadata) -> bool {
+    match (metadata.created(), metadata.modified()) {
+        (Ok(created), Ok(modified)) => modified > created + CREATION_DURATION,
+        (_, modified) => modified.is_ok_and(|time| time.elapsed().unwrap_or_default() < MAX_WRITE_DURATION),
+    }
+}
+
+/// Removes the empty `files` of the directory `url`, but for the truncated Parquet files, which fail their scans.
+/// An object in a bucket is replaced atomically.
+pub async fn remove_empty_files(url: &str, files: &mut Vec<FileEntry>) -> Result<()> {
+    let may_be_truncated = |file: &FileEntry| is_local(url) && is_parquet_name(&file.name);
+    files.retain(|file| file.bytes > 0 || may_be_truncated(file));
+    if files.iter().any(|file| file.bytes == 0) {
+        let (path, mut examined) = (get_path(url).to_owned(), std::mem::take(files));
+        let examine_files = move || {
+            // The scan of a file that cannot be examined has the error.
+            examined.retain(|file| {
+                file.bytes > 0
+                    || path.join(&*file.name).metadata().ok().is_none_or(|metadata| is_truncated(&metadata))
+            });
+            examined
+        };
+        *files = limit_file_request(url, run_file_access(url, examine_files)).await??;
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! Authenticated requests to an Iceberg REST catalog.
+//!
+//! Responses can have tokens and vended keys, and URLs can have a password. An error therefore has only a status or a
+//! position, and the URL without its credentials.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iceberg_reqwest::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
+use iceberg_reqwest::{Client, RequestBuilder, Response, StatusCode};
+use parking_lot::Mutex;
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use url::{Position, Url};
+
+use super::MAX_METADATA_FILE_BYTES;
+use crate::lake::run_blocking;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
+const URI_PROPERTY: &str = "uri";
+
+type Properties = HashMap<String, String>;
+
+pub struct RestClient {
+    /// It has no user, password or query.
+    pub redacted_url: String,
+    properties: Properties,
+    http_client: Client,
+    /// Its OAuth token expires, so it is replaced after a failure.
+    session: Mutex<Option<Arc<RestSession>>>,
+}
+
+pub struct RestSession {
+    /// It includes the version and the catalog's prefix.
+    base_url: String,
+    headers: HeaderMap,
+    http_client: Client,
+}
+
+#[derive(Deserialize)]
+struct CatalogConfig {
+    #[serde(default)]
+    defaults: Properties,
+    #[serde(default)]
+    overrides: Properties,
+}
+
+#[derive(Deserialize)]
+struct TokenResponse {
+    access_token: String,
+}
+
+fn convert_transport_error(source: iceberg_reqwest::Error) -> Error {
+    let source = source.without_url();
+    let causes = std::iter::successors(Some(&source as &dyn std::error::Error), |cause| cause.source());
+    error!(Io, "{}", Vec::from_iter(causes.map(ToString::to_string)).join(": "))
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Response> {
+    request.send().await.map_err(convert_transport_error)
+}
+
+/// Fails unless the status is 200. `subject` is what was requested.
+pub async fn parse_response<T: DeserializeOwned + Send + 'static>(
+    mut response: Response,
+    subject: &'static str,
+) -> Result<T> {
+    if response.status() != StatusCode::OK {
+        bail!(Io, "the response for {subject} has the status {}", response.status());
+    }
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(convert_transport_error)? {
+        body.extend_from_slice(&chunk);
+        if body.len() as u64 > MAX_METADATA_FILE_BYTES {
+            bail!(LimitExceeded, "the response for {subject} exceeds {MAX_METADATA_FILE_BYTES} bytes");
+        }
+    }
+    let convert_error = move |source: serde_json::Error| {
+        error!(
+            Io,
+            "the response for {subject} is invalid at line {}, column {}",
+            source.line(),
+            source.column()
+        )
+    };
+    run_blocking(move || serde_json::from_slice(&body).map_err(convert_error)).await
+}
+
+/// The properties `header.NAME` override the token's header.
+fn build_headers(properties: &Properties, token: Option<&String>) -> Result<HeaderMap> {
+    let authorization = token.map(|token| format!("Bearer {token}"));
+    let authorization = authorization.iter().map(|value| (AUTHORIZATION.as_str(), value));
+    let configured = properties.iter().filter_map(|(key, value)| Some((key.strip_prefix("header.")?, value)));
+    let mut headers = HeaderMap::new();
+    for (name, value) in authorization.chain(configured) {
+        let (Ok(header_name), Ok(value)) = (name.parse::<HeaderName>(), HeaderValue::from_str(value)) else {
+            bail!(Io, "the HTTP header \"{name}\" is invalid")
+        };
+        headers.insert(header_name, value);
+    }
+    Ok(headers)
+}
+
+impl RestClient {
+    pub fn new(url: &str, mut properties: Properties) -> Result<Self> {
+        let Some(parsed) = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")) else {
+            bail!(InvalidArgument, "--iceberg-catalog is not an http:// or https:// URL")
+        };
+        let redacted_url =
+            format!("{}://{}", parsed.scheme(), &parsed[Position::BeforeHost..Position::AfterPath]);
+        properties.insert(URI_PROPERTY.into(), url.trim_end_matches('/').into());
+        // It fails only if a provider is installed already.
+        _ = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let builder = Client::builder().user_agent(concat!("plimsoll/", env!("CARGO_PKG_VERSION")));
+        let http_client = builder.connect_timeout(CONNECT_TIMEOUT).build();
+        Ok(Self {
+            redacted_url: redacted_url.trim_end_matches('/').into(),
+            properties,
+            http_client: http_client
+                .map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))?,
+            session: Mutex::default(),
+        })
+    }
+
+    /// An operation that fails is run once more, in a new session.
+    pub async fn run_operation<T, Operation: Future<Output = Result<T>>>(
+        &self,
+        operate: impl Fn(Arc<RestSession>) -> Operation,
+    ) -> Result<T> {
+        let run_once = || async {
+            let running = async { operate(self.open_session().await?).await };
+            let outcome = tokio::time::timeout(ATTEMPT_TIMEOUT, running).await;
+            outcome.unwrap_or_else(|_| bail!(Io, "no answer within {ATTEMPT_TIMEOUT:?}"))
+        };
+        let mut outcome = run_once().await;
+        if outcome
+            .as_ref()
+            .is_err_and(|error| matches!(error.kind, ErrorKind::Io | ErrorKind::PermissionDenied))
+        {
+            *self.session.lock() = None;
+            outcome = run_once().await;
+        }
+        outcome.map_err(|error| {
+            error.with_context(format_args!("a request to the Iceberg catalog {} failed", self.redacted_url))
+        })
+    }
+
+    async fn open_session(&self) -> Result<Arc<RestSession>> {
+        if let Some(session) = self.session.lock().clone() {
+            return Ok(session);
+        }
+        let token = self.obtain_token(&self.properties, None).await?;
+        let request = self.http_client.get(format!("{}/v1/config", self.properties[URI_PROPERTY]));
+        let query = Vec::from_iter(self.properties.get_key_value("warehouse"));
+        let request = request.headers(build_headers(&self.properties, token.as_ref())?).query(&query);
+        let config: CatalogConfig = parse_response(send_request(request).await?, "the configuration").await?;
+        let properties: Properties =
+            config.defaults.into_iter().chain(self.properties.clone()).chain(config.overrides).collect();
+        let token = self.obtain_token(&properties, token).await?;
+        let prefix = properties.get("prefix").map(|prefix| format!("/{prefix}")).unwrap_or_default();
+        let session = RestSession {
+            base_url: format!("{}/v1{prefix}", properties[URI_PROPERTY].trim_end_matches('/')),
+            headers: build_headers(&properties, token.as_ref())?,
+            http_client: self.http_client.clone(),
+        };
+        Ok(self.session.lock().insert(Arc::new(session)).clone())
+    }
+
+    /// Returns the property `token`, or else `earlier_token`, or else one for the property `credential`.
+    async fn obtain_token(
+        &self,
+        properties: &Properties,
+        earlier_token: Option<String>,
+    ) -> Result<Option<String>> {
+        let token = properties.get("token").cloned().or(earlier_token);
+        let (None, Some(credential)) = (&token, properties.get("credential")) else { return Ok(token) };
+        let mut form = HashMap::from([("grant_type", "client_credentials"), ("scope", "catalog")]);
+        match credential.split_once(':') {
+            Some((id, secret)) => form.extend([("client_id", id), ("client_secret", secret)]),
+            None => form.extend([("client_secret", credential.as_str())]),
+        }
+        for name in ["scope", "audience", "resource"] {
+            form.extend(properties.get(name).map(|value| (name, value.as_str())));
+        }
+        let url = properties.get("oauth2-server-uri").cloned();
+        let url = url.unwrap_or_else(|| format!("{}/v1/oauth/tokens", properties[URI_PROPERTY]));
+        let request = self.http_client.post(url).headers(build_headers(properties, None)?).form(&form);
+        let response: TokenResponse = parse_response(send_request(request).await?, "an OAuth token").await?;
+        Ok(Some(response.access_token))
+    }
+}
+
+impl RestSession {
+    pub async fn get_resource(&self, path: &str, query: &[(&str, &str)]) -> Result<Response> {
+        let request = self.http_client.get(format!("{}/{path}", self.base_url));
+        send_request(request.headers(self.headers.clone()).query(query)).await
+    }
+}

@@ -1,0 +1,19 @@
+# A directory's rows, columns or partition values were silently lost
+
+**Found by** the lake, planner and known testers (models).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A query omitted a file while pandas rewrote it | Every file of 0 bytes was skipped | One that was modified after its creation is read, and so fails as a truncated file |
+| The partitions `1` and `1.0`, or `true` and `True`, were one value | A type only had to fit each name | It must keep them distinct too. A pair that inference has not listed is 42804 |
+| A pandas period was its ordinal | Its extension type was ignored | The column is refused by name |
+| `* EXCLUDE`, `* REPLACE` and `UNION BY NAME` omitted an unsampled column | A wildcard was inferred from the scan's columns | The statement's wildcards are recorded |
+| `s.*` and `s IS NULL` ignored an unsampled field | Only a read of the whole struct was checked | So is a read of all its fields, in a statement that has a wildcard or a test for NULL |
+
+Refusing every empty file was rejected, because markers and abandoned outputs are empty too. A wait was rejected, because a writer may compute for minutes before its first byte.
+
+**Cost.** The last two checks apply to all sampled tables of a statement, so they can refuse one that did not depend on the column. `UNION BY NAME` with a wildcard reads every footer of such a table.
+
+**Still open.** A truncated file without a Parquet extension is skipped while it has 0 bytes, since a marker that is touched again looks the same.
+
+**Tests.** `tests/tables/test_directory_ambiguity.py`.

@@ -1,0 +1,15 @@
+# A name meant a table of the store instead of the Iceberg catalog's
+
+**Found by** the access and lake testers (models).
+
+**Symptom.** With `search_path = sales, public`, `DROP TABLE orders` dropped `public.orders` if the coordinator had not listed the namespace `sales`. A nested namespace in
+`search_path` was skipped, `LIKE` copied the other table, and a proxy's 404 made a query read it. A writer could create a schema over a nested namespace, or over any during an outage.
+
+**Cause.** Names were resolved by a cached list of top-level namespaces, which only queries refreshed. Any 404 counted as an absence, and `CREATE SCHEMA` ignored a failed listing.
+
+**Fix.** `Namespace::resolve_name` is the one search for all statements. It asks the catalog for each name in `search_path` that is no schema of the store, until the name is found.
+A 404 is an absence only if the parent's listing succeeds and lacks the name. `CREATE SCHEMA` asks too, and fails if it gets no answer.
+
+**Cost.** Such a search costs one request for each namespace that it passes, and two or more for one that does not exist, which includes `"$user"`. During an outage it fails, as does `CREATE SCHEMA`.
+
+**Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE` and `CREATE SCHEMA`.

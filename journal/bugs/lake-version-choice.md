@@ -1,0 +1,19 @@
+# A statement read an uncommitted, an older or another table's version
+
+**Found by** the lake and access testers (models).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A hint hid all commits after a table was registered in a catalog | The hint was never checked | XX001 if the newest or highest other file descends from the hinted one, unless it is a direct child that is older than the hint |
+| A false 404 for the hint selected the highest file | The read alone decided | The listing must agree |
+| A directory that became a Delta table kept returning Iceberg rows | The format was cached until its log was gone | A cached Iceberg table is checked for a Delta log |
+| A table with 1,000 other files in `metadata/` was read as plain Parquet | Only the first page of keys was examined | The ranges of the marker files' names are listed too, also for Paimon |
+| `TIMESTAMP AS OF` an expired snapshot read an older one | pyiceberg leaves gaps in the snapshot log | 42704 unless parents or sequence numbers show that there is no gap |
+| A vacuumed Delta version was XX001 | Any missing file was damage | 42704 for an earlier version |
+
+**Cost.** An Iceberg table costs one more request for each statement. A time shortly before an expired
+snapshot is refused too, since its start is not recorded.
+
+**No fix.** A Delta table whose first write failed has only Parquet files, which nothing distinguishes from a directory that Spark wrote.
+
+**Tests.** `tests/lake/test_version_choice.py`.

@@ -1,0 +1,134 @@
+"""A log's file that is deeply nested, or that declares a huge size, fails only its own queries."""
+
+import itertools
+import json
+import struct
+import zlib
+
+import pyarrow as pa
+import pytest
+from pyiceberg.avro.codecs import KNOWN_CODECS
+
+from harness.process import read_peak_rss_bytes
+from harness.session import raises_sqlstate
+
+DEPTH = 1_000_000
+SYNC_MARKER = bytes(range(16))
+AVRO_PATTERNS = ["snap-*.avro", "*-m0.avro"]
+
+
+def encode_varint(value):
+    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7) if value > 0x7F else bytes([value])
+
+
+def encode_long(value):
+    return encode_varint(value << 1)
+
+
+def encode_bytes(content):
+    return encode_long(len(content)) + content
+
+
+def encode_avro(field_types, block, codec=b"null", record_count=1):
+    fields = [{"name": f"field_{index}", "type": type_} for index, type_ in enumerate(field_types)]
+    schema = json.dumps({"type": "record", "name": "entry", "fields": fields}).encode()
+    properties = b"".join(map(encode_bytes, [b"avro.schema", schema, b"avro.codec", codec]))
+    header = b"Obj\x01" + encode_long(2) + properties + b"\x00" + SYNC_MARKER
+    return header + encode_long(record_count) + encode_bytes(block) + SYNC_MARKER
+
+
+def build_chain(length, width):
+    """Return record types, each of which has `width` fields of the one before it."""
+    names = ["null", *(f"link_{index}" for index in range(length))]
+    return [
+        {
+            "type": "record",
+            "name": name,
+            "fields": [{"name": f"part_{index}", "type": previous} for index in range(width)],
+        }
+        for previous, name in itertools.pairwise(names)
+    ]
+
+
+def compress_zeros(mebibyte_count):
+    compressor = zlib.compressobj(wbits=-15)
+    chunk = compressor.compress(bytes(1 << 20)) + compressor.flush(zlib.Z_FULL_FLUSH)
+    return chunk * mebibyte_count + compressor.flush()
+
+
+AVRO_FILES = {
+    "recursive type": (lambda: encode_avro([["null", "entry"]], b"\x02" * DEPTH + b"\x00"), "XX001"),
+    "chain of types": (lambda: encode_avro(build_chain(1000, 1), b""), "XX001"),
+    "doubling types": (lambda: encode_avro(build_chain(24, 2), b""), "54000"),
+    "array of nulls": (
+        lambda: encode_avro([{"type": "array", "items": "null"}], encode_long(40_000_000) + b"\x00"),
+        "54000",
+    ),
+    "long fixed": (lambda: encode_avro([{"type": "fixed", "name": "id", "size": 1 << 60}], b""), "54000"),
+    "empty records": (lambda: encode_avro([], b"", record_count=1 << 50), "54000"),
+    "compressed zeros": (lambda: encode_avro(["long"], compress_zeros(2000), b"deflate"), "XX001"),
+}
+
+
+def check_failure(table, sqlstate):
+    coordinator = table.cluster.coordinators[0]
+    earlier_peak_bytes = read_peak_rss_bytes(coordinator.pid)
+    with raises_sqlstate(sqlstate):
+        table.fetch_rows()
+    assert read_peak_rss_bytes(coordinator.pid) - earlier_peak_bytes < 256 << 20
+
+
+@pytest.mark.parametrize("pattern", AVRO_PATTERNS)
+@pytest.mark.parametrize("name", AVRO_FILES)
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_avro_file(table, create_iceberg, name, pattern):
+    create_iceberg(pa.table({"id": [1]}))
+    encode_file, sqlstate = AVRO_FILES[name]
+    next(table.directory.glob(f"metadata/{pattern}")).write_bytes(encode_file())
+    check_failure(table, sqlstate)
+
+
+@pytest.mark.parametrize("action", ["metaData", "add"])
+def test_nested_delta_commit(table, log, action):
+    log.commit_schema({"id": "long"})
+    commit = f'{{"commitInfo": {{"note": "\\"]]"}}}}\n{{"{action}": {"[" * DEPTH}{"]" * DEPTH}}}'
+    (table.directory / f"_delta_log/{1:020}.json").write_text(commit)
+    check_failure(table, "XX001")
+
+
+def test_brackets_in_strings_are_no_nesting(table, log):
+    log.commit_schema({"id": "long"})
+    action = log.write_file("a.parquet", {"id": [1]})
+    action["add"]["stats"] = '{"minValues": {"id": ' + "[" * DEPTH + "]" * DEPTH + "}}"
+    log.commit_actions(action)
+    assert table.fetch_ids("id = 1") == [1]
+
+
+@pytest.mark.parametrize(("depth", "child_count"), [(100_000, 1), (1, 2**31 - 1)])
+def test_schema_of_delta_checkpoint(table, log, depth, child_count):
+    log.commit_schema({"id": "long"})
+    # These are a root, groups and a leaf in Thrift's compact encoding.
+    group = b"\x35\x02\x18\x01g\x15" + encode_long(child_count) + b"\x00"
+    schema = b"\x48\x01r\x15\x02\x00" + group * depth + b"\x15\x02\x25\x02\x18\x01x\x00"
+    footer = b"\x15\x02\x19\xfc" + encode_varint(depth + 2) + schema + b"\x16\x00\x19\x0c\x00"
+    content = b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+    (table.directory / f"_delta_log/{0:020}.checkpoint.parquet").write_bytes(content)
+    check_failure(table, "XX001")
+
+
+class SnappyCodec:
+    """pyiceberg's own needs another package."""
+
+    @staticmethod
+    def compress(content):
+        block = pa.compress(content, "snappy", asbytes=True) + struct.pack(">I", zlib.crc32(content))
+        return block, len(block)
+
+
+@pytest.mark.parametrize("codec", ["null", "gzip", "snappy", "zstd"])
+def test_manifest_codecs(table, create_iceberg, codec, monkeypatch):
+    monkeypatch.setitem(KNOWN_CODECS, "snappy", SnappyCodec)
+    writer = create_iceberg(pa.table({"id": [1]}))
+    writer.transaction().set_properties({"write.avro.compression-codec": codec}).commit_transaction()
+    writer.append(pa.table({"id": [2]}))
+    assert table.fetch_ids() == [1, 2]

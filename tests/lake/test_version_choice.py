@@ -1,0 +1,116 @@
+"""A statement reads a committed version of the table that a directory has now, or fails."""
+
+import os
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from harness.session import raises_sqlstate
+
+LOCAL_ONLY = pytest.mark.parametrize("data", ["directory"], indirect=True)
+
+
+def build_rows(id_):
+    return pa.table({"id": [id_]})
+
+
+def write_hint(table, text, age_seconds=0):
+    path = table.directory / "metadata/version-hint.text"
+    path.write_text(text)
+    os.utime(path, (time.time() - age_seconds,) * 2)
+
+
+def get_metadata_name(writer):
+    return Path(writer.metadata_location).name
+
+
+@LOCAL_ONLY
+def test_hint_that_writers_do_not_maintain_fails(table, create_iceberg):
+    writer = create_iceberg(build_rows(1))
+    hinted_name = get_metadata_name(writer)
+    write_hint(table, hinted_name, age_seconds=10)
+    assert table.fetch_ids() == [1]
+    writer.append(build_rows(2))
+    with raises_sqlstate("XX001", "a later one"):
+        table.fetch_ids()
+    # A copy of the table has other times, but a second commit proves the first.
+    writer.append(build_rows(3))
+    write_hint(table, hinted_name, age_seconds=-1)
+    with raises_sqlstate("XX001", "a later one"):
+        table.fetch_ids()
+    write_hint(table, "")
+    with raises_sqlstate("XX001", "is empty"):
+        table.fetch_ids()
+
+
+def test_hint_of_a_table_that_was_registered_in_a_catalog_fails(table, catalog, create_iceberg):
+    create_iceberg(build_rows(1))
+    for number, path in enumerate(sorted(table.directory.glob("metadata/*.json")), 1):
+        last_path = path.rename(path.with_name(f"v{number}.metadata.json"))
+        write_hint(table, str(number), age_seconds=10)
+    assert table.fetch_ids() == [1]
+    writer = catalog.register_table("sales.registered", f"file://{last_path}")
+    for id_ in range(2, 5):
+        writer.append(build_rows(id_))
+        with raises_sqlstate("XX001", "ambiguous"):
+            table.fetch_ids()
+
+
+def test_iceberg_table_is_replaced_by_a_delta_table(table, create_iceberg):
+    create_iceberg(build_rows(1))
+    assert table.fetch_ids() == [1]
+    write_deltalake(table.directory, build_rows(2))
+    assert table.fetch_ids() == [2]
+
+
+@pytest.mark.parametrize("data", ["s3"], indirect=True)
+def test_other_files_fill_the_first_page_of_the_metadata(table, create_iceberg):
+    create_iceberg(build_rows(1)).overwrite(build_rows(2))
+    for index in range(1000):
+        (table.directory / f"metadata/.{index}.crc").write_text("checksum")
+    assert table.fetch_ids() == [2]
+    with raises_sqlstate("0A000", "Iceberg"):
+        table.cluster.execute(f"CREATE EXTERNAL TABLE data_files LOCATION '{table.url}/data'")
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_time_of_an_expired_snapshot(table, catalog, format_version):
+    location, properties = f"file://{table.directory}", {"format-version": format_version}
+    writer = catalog.create_table("sales.t", build_rows(0).schema, location=location, properties=properties)
+    ids, times = [], []
+
+    def record_time():
+        time.sleep(0.003)
+        times.append(datetime.now(UTC).isoformat())
+        time.sleep(0.003)
+
+    def count_rows(index):
+        return table.fetch_rows(f"SELECT count(*) FROM @ TIMESTAMP AS OF '{times[index]}'")[0][0]
+
+    for id_ in range(4):
+        writer.append(build_rows(id_))
+        ids.append(writer.current_snapshot().snapshot_id)
+        record_time()
+    writer.manage_snapshots().rollback_to_snapshot(ids[2]).commit()
+    record_time()
+    assert [count_rows(index) for index in range(5)] == [1, 2, 3, 4, 3]
+    writer.maintenance.expire_snapshots().by_id(ids[1]).commit()
+    with raises_sqlstate("42704"):
+        count_rows(1)
+    assert [count_rows(index) for index in range(2, 5)] == [3, 4, 3]
+    writer.maintenance.expire_snapshots().by_id(ids[3]).commit()
+    if format_version == "2":
+        with raises_sqlstate("42704"):
+            count_rows(3)
+
+
+def test_vacuumed_delta_version_has_expired(table):
+    for id_ in range(2):
+        write_deltalake(table.directory, build_rows(id_), mode="overwrite")
+    DeltaTable(table.directory).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    with raises_sqlstate("42704", "expired"):
+        table.fetch_rows("SELECT * FROM @ VERSION AS OF 0")

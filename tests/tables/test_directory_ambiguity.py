@@ -1,0 +1,129 @@
+"""What a directory's names, samples and empty files leave open gives the right rows or an error."""
+
+import os
+import time
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.session import raises_sqlstate
+
+UNSAMPLED_INDEX = 1
+
+
+def write_file(path, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns), path)
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    """One file of `parcels` has a further column, and one of `addresses` has further fields."""
+    directory = tmp_path_factory.mktemp("data")
+    for index in range(300):
+        is_wider = index == UNSAMPLED_INDEX
+        write_file(
+            directory / f"parcels/{index:03}",
+            id=[index],
+            weight=[2],
+            **({"depot": ["Kiel"]} if is_wider else {}),
+        )
+        address = {"city": "Bern", "street": "Markt"} | ({"locker": 17} if is_wider else {})
+        nested = {"address": [address], "stops": [[address]], "sender": [{"address": address}]}
+        write_file(directory / f"addresses/{index:03}", id=[index], **nested)
+    return directory
+
+
+@pytest.fixture
+def table(data, tmp_path_factory):
+    """The directory of a new table."""
+    return data / tmp_path_factory.mktemp("table").name
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * EXCLUDE (weight) FROM parcels",
+        "SELECT p.* REPLACE (0 AS weight) FROM parcels p",
+        "SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE (id) FROM parcels) p",
+        "SELECT count(p.depot) FROM (SELECT * FROM parcels UNION ALL BY NAME SELECT 'Ulm' AS depot) p",
+        "SELECT id FROM (TABLE parcels UNION ALL BY NAME SELECT 'Ulm' AS depot) p WHERE depot = 'Kiel'",
+        "SELECT stop.* FROM addresses, unnest(stops) stop",
+        "SELECT * EXCLUDE (street) FROM (SELECT (address).* FROM addresses) a",
+        "SELECT count(*) FROM addresses WHERE address IS NOT NULL",
+        "SELECT (sender).address IS NULL FROM addresses",
+    ],
+)
+def test_query_that_depends_on_an_unsampled_column_fails(cluster, sql):
+    with raises_sqlstate("42804", "the sampled files lack"):
+        cluster.fetch_rows(sql)
+
+
+def test_query_that_names_its_columns_ignores_an_unsampled_one(cluster):
+    assert cluster.fetch_rows("SELECT * EXCLUDE (weight) FROM parcels WHERE id = 2") == [(2,)]
+    sql = f"SELECT (address).city, (address).street FROM addresses WHERE id = {UNSAMPLED_INDEX}"
+    assert cluster.fetch_rows(sql) == [("Bern", "Markt")]
+    assert cluster.fetch_value("SELECT count(*) FROM addresses WHERE (address).city IS NOT NULL") == 300
+
+
+def test_partition_key_is_no_field_of_a_struct(cluster, table):
+    write_file(table / "country=CH/0", destination=[{"Country": "DE"}])
+    write_file(table / "country=AT/0", destination=[{"city": "Linz"}])
+    assert cluster.fetch_rows(
+        f"""SELECT country FROM {table.name} WHERE (destination)."Country" = 'DE'"""
+    ) == [("CH",)]
+    sql = f'SELECT (destination)."Country" FROM {table.name} ORDER BY country'
+    assert cluster.fetch_rows(sql) == [(None,), ("DE",)]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["1", "1.0"],
+        ["true", "True"],
+        ["0.0", "-0.0"],
+        ["1.5", "nan", "NaN"],
+        ["09:30:00", "09:30:00.0"],
+        ["2026-03-01", "2026-03-01 00:00:00"],
+        ["2026-03-01 01:00:00+01", "2026-03-01 00:00:00Z"],
+        [*(f"{index}.5" for index in range(100)), "11", "11.0"],
+    ],
+    ids=lambda values: values[-1],
+)
+def test_distinct_partition_names_stay_distinct(cluster, table, values):
+    for value in values:
+        write_file(table / f"label={value}/0", amount=[1])
+    assert sorted(cluster.fetch_rows(f"SELECT label FROM {table.name}")) == sorted(zip(values))
+
+
+def test_equal_partition_values_outside_the_sample_fail(cluster, table):
+    for index in range(40):
+        write_file(
+            table / f"day={index:02}/flag={'True' if index == UNSAMPLED_INDEX else 'true'}/0", amount=[1]
+        )
+    with raises_sqlstate("42804", '"True" and "true"'):
+        cluster.fetch_rows(f"SELECT DISTINCT flag FROM {table.name}")
+
+
+def test_pandas_period_is_refused(cluster, table):
+    table.mkdir()
+    pd.DataFrame({"id": [1], "month": pd.period_range("2024-01", periods=1, freq="M")}).to_parquet(
+        table / "0"
+    )
+    assert cluster.fetch_value(f"SELECT id FROM {table.name}") == 1
+    with raises_sqlstate("0A000", "pandas.period"):
+        cluster.fetch_rows(f"SELECT month FROM {table.name}")
+
+
+@pytest.mark.parametrize("is_single_file", [False, True])
+def test_file_that_is_being_overwritten_fails_the_query(cluster, table, is_single_file):
+    path = table.with_suffix(".parquet") if is_single_file else table / "february.parquet"
+    write_file(path, id=[1])
+    if not is_single_file:
+        write_file(table / "january.parquet", id=[2])
+    with path.open("wb"):
+        os.utime(path, (time.time() + 1,) * 2)
+        with raises_sqlstate("XX001", path.name):
+            cluster.fetch_rows(f"SELECT count(*) FROM {table.name}")
