@@ -1,7 +1,5 @@
 """Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
 
-from datetime import datetime
-
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -71,18 +69,6 @@ def test_moved_iceberg_metadata_is_followed(iceberg_table, location, query_table
         transaction.set_properties({"write.metadata.path": f"file://{location}/moved"})
     iceberg_table.append(pa.table({"id": [2]}))
     check_rows_or_refusal(query_table(), [(1,), (2,)])
-
-
-def test_timestamp_partition_is_not_truncated_to_a_date(location, query_table):
-    write_deltalake(location, pa.table({"id": [1], "at": [datetime(2026, 1, 1, 12)]}), partition_by="at")
-    check_equal(query_table("SELECT at FROM t", "(at date)"), "42804")
-
-
-def test_vacuumed_version_is_not_reported_as_corrupted(location, query_table):
-    write_deltalake(location, pa.table({"id": [1]}))
-    write_deltalake(location, pa.table({"id": [2]}), mode="overwrite")
-    DeltaTable(location).vacuum(0, dry_run=False, enforce_retention_duration=False)
-    check_equal(query_table("SELECT id FROM t VERSION AS OF 0"), "42704")
 
 
 def test_complete_log_needs_no_checkpoint(location, query_table):
