@@ -71,6 +71,21 @@ def test_output_follows_a_link_and_keeps_the_permissions(run_sql, tmp_path):
     )
 
 
+def test_output_follows_a_link_to_a_new_file(run_sql, tmp_path):
+    (link := tmp_path / "latest.csv").symlink_to("today.csv")
+    run_sql("--format=csv", f"--output={link}", "SELECT 2 AS total")
+    assert (tmp_path / "today.csv").read_text() == "total\n2\n"
+
+
+def test_output_to_an_open_descriptor_keeps_its_file(freight_cluster, tmp_path):
+    (link := tmp_path / "stdout").symlink_to("/proc/self/fd/1")
+    (log_path := tmp_path / "job.log").write_text("earlier\n")
+    command = [get_binary_path("plimsoll"), "sql", f"--port={freight_cluster.port}", "--format=csv"]
+    with log_path.open("a") as log:
+        subprocess.run([*command, f"--output={link}", "SELECT 2 AS total"], stdout=log, check=True)
+    assert log_path.read_text() == "earlier\ntotal\n2\n"
+
+
 def test_output_is_written_into_a_named_pipe(run_sql, tmp_path):
     os.mkfifo(path := tmp_path / "pipe")
     with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK)) as pipe:

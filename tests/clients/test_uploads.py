@@ -98,6 +98,7 @@ def test_error_names_the_line_and_loads_nothing(cities, content, sqlstate, messa
         ("FORMAT text", b"a\\.b\n", "22P04"),
         ("FORMAT text", b"a\\.\nb\n", "22P04"),
         ("FORMAT text", b"\\.b\n", "22P04"),
+        ("FORMAT csv, HEADER", b"\xfd7zXZnote\na\n", "22021"),
         ("ENCODING 'WIN1252'", b"a\x81\n", "22P05"),
         ("FORMAT binary", b"PGCOPY\n\xff\r\n" + bytes(9) + b"\0\1\0\0\0\2a\0\xff\xff", "22021"),
     ],

@@ -8,8 +8,9 @@ use arrow::datatypes::{DataType, Field};
 use plimsoll_expr::{Binder, CompiledExpr, DateInput, build_array, evaluate_constant};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
+use super::encoding::parse_utf8;
 use super::{InputFormat, Records};
 use crate::{Parameter, Type, ValueFormat, get_postgres_type};
 
@@ -84,13 +85,7 @@ impl ColumnConverter {
     fn decode_field<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
         match &self.binary_type {
             Some(binary_type) => decode_binary_field(binary_type, bytes).map(Cow::Owned),
-            None => str::from_utf8(bytes).map(Cow::Borrowed).map_err(|source| {
-                error!(
-                    InvalidEncoding,
-                    "invalid byte sequence for encoding \"UTF8\": {:#04x}; name the data's encoding, as in ENCODING 'WIN1252'",
-                    bytes[source.valid_up_to()]
-                )
-            }),
+            None => parse_utf8(bytes).map(Cow::Borrowed),
         }
     }
 

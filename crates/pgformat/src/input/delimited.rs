@@ -2,6 +2,7 @@
 
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::encoding::parse_utf8;
 use super::{DelimitedInput, Item, ParsedItem, RecordParser, Records};
 use crate::DelimitedFormat;
 
@@ -211,12 +212,13 @@ impl DelimitedParser {
 
     fn check_header(&self, text: &[u8], names: &[&[u8]], has_line_break: bool) -> Result<()> {
         // psql truncates each line at its first zero byte, and what it leaves of such a file could pass for a header.
-        if !has_line_break && (names.len() != self.column_names.len() || str::from_utf8(text).is_err()) {
+        if !has_line_break && names.len() != self.column_names.len() {
             bail!(
                 InvalidEncoding,
                 "the data is only an incomplete header; if the file is compressed or in UTF-16, convert it to UTF-8 text"
             );
         }
+        parse_utf8(text)?;
         // With decimal commas, the rows of a file with semicolons can have the right number of commas by chance.
         if names.len() != self.column_names.len()
             && (self.is_header_matched || self.suggest_delimiter(text).is_some())

@@ -42,6 +42,16 @@ impl TextEncoding {
     }
 }
 
+pub(super) fn parse_utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|source| {
+        error!(
+            InvalidEncoding,
+            "invalid byte sequence for encoding \"UTF8\": {:#04x}; name the data's encoding, as in ENCODING 'WIN1252'",
+            bytes[source.valid_up_to()]
+        )
+    })
+}
+
 pub(super) struct Transcoder {
     encoding: TextEncoding,
     /// The first bytes, until there are enough to recognize a byte order mark.

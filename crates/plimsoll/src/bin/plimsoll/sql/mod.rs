@@ -7,7 +7,7 @@ mod parquet_output;
 mod statement_kind;
 
 use std::fs::{File, Permissions};
-use std::io::{BufWriter, IsTerminal, stdin, stdout};
+use std::io::{self, BufWriter, IsTerminal, stdin, stdout};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -74,19 +74,38 @@ async fn run_script(client: &mut Client, config: &SqlConfig, script: &str) -> Re
     };
     let Some(path) = &config.output else { return run_statements(&mut stdout()).await };
     let describe_failure = || format!("cannot write {}", path.display());
-    let metadata = path.metadata().ok();
-    if metadata.as_ref().is_some_and(|metadata| !metadata.is_file()) {
-        // A rename would replace the pipe or the device.
-        return run_statements(&mut File::create(path).with_context(describe_failure)?).await;
-    }
-    let path = if path.is_symlink() { &path.canonicalize().with_context(describe_failure)? } else { path };
+    let Some(path) = find_replaced_path(path).with_context(describe_failure)? else {
+        return run_statements(&mut File::options().append(true).open(path).with_context(describe_failure)?)
+            .await;
+    };
     let mut file = tempfile::Builder::new()
-        .permissions(metadata.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions()))
+        .permissions(Permissions::from_mode(0o666))
         .tempfile_in(path.parent().unwrap_or(Path::new(".")))
         .with_context(describe_failure)?;
+    if let Ok(metadata) = path.metadata() {
+        file.as_file().set_permissions(metadata.permissions()).with_context(describe_failure)?;
+    }
     run_statements(&mut file).await?;
     file.as_file().sync_all().with_context(describe_failure)?;
     file.persist(path).map(drop).with_context(describe_failure)
+}
+
+/// Follows the links at `path`. Returns `None` for a pipe, a device or an open descriptor, which a rename must not replace.
+fn find_replaced_path(path: &Path) -> io::Result<Option<PathBuf>> {
+    match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => return Ok(None),
+        Err(source) if source.kind() != io::ErrorKind::NotFound => return Err(source),
+        _ => {}
+    }
+    let mut path = std::path::absolute(path)?;
+    while let Ok(target) = path.read_link() {
+        path.pop();
+        if path.canonicalize()?.starts_with("/proc") {
+            return Ok(None);
+        }
+        path.push(target);
+    }
+    Ok(Some(path))
 }
 
 async fn run_shell(config: &SqlConfig) -> Result<()> {
