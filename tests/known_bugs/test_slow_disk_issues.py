@@ -65,7 +65,7 @@ def test_slow_cache_disk_delays_no_release(config, tmp_path):
 
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(8) as executor:
         assert run_query("analyst", 0) == [(36_000_000, 36_000_000)]
-        with cluster.workers[0].cgroup.limit_disk(tmp_path, 200_000):
+        with cluster.workers[0].cgroup.limit_disk(tmp_path, 300_000):
             list(executor.map(run_query, [f"user_{index}" for index in range(8)]))
             sql = "SELECT sum(reserved_bytes) = 0 FROM system.workers"
             check_within(lambda: cluster.fetch_value(sql), "the reservations are released", 30)
