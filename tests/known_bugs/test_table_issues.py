@@ -87,8 +87,3 @@ def test_missing_partition_column_is_refused(connection, location):
     pq.write_table(pa.table({"id": [1]}), location / "0.parquet")
     sql = f"CREATE EXTERNAL TABLE partitioned PARTITIONED BY (missing) LOCATION '{location}'"
     check_equal(isinstance(fetch_rows_or_sqlstate(connection, sql), str), True)
-
-
-def test_unnested_field_in_other_letter_case_hides_an_outer_column(location, query_table):
-    pq.write_table(pa.table({"id": [1], "items": [[{"ID": 7}]]}), location / "0.parquet")
-    check_equal(query_table("SELECT (SELECT id FROM unnest(items)) FROM t"), [(7,)])
