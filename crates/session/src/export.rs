@@ -65,7 +65,7 @@ impl Execution<'_> {
         format: Option<&RowFormat>,
     ) -> Result<String> {
         let service = &self.session.service;
-        let url = service.locations.resolve_writable(location).await?;
+        let url = self.session.resolve_export(location).await?;
         FileUpload::check_absent(&service.storage, &url).await?;
         let check_schema = |schema: &Schema| match format {
             None => get_column_names(schema, &[]).and_then(|_| check_parquet_types(schema)),
@@ -94,8 +94,8 @@ impl Execution<'_> {
         let time_zone = self.session.get_settings().get_time_zone();
         let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
-        // A link may have appeared while the query ran.
-        let url = service.locations.resolve_writable(location).await?;
+        // A link or a table may have appeared while the query ran.
+        let url = self.session.resolve_export(location).await?;
         let mut upload = FileUpload::start(&service.store, &url).await?;
         let _staging_intent =
             service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;
