@@ -180,7 +180,7 @@ def test_cancellation_between_statements_stops_their_request(cluster, connection
 
 
 def test_commit_that_waits_for_its_turn_obeys_the_timeout(cluster, connection):
-    ticket = cluster.state_directory / "store/commit_queue/0"
+    ticket = cluster.state_directory / f"store/commit_queue/{0:020}-{0:016x}"
     ticket.parent.mkdir(exist_ok=True)
     ticket.touch()
     connection.execute("BEGIN; CREATE VIEW uncommitted AS SELECT 1; SET LOCAL statement_timeout = '1s'")

@@ -20,7 +20,7 @@ def test_retention_and_history_follow_the_clock_of_the_store(data, tmp_path, ske
         [old_segment] = wait_until(lambda: list(store.glob("history/**/*-????????")), "history is saved")
         new_id, rows = fetch_with_id(connection, "SELECT value FROM numbers LIMIT 20000")
         wait_until(lambda: len(list(store.glob("history/**/*-????????"))) == 2, "history is saved")
-        old_staging, new_staging = store / "manifests/old#1", store / "manifests/new#1"
+        old_staging, new_staging = (store / f"manifests/{digit * 32}#1" for digit in "12")
         ages = {store / "manifests" / old_id: 3660, old_staging: 86460, old_segment: 7 * 86400 + 60}
         for path, age_seconds in {**ages, new_staging: 0}.items():
             path.touch()

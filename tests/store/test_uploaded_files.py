@@ -82,6 +82,8 @@ def test_temporary_table_lasts_as_long_as_its_session(start_cluster, store):
         second.close()
         store.wait_for_table_directories(first_directories)
         cluster.coordinators[0].kill()
+        # Only the tables of a lost coordinator may stay for this time.
+        cluster.coordinators[0].command.append("--result-retention=3s")
         cluster.coordinators[0].start()
         store.wait_for_table_directories(set())
         first.close()

@@ -63,10 +63,17 @@ pub fn convert_storage_error(source: object_store::Error) -> Error {
     }
 }
 
+/// Returns whether `error` shows that an object does not exist. S3 has the same status for a bucket that does not exist, and
+/// tells them apart in every response that has a body.
+pub fn is_missing_object(error: &object_store::Error) -> bool {
+    let object_store::Error::NotFound { source, .. } = error else { return false };
+    source.downcast_ref().and_then(RetryError::body).and_then(parse_error_code) != Some("NoSuchBucket")
+}
+
 /// Converts the error of a request for one version of a listed file.
 pub fn convert_read_error(source: object_store::Error) -> Error {
     match source {
-        object_store::Error::NotFound { .. } => {
+        missing if is_missing_object(&missing) => {
             error!(SourceChanged, "the file was removed during the query")
         }
         object_store::Error::Precondition { .. } => {

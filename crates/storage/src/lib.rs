@@ -41,7 +41,7 @@ pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
 use crate::credentials::RetainedCredentials;
 pub use crate::errors::{
-    convert_read_error, convert_storage_error, find_cause, identify_location, name_file,
+    convert_read_error, convert_storage_error, find_cause, identify_location, is_missing_object, name_file,
 };
 pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{
@@ -54,6 +54,7 @@ pub use crate::listing::{Entries, FileEntry, Preview};
 use crate::mount_table::remove_parent_components;
 pub use crate::mounts::{check_mount, enable_mount_recording, load_mount_points, replace_recorded_mounts};
 pub use crate::response::{WriteAttempts, send_request};
+pub use crate::state_directory::{find_store_record_path, replace_file};
 pub use crate::throttle::is_bucket_throttled;
 pub use crate::timer::{limit_running_time, sleep_while_running};
 

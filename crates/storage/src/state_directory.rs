@@ -5,14 +5,24 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::mount_record::MOUNT_RECORD;
 
 /// Returns the state directory that systemd provides, or else the user's. It may not exist.
-pub fn find_state_directory() -> PathBuf {
+pub(crate) fn find_state_directory() -> PathBuf {
     let read_variable =
         |name| std::env::split_paths(&std::env::var_os(name)?).find(|path| path.is_absolute());
     read_variable("STATE_DIRECTORY").unwrap_or_else(|| {
         let default = || std::env::home_dir().unwrap_or_else(|| "/".into()).join(".local/state");
         read_variable("XDG_STATE_HOME").unwrap_or_else(default).join("plimsoll")
+    })
+}
+
+/// Returns the path of the file about the store at `store_url`, if this process keeps records.
+pub fn find_store_record_path(store_url: &str) -> Option<PathBuf> {
+    MOUNT_RECORD.get().map(|_| {
+        find_state_directory().join(format!(".stores/{:016x}/record", xxh3_64(store_url.as_bytes())))
     })
 }
 

@@ -11,8 +11,10 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::result::ResultTarget;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::log::Head;
 use crate::objects::document::{Document, FORMAT_VERSION, skip_unreadable};
 use crate::objects::layout::CHECKPOINT_KEY;
+use crate::objects::permissions::replace_private_file;
 use crate::results::part_file::parse_attempt_id;
 use crate::{Catalog, Store};
 
@@ -31,6 +33,13 @@ impl Document for Checkpoint {
 }
 
 impl Store {
+    /// Returns the version that the checkpoint is a copy of.
+    pub(crate) async fn read_checkpoint_head(&self) -> Result<Option<Head>> {
+        let checkpoint = skip_unreadable(self.read_document::<Checkpoint>(CHECKPOINT_KEY).await)?.flatten();
+        Ok(checkpoint
+            .map(|Checkpoint { catalog, .. }| Head { version: catalog.version, nonce: catalog.nonce }))
+    }
+
     pub(crate) async fn load_checkpoint(&self) -> Result<()> {
         let checkpoint = skip_unreadable(self.read_document(CHECKPOINT_KEY).await)?.flatten();
         if let Some(Checkpoint { store_url, mut catalog }) = checkpoint {
@@ -66,7 +75,15 @@ impl Store {
             cached.clone()
         };
         let checkpoint = Checkpoint { store_url: self.url.to_string(), catalog };
-        self.overwrite_document(CHECKPOINT_KEY, &checkpoint).await?;
+        let content = checkpoint.encode()?;
+        match self.directory {
+            // It has the salted passwords, and is in no private subdirectory.
+            Some(_) => {
+                self.access_directory(CHECKPOINT_KEY, move |path| replace_private_file(path, &content))
+                    .await?
+            }
+            None => self.overwrite_object(CHECKPOINT_KEY, content).await?,
+        }
         self.checkpoint_version.fetch_max(checkpoint.catalog.version, Relaxed);
         Ok(())
     }

@@ -10,7 +10,7 @@ use plimsoll_protocol::Result;
 use crate::catalog::log::{Head, Transaction, get_version_key};
 use crate::collection::reserve::ReserveUser;
 use crate::objects::document::Document;
-use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
+use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY, RESERVE_PREFIX};
 use crate::{Catalog, Store};
 
 impl Store {
@@ -25,6 +25,52 @@ impl Store {
             self.append_version(&mut catalog, &[]).await?;
         }
         self.ensure_writable(ReserveUser::Probe).await
+    }
+
+    /// Discards what a backup's destination had committed after the backup's head, and the checkpoint of that.
+    ///
+    /// Those versions continue the log, as do those that the source committed during the copy. But either they name another
+    /// location than the head does, or they name this one, and a collector has run here. The log starts after `start_version`.
+    pub(crate) async fn discard_overwritten_log(&self, start_version: u64) -> Result<()> {
+        if !self.is_unused_backup().await? {
+            return Ok(());
+        }
+        let was_used = !self.list_objects(RESERVE_PREFIX).await?.is_empty();
+        let (mut end, checkpoint) = (self.read_head().await?, self.read_checkpoint_head().await?);
+        let mut versions = self.list_versions_after(end.version).await?;
+        let head_transaction = self.read_transaction(end.version).await?;
+        // This follows the reads, so they show no statement of a coordinator that has started meanwhile.
+        let is_backup = self.is_unused_backup().await?;
+        let Some(head_transaction) = head_transaction
+            .filter(|found| is_backup && found.nonce == end.nonce && end.version > start_version)
+        else {
+            return Ok(());
+        };
+        let mut is_overwritten = false;
+        while !is_overwritten
+            && versions.contains(&(end.version + 1))
+            && let Some(next) = self.read_transaction(end.version + 1).await?
+            && next.parent_nonce == end.nonce
+        {
+            let is_local = was_used && next.store_url.as_deref() == Some(&self.url);
+            let is_moved =
+                head_transaction.store_url.is_some() && next.store_url != head_transaction.store_url;
+            is_overwritten = !next.changes.is_empty() && (is_local || is_moved);
+            if !is_overwritten {
+                end = Head { version: end.version + 1, nonce: next.nonce };
+            }
+        }
+        if let Some(Head { version, nonce }) = checkpoint
+            && (version > end.version
+                || self.read_transaction(version).await?.is_some_and(|found| found.nonce != nonce))
+        {
+            tracing::warn!("deleting {CHECKPOINT_KEY}, because it is not of this backup's catalog");
+            self.delete_object(CHECKPOINT_KEY).await?;
+        }
+        if is_overwritten {
+            self.discard_versions(end, versions.split_off(&(end.version + 1))).await?;
+        }
+        Ok(())
     }
 
     /// Discards `versions`, which were listed before `catalog` was read and do not continue it, if the store is a backup.
@@ -78,6 +124,7 @@ impl Store {
     }
 
     pub(crate) async fn is_unused_backup(&self) -> Result<bool> {
-        Ok(self.read_metadata(PROBE_KEY).await?.is_none())
+        let probe = self.read_metadata(PROBE_KEY).await?;
+        self.check_bucket_attached().await.map(|()| probe.is_none())
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
-use futures::{TryStreamExt, try_join};
+use futures::{TryStreamExt, join, try_join};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
@@ -139,6 +139,7 @@ impl Store {
             }
             request_count = READ_CONCURRENCY.min(4 * request_count);
         }
+        self.check_bucket_attached().await?;
         if catalog.version > known.version {
             self.sync_directory(&get_version_key(catalog.version)).await?;
             self.verify_version(known.version, known.nonce).await?;
@@ -157,6 +158,7 @@ impl Store {
         if let Some(version) =
             (checkpoint_version + 1..=known.version).find(|version| !versions.contains(version))
         {
+            self.check_bucket_attached().await?;
             return Err(self.record_loss(version));
         }
         self.verify_version(known.version, known.nonce).await?;
@@ -212,6 +214,7 @@ impl Store {
         if version == 0 || self.read_transaction(version).await?.is_some_and(|found| found.nonce == nonce) {
             return Ok(());
         }
+        self.check_bucket_attached().await?;
         Err(self.record_loss(version))
     }
 
@@ -287,10 +290,25 @@ impl Store {
         }
         Arc::make_mut(catalog).apply_transaction(transaction, &self.url).map_err(convert_error)?;
         self.install_catalog(catalog.clone());
-        if let Err(error) = self.overwrite_document(HEAD_KEY, &Head { version, nonce: catalog.nonce }).await {
+        join!(self.write_head(catalog), self.save_store_record());
+        Ok(true)
+    }
+
+    async fn write_head(&self, catalog: &Catalog) {
+        let head = Head { version: catalog.version, nonce: catalog.nonce };
+        if let Err(error) = self.overwrite_document(HEAD_KEY, &head).await {
             tracing::warn!("cannot record the catalog's head: {error}");
         }
-        Ok(true)
+    }
+
+    /// Repeats a write of the head that has failed or was overtaken, since a restore can end the log there.
+    pub(crate) async fn repair_head(&self) -> Result<()> {
+        let (version, head) = (self.get_cached_catalog().version, self.read_head().await?);
+        // A commit of this process that is in progress writes the head itself.
+        if (1..version).contains(&head.version) && self.commit_lock.try_lock().is_ok() {
+            self.write_head(&*self.read_catalog().await?).await;
+        }
+        Ok(())
     }
 
     /// Returns the error for a request for the rows of a query that wrote a table. It tells the commit's outcome.

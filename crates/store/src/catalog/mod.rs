@@ -6,5 +6,6 @@ pub(crate) mod entries;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod model;
+pub(crate) mod store_record;
 pub(crate) mod temporary;
 pub(crate) mod transaction;

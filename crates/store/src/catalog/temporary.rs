@@ -1,7 +1,7 @@
 //! A session's temporary tables and views, which only its coordinator knows.
 //!
 //! The queries that wrote their files stay pending, and the session claims them. So the collector deletes the files once
-//! the table, the session or the coordinator is gone, and nothing needs to be written for that.
+//! the table or the session is gone, or the coordinator has been silent for the retention of results.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,9 @@ impl Claim for TemporaryRelations {
         for change in &self.0 {
             let Change::AddFiles { files, .. } = change else { continue };
             let attempt_ids = files.iter().filter_map(|file| parse_attempt_id(&file.key));
-            claims.query_ids.extend(attempt_ids.map(|attempt_id| attempt_id.query_id.to_string()));
+            let query_ids = attempt_ids.map(|attempt_id| attempt_id.query_id.to_string());
+            claims.query_ids.extend(query_ids.clone());
+            claims.temporary_query_ids.extend(query_ids);
         }
     }
 }

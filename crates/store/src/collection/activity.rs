@@ -33,7 +33,7 @@ pub struct Activity {
     pub writing_query_ids: BTreeSet<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredActivity {
     /// Makes each write differ from the last. It is only compared for equality.
     #[serde(rename = "written_at")]
@@ -44,6 +44,11 @@ pub(crate) struct StoredActivity {
     pub ended_queries: Vec<QueryRecord>,
     #[serde(default)]
     pub claimed_query_ids: BTreeSet<String>,
+    #[serde(default)]
+    pub temporary_query_ids: BTreeSet<String>,
+    /// Whether a collector wrote it for a silent coordinator. It then has only `temporary_query_ids`.
+    #[serde(default)]
+    pub is_abandoned: bool,
     #[serde(default)]
     pub claimed_table_versions: BTreeMap<RelationId, u64>,
     #[serde(default)]
@@ -63,6 +68,8 @@ impl Store {
             live_queries: activity.live_queries,
             ended_queries: activity.ended_queries,
             claimed_query_ids: activity.claims.query_ids.clone(),
+            temporary_query_ids: activity.claims.temporary_query_ids.clone(),
+            is_abandoned: false,
             claimed_table_versions: activity.claims.table_versions.clone(),
             writing_query_ids: activity.writing_query_ids,
         };
@@ -77,6 +84,19 @@ impl Store {
             self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
         }
         outcome
+    }
+
+    /// Withdraws a silent coordinator's queries and claims, except those on temporary tables.
+    pub(crate) async fn abandon_activity(
+        &self,
+        key: &str,
+        temporary_query_ids: BTreeSet<String>,
+    ) -> Result<()> {
+        if temporary_query_ids.is_empty() {
+            return self.delete_object(key).await;
+        }
+        let activity = StoredActivity { temporary_query_ids, is_abandoned: true, ..Default::default() };
+        self.overwrite_document(key, &activity).await
     }
 
     async fn renew_modification_times(

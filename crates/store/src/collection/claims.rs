@@ -15,6 +15,8 @@ use crate::{Catalog, Manifest, RelationId, Store};
 pub struct Claims {
     /// The queries whose results are being read, or whose files are in an open transaction.
     pub query_ids: BTreeSet<String>,
+    /// Those of `query_ids` that wrote the files of temporary tables.
+    pub temporary_query_ids: BTreeSet<String>,
     /// The oldest version of the catalog at which each table is being read. Its size does not grow with the files.
     pub table_versions: BTreeMap<RelationId, u64>,
 }

@@ -168,6 +168,10 @@ impl Collector {
             }
             Err(error) => tracing::warn!("cannot read the history: {error}"),
         }
+        self.store.save_store_record().await;
+        if let Err(error) = self.store.repair_head().await {
+            tracing::warn!("cannot read the catalog's head: {error}");
+        }
         if is_expiry_due && let Err(error) = self.store.write_checkpoint(&self.deleted_keys).await {
             tracing::warn!("cannot write the catalog's checkpoint: {error}");
         }
@@ -236,6 +240,15 @@ impl Collector {
                 continue;
             };
             let Some(activity) = activity else { continue };
+            // A silent coordinator may only be paused, and its sessions cannot repeat what they wrote to temporary tables.
+            pass.claims.query_ids.extend(activity.temporary_query_ids.iter().cloned());
+            if activity.is_abandoned {
+                if is_expired(object.last_modified, self.store.estimate_time().await?, self.retention.results)
+                {
+                    self.store.delete_object(key).await?;
+                }
+                continue;
+            }
             let mut queries = activity.live_queries;
             let modification_time = self.store.read_modification_time(key).await?;
             if !self.is_abandoned(pass, format!("{key}@{}@{modification_time:?}", activity.nonce)) {
@@ -279,7 +292,7 @@ impl Collector {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
-            self.store.delete_object(key).await?;
+            self.store.abandon_activity(key, activity.temporary_query_ids).await?;
             self.resumable_ids.extend(resumable_ids);
             lost_queries.extend(queries);
         }

@@ -1,7 +1,5 @@
 //! Space that is set aside for the small writes that must precede a deletion, so that a full store can free itself.
 
-use object_store::ObjectStoreExt;
-use object_store::path::Path;
 use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result};
 
@@ -75,7 +73,7 @@ impl Store {
                 // Random bytes take their space on a file system that compresses.
                 let mut content = vec![0u8; BLOCK_BYTES];
                 rand::fill(&mut content[..]);
-                self.run_request(&key, self.objects.put(&Path::from(key.as_str()), content.into())).await?;
+                self.overwrite_object(&key, content.into()).await?;
             }
         }
         Ok(())

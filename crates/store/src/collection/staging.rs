@@ -10,6 +10,7 @@ use plimsoll_protocol::Result;
 
 use crate::Store;
 use crate::objects::clock::is_expired;
+use crate::objects::layout::is_store_key;
 use crate::objects::skip_missing;
 
 /// If a paused writer's staging file is deleted, another writer can reuse the name, and the first would then
@@ -25,16 +26,29 @@ impl Store {
         now: SystemTime,
         timeout: Duration,
     ) -> Result<()> {
-        self.access_directory(prefix, move |directory| delete_in_directory(directory, now, timeout)).await
+        let key_prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        self.access_directory(prefix, move |directory| {
+            delete_in_directory(directory, &key_prefix, now, timeout)
+        })
+        .await
     }
 }
 
-fn delete_in_directory(directory: &Path, now: SystemTime, timeout: Duration) -> io::Result<()> {
+fn delete_in_directory(
+    directory: &Path,
+    key_prefix: &str,
+    now: SystemTime,
+    timeout: Duration,
+) -> io::Result<()> {
     for entry in skip_missing(directory.read_dir())?.into_iter().flatten() {
         let entry = entry?;
         let name = entry.file_name();
         let parts = name.to_str().and_then(|name| name.rsplit_once('#'));
-        let Some((key, _)) = parts.filter(|(_, suffix)| suffix.parse::<u32>().is_ok()) else { continue };
+        let Some((key, _)) = parts.filter(|(key, suffix)| {
+            suffix.parse::<u32>().is_ok() && is_store_key(&format!("{key_prefix}{key}"))
+        }) else {
+            continue;
+        };
         let Some(metadata) = skip_missing(entry.metadata())?.filter(|metadata| metadata.is_file()) else {
             continue;
         };

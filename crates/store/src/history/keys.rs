@@ -14,7 +14,7 @@ use object_store::path::Path;
 use plimsoll_protocol::Result;
 
 use crate::Store;
-use crate::objects::layout::HISTORY_PREFIX;
+use crate::objects::layout::{HISTORY_PREFIX, is_store_key};
 
 /// The most keys that S3 returns for one request.
 pub(crate) const LISTING_PAGE_LENGTH: usize = 1000;
@@ -40,9 +40,8 @@ pub(crate) fn convert_to_microseconds(time: SystemTime) -> u64 {
 
 /// Returns `None` for any other key, such as that of a staging file.
 fn parse_segment(key: &str) -> Option<HistorySegment> {
-    let (time, id) = key.strip_prefix(HISTORY_PREFIX)?.split_once('-')?;
-    (!id.contains('#'))
-        .then_some(HistorySegment { time: time.replace('/', "").parse().ok()?, key: key.into() })
+    let (time, _) = key.strip_prefix(HISTORY_PREFIX)?.split_once('-')?;
+    is_store_key(key).then_some(HistorySegment { time: time.replace('/', "").parse().ok()?, key: key.into() })
 }
 
 /// Returns a path between the keys of the segments before `time`, and those of the others.

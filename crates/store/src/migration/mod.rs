@@ -31,6 +31,7 @@ impl Store {
     pub async fn load_catalog(&self, converter: &impl RelationConverter) -> Result<()> {
         let content = self.read_object(FORMAT_KEY).await?.unwrap_or_default();
         let (mut format, mut sealed) = (Format::decode(&content, FORMAT_KEY)?, None);
+        self.load_store_record().await?;
         if has_version(&content, 1) {
             tracing::info!("migrating the store from format 1 to format {FORMAT_VERSION}");
             format.migrated_from = Some(sealed.insert(self.seal_format_1_log().await?).head);
@@ -44,8 +45,12 @@ impl Store {
                 ..Catalog::default()
             }));
         }
+        if sealed.is_none() {
+            self.discard_overwritten_log(format.migrated_from.unwrap_or_default().version).await?;
+        }
         self.load_checkpoint().await?;
         self.verify_log(true).await?;
+        self.verify_store_record().await?;
         if format.migrated_from.is_some() && !self.get_cached_catalog().is_migrated {
             let sealed = match sealed {
                 Some(sealed) => sealed,
@@ -60,6 +65,7 @@ impl Store {
         if let Err(error) = self.start_lineage().await {
             tracing::warn!("cannot record that the store is in use: {error}");
         }
+        self.save_store_record().await;
         Ok(())
     }
 

@@ -3,16 +3,21 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::try_join_all;
 use object_store::{ObjectStoreExt, RetryError};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{check_mount, enable_mount_recording, replace_recorded_mounts};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use crate::Store;
 use crate::catalog::log::Head;
 use crate::collection::reserve::is_store_full;
-use crate::objects::document::{Document, FORMAT_VERSION};
-use crate::objects::layout::{FORMAT_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::objects::document::{Document, FORMAT_VERSION, skip_unreadable};
+use crate::objects::layout::{FORMAT_KEY, list_reserved_names};
+use crate::objects::permissions::create_private_directories;
+use crate::objects::request_creation;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,8 +46,20 @@ fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
 impl Store {
     /// Creates the store unless it exists, and returns whether it did.
     pub async fn create_if_absent(&self) -> Result<bool> {
-        if self.read_format().await?.is_some() {
-            return Ok(false);
+        let existing_key = match self.read_format().await? {
+            Some(content) => return Format::decode(&content, FORMAT_KEY).map(|_| false),
+            None => self.find_reserved_key().await?,
+        };
+        // A store that has lost `format` has a catalog, and another process may just have created one.
+        if let Some(key) = existing_key
+            && !self.has_catalog().await?
+            && self.read_format().await?.is_none()
+        {
+            bail!(
+                InvalidArgument,
+                "cannot create a store at {}, because {key} exists there and the store needs that name; choose an empty location",
+                self.url
+            );
         }
         self.prepare_directory().await?;
         let is_created = self.create_format(self.encode_missing_format().await?).await?;
@@ -92,6 +109,27 @@ impl Store {
         }
     }
 
+    /// Returns the key of any object that is at or under a name of the store.
+    async fn find_reserved_key(&self) -> Result<Option<String>> {
+        let find_key = |name: &'static str| {
+            self.run_startup_request(name, async move {
+                let object = match self.objects.head(&name.into()).await {
+                    Err(object_store::Error::NotFound { .. }) => {
+                        self.objects.list(Some(&name.into())).try_next().await?
+                    }
+                    response => Some(response?),
+                };
+                Ok::<_, object_store::Error>(object.map(|object| object.location.to_string()))
+            })
+        };
+        Ok(try_join_all(list_reserved_names().map(find_key)).await?.into_iter().flatten().next())
+    }
+
+    async fn has_catalog(&self) -> Result<bool> {
+        let Some(&version) = self.list_versions_after(0).await?.first() else { return Ok(false) };
+        Ok(skip_unreadable(self.read_transaction(version).await)?.is_some())
+    }
+
     async fn read_format(&self) -> Result<Option<Bytes>> {
         self.run_startup_request(FORMAT_KEY, async {
             match self.objects.get(&FORMAT_KEY.into()).await {
@@ -104,8 +142,11 @@ impl Store {
 
     /// Returns false if it exists.
     async fn create_format(&self, content: Bytes) -> Result<bool> {
-        self.run_startup_request(FORMAT_KEY, self.request_creation(FORMAT_KEY, content, Default::default()))
-            .await
+        self.run_startup_request(
+            FORMAT_KEY,
+            request_creation(self.objects.clone(), FORMAT_KEY.into(), content, Default::default()),
+        )
+        .await
     }
 
     /// Like [`Self::run_request`], but a refusal is an invalid option and not an outage, so that a start does not wait for it.
@@ -132,12 +173,8 @@ impl Store {
     async fn prepare_directory(&self) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
         check_mount(directory).map_err(|cause| self.build_refusal(cause))?;
-        for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
-            // It holds every user's results, and the password hashes.
-            let mut builder = tokio::fs::DirBuilder::new();
-            let creation = builder.recursive(true).mode(0o700).create(directory.join(prefix));
-            self.run_startup_request(prefix, creation).await?;
-        }
-        Ok(())
+        let directory = directory.clone();
+        let creation = async { spawn_blocking(move || create_private_directories(&directory)).await? };
+        self.run_startup_request("the subdirectories", creation).await
     }
 }

@@ -7,7 +7,10 @@ pub(crate) mod document;
 pub(crate) mod format;
 pub(crate) mod layout;
 pub(crate) mod outage;
+pub(crate) mod permissions;
+mod pinning;
 
+use std::future::ready;
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,17 +28,19 @@ use parking_lot::Mutex;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, WriteAttempts, limit_file_request, limit_running_time, normalize_url,
-    sleep_while_running,
+    Fetcher, Location, Storage, WriteAttempts, is_missing_object, limit_file_request, limit_running_time,
+    normalize_url, sleep_while_running,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::catalog::store_record::StoreRecord;
 use crate::collection::claims::Claim;
 use crate::objects::document::Document;
-use crate::objects::layout::{FORMAT_KEY, PROBE_KEY};
+use crate::objects::layout::{CATALOG_PREFIX, FORMAT_KEY, PROBE_KEY, is_store_key};
 use crate::objects::outage::{OutageClock, StoreAccess};
+use crate::objects::pinning::MISSING_FORMAT_MESSAGE;
 use crate::results::part_upload::UploadQueue;
 use crate::{Catalog, commit_content};
 
@@ -71,6 +76,8 @@ pub struct Store {
     pub(crate) catalog_error: Arc<Mutex<Option<Error>>>,
     /// The newest version that this process has read from, or written to, the checkpoint.
     pub(crate) checkpoint_version: Arc<AtomicU64>,
+    /// A coordinator's record of this store, and its path.
+    pub(crate) store_record: Arc<Mutex<Option<(PathBuf, StoreRecord)>>>,
     pub(crate) claims: Arc<Mutex<Vec<Weak<dyn Claim>>>>,
     /// A time of the store's clock, and when this process read it.
     pub(crate) clock_reading: Arc<Mutex<Option<(SystemTime, Instant)>>>,
@@ -103,6 +110,7 @@ impl Store {
             commit_lock: Arc::default(),
             catalog_error: Arc::default(),
             checkpoint_version: Arc::default(),
+            store_record: Arc::default(),
             claims: Arc::default(),
             clock_reading: Arc::default(),
         })
@@ -136,19 +144,26 @@ impl Store {
         key: &str,
         document: &(impl Document + Serialize),
     ) -> Result<()> {
-        self.run_write(key, self.objects.put(&Path::from(key), document.encode()?.into())).await.map(drop)
+        self.overwrite_object(key, document.encode()?).await
+    }
+
+    pub(crate) async fn overwrite_object(&self, key: &str, content: Bytes) -> Result<()> {
+        self.observe_write(self.run_pinned_request(key, |objects, path| async move {
+            objects.put(&path, content.into()).await.map(drop)
+        }))
+        .await
     }
 
     pub(crate) async fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
-        let deadline = Instant::now() + REREAD_TIMEOUT;
-        self.run_request(key, async {
+        let (deadline, is_directory) = (Instant::now() + REREAD_TIMEOUT, self.directory.is_some());
+        self.run_pinned_request(key, move |objects, path| async move {
             loop {
-                let content = match self.objects.get(&Path::from(key)).await {
-                    Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                let content = match objects.get(&path).await {
+                    Err(source) if is_missing_object(&source) => return Ok(None),
                     response => response?.bytes().await,
                 };
                 // The client resumes a response that was cut, unless the object has been overwritten meanwhile.
-                if content.is_ok() || self.directory.is_some() || Instant::now() >= deadline {
+                if content.is_ok() || is_directory || Instant::now() >= deadline {
                     return content.map(Some);
                 }
                 tokio::time::sleep(REREAD_INTERVAL).await;
@@ -157,10 +172,11 @@ impl Store {
         .await
     }
 
+    /// In a bucket, `None` may also mean that the bucket is missing. [`Self::check_bucket_attached`] tells.
     pub(crate) async fn read_metadata(&self, key: &str) -> Result<Option<ObjectMeta>> {
-        self.run_request(key, async {
-            match self.objects.head(&Path::from(key)).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
+        self.run_pinned_request(key, |objects, path| async move {
+            match objects.head(&path).await {
+                Err(source) if is_missing_object(&source) => Ok(None),
                 response => response.map(Some),
             }
         })
@@ -178,12 +194,20 @@ impl Store {
         document: &D,
     ) -> Result<Option<D>> {
         let content = document.encode()?;
+        // A commit to another bucket of this name would be lost.
+        let confirm_bucket = || async {
+            if key.starts_with(CATALOG_PREFIX) { self.check_bucket_attached().await } else { Ok(()) }
+        };
         let read_durably = || async {
             let existing = self.read_object(key).await?;
+            confirm_bucket().await?;
             self.sync_directory(key).await.map(|()| existing)
         };
         let attempts = Arc::<WriteAttempts>::default();
-        let create = || self.run_write(key, self.request_creation(key, content.clone(), attempts.clone()));
+        let create = || async {
+            let is_created = self.create_object(key, content.clone(), attempts.clone()).await?;
+            confirm_bucket().await.map(|()| is_created)
+        };
         let denial = async {
             sleep_while_running(DENIAL_TIMEOUT).await;
             while !attempts.are_all_denied() {
@@ -203,7 +227,7 @@ impl Store {
         }
     }
 
-    /// Lists the objects under `prefix`, at any depth.
+    /// Lists the store's objects under `prefix`, at any depth. Other programs' files are omitted, so that none is deleted.
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
         self.stream_objects(prefix, None).try_collect().await
     }
@@ -228,6 +252,7 @@ impl Store {
                 None => self.check_attached().await.map(|()| None),
             }
         })
+        .try_filter(|object| ready(is_store_key(object.location.as_ref())))
         .boxed()
     }
 
@@ -242,18 +267,6 @@ impl Store {
             Ok(names)
         })
         .await
-    }
-
-    /// Calls `access`, which may block, with the path of `prefix`. For a bucket, returns the default.
-    pub(crate) async fn access_directory<T: Default + Send + 'static>(
-        &self,
-        prefix: &str,
-        access: impl FnOnce(&std::path::Path) -> std::io::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let Some(path) = self.directory.as_ref().map(|root| root.join(prefix)) else {
-            return Ok(T::default());
-        };
-        self.run_request(prefix, async { tokio::task::spawn_blocking(move || access(&path)).await? }).await
     }
 
     pub(crate) async fn measure_directory(&self, prefix: &str) -> Result<u64> {
@@ -281,7 +294,7 @@ impl Store {
         while let Some(paths) = batches.try_next().await.map_err(|error| error.1)? {
             let deletions =
                 self.objects.delete_stream(stream::iter(paths).boxed()).map(|deletion| match deletion {
-                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    Err(source) if is_missing_object(&source) => Ok(()),
                     response => response.map(drop),
                 });
             self.run_request(prefix, deletions.try_collect::<()>()).await?;
@@ -290,9 +303,9 @@ impl Store {
     }
 
     pub(crate) async fn delete_object(&self, key: &str) -> Result<()> {
-        self.run_request(key, async {
-            match self.objects.delete(&Path::from(key)).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
+        self.run_pinned_request(key, |objects, path| async move {
+            match objects.delete(&path).await {
+                Err(source) if is_missing_object(&source) => Ok(()),
                 response => response,
             }
         })
@@ -313,18 +326,29 @@ impl Store {
         self.run_request(prefix, removal).await
     }
 
+    fn get_attached_directory(&self) -> Option<&std::path::Path> {
+        self.get_directory().filter(|_| self.is_attached.load(Relaxed))
+    }
+
     /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
     async fn check_attached(&self) -> Result<()> {
-        let Some(directory) = self.directory.as_ref().filter(|_| self.is_attached.load(Relaxed)) else {
-            return Ok(());
-        };
+        let Some(directory) = self.get_attached_directory() else { return Ok(()) };
         match self.limit_request(FORMAT_KEY, tokio::fs::try_exists(directory.join(FORMAT_KEY))).await? {
             true => Ok(()),
-            false => Err(self.build_error(
-                FORMAT_KEY,
-                "the file does not exist; is the store mounted on this coordinator?",
-            )),
+            false => Err(self.build_error(FORMAT_KEY, MISSING_FORMAT_MESSAGE)),
         }
+    }
+
+    /// Fails if the bucket of an initialized store lacks `format`, as when its server has started without its disk. This
+    /// costs a request, so it follows only the requests that decide which catalog version is the newest.
+    pub(crate) async fn check_bucket_attached(&self) -> Result<()> {
+        if self.directory.is_none()
+            && self.is_attached.load(Relaxed)
+            && self.read_metadata(FORMAT_KEY).await?.is_none()
+        {
+            return Err(self.build_error(FORMAT_KEY, "the object or its bucket does not exist"));
+        }
+        Ok(())
     }
 
     /// Fails unless the store is attached before and after `access`. Under a bare mount point, a write would succeed on
@@ -371,30 +395,35 @@ impl Store {
 
     /// Returns whether the object was created.
     pub(crate) async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
-        self.run_write(key, self.request_creation(key, content, Arc::default())).await
+        self.create_object(key, content, Arc::default()).await
     }
 
-    async fn request_creation(
-        &self,
-        key: &str,
-        content: Bytes,
-        attempts: Arc<WriteAttempts>,
-    ) -> object_store::Result<bool> {
-        let mut options = PutOptions::from(PutMode::Create);
-        options.extensions.insert(attempts);
-        match self.objects.put_opts(&Path::from(key), content.into(), options).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            response => response.map(|_| true),
-        }
+    async fn create_object(&self, key: &str, content: Bytes, attempts: Arc<WriteAttempts>) -> Result<bool> {
+        self.observe_write(
+            self.run_pinned_request(key, |objects, path| request_creation(objects, path, content, attempts)),
+        )
+        .await
     }
 
     /// Makes the name `key` durable. In a directory, an object is visible before its writer has done so.
     pub(crate) async fn sync_directory(&self, key: &str) -> Result<()> {
-        let Some(mut path) = self.directory.as_ref().map(|directory| directory.join(key)) else {
-            return Ok(());
-        };
-        path.pop();
-        self.run_request(key, async { tokio::fs::File::open(path).await?.sync_all().await }).await
+        let prefix = key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
+        self.access_directory(prefix, |directory| std::fs::File::open(directory)?.sync_all()).await
+    }
+}
+
+/// Returns whether the object was created.
+async fn request_creation(
+    objects: Arc<dyn ObjectStore>,
+    path: Path,
+    content: Bytes,
+    attempts: Arc<WriteAttempts>,
+) -> object_store::Result<bool> {
+    let mut options = PutOptions::from(PutMode::Create);
+    options.extensions.insert(attempts);
+    match objects.put_opts(&path, content.into(), options).await {
+        Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+        response => response.map(|_| true),
     }
 }
 

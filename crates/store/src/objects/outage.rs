@@ -93,7 +93,11 @@ impl Store {
         key: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        self.write_clock.observe_request(self.run_request(key, request), || self.is_throttled()).await
+        self.observe_write(self.run_request(key, request)).await
+    }
+
+    pub(super) async fn observe_write<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        self.write_clock.observe_request(write, || self.is_throttled()).await
     }
 
     /// Fails if `step` still waits when an outage has lasted for [`STORE_OUTAGE_TIMEOUT`].

@@ -9,6 +9,7 @@ use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 
 use crate::Store;
+use crate::objects::layout::is_store_key;
 use crate::results::part_file::{get_attempt_prefix, get_part_key, get_parts_root, parse_attempt_id};
 
 impl Store {
@@ -58,6 +59,7 @@ impl Store {
 
     pub(crate) async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {
         let directories = self.list_directories(get_parts_root(target)).await?;
-        Ok(directories.iter().filter_map(|directory| parse_attempt_id(directory.as_ref())).collect())
+        let keys = directories.iter().map(AsRef::as_ref);
+        Ok(keys.filter(|key| is_store_key(key)).filter_map(parse_attempt_id).collect())
     }
 }

@@ -118,7 +118,8 @@ async fn the_outcome_of_a_lost_writing_query_is_not_that_of_its_result() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_activity_hides_no_other_and_is_collected() {
     let directory = tempfile::tempdir().unwrap();
-    let (store, path) = (open_store(directory.path()).await, directory.path().join("activity/damaged"));
+    let (store, path) =
+        (open_store(directory.path()).await, directory.path().join("activity/0000000000000008"));
     store.write_activity(7, build_activity(&[1])).await.unwrap();
     std::fs::write(&path, "").unwrap();
     assert_eq!(store.read_activity().await.unwrap(), build_activity(&[1]).live_queries);

@@ -1,0 +1,134 @@
+//! What a coordinator records of its store in its state directory, since the store cannot attest to it.
+//!
+//! A store that has lost its newest writes is consistent, and so is one that a returning mount puts over its restored backup.
+//! A new or restored store gets a random *lineage id*. At a start, a store with the recorded id must have the recorded version,
+//! and one with a superseded id is refused. Any other store supersedes the recorded one.
+
+use std::path::PathBuf;
+use std::sync::Once;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::{find_store_record_path, limit_running_time, replace_file, run_file_access};
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::catalog::log::{Head, get_version_key};
+use crate::collection::reserve::is_store_full;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, LINEAGE_KEY, PROBE_KEY};
+
+/// A commit waits this long for the state directory.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A store of an earlier release has the default.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Lineage {
+    id: u64,
+}
+
+impl Document for Lineage {
+    const KIND: &'static str = "lineage";
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct StoreRecord {
+    lineage: Lineage,
+    /// A version that the lineage has reached.
+    head: Head,
+    superseded: Vec<Lineage>,
+}
+
+impl Document for StoreRecord {
+    const KIND: &'static str = "store_record";
+}
+
+async fn read_record(path: PathBuf) -> Result<Option<StoreRecord>> {
+    use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    let name = path.display().to_string();
+    match run_file_access(&name, move || std::fs::read(path)).await? {
+        Ok(content) => StoreRecord::decode(&content, &name).map(Some),
+        // A coordinator with a bucket needs no state directory.
+        Err(source) if matches!(source.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(None),
+        Err(source) => Err(error!(Io, "cannot read {name}: {source}")),
+    }
+}
+
+impl Store {
+    /// Fails if the store is superseded. It precedes every other write of a start.
+    pub(crate) async fn load_store_record(&self) -> Result<()> {
+        let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
+        let mut lineage =
+            skip_unreadable(self.read_document(LINEAGE_KEY).await)?.flatten().unwrap_or_default();
+        let (is_backup, previous) = (self.is_unused_backup().await?, read_record(path.clone()).await?);
+        if !is_backup && previous.as_ref().is_some_and(|record| record.superseded.contains(&lineage)) {
+            bail!(
+                InvalidArgument,
+                "store {} was replaced by a new or restored one, whose commits it would hide; unmount it, or delete {} to use it",
+                self.url,
+                path.display()
+            );
+        }
+        let mut record = previous.clone().unwrap_or_default();
+        // An operator deletes the head and the checkpoint to continue without a lost version.
+        if is_backup
+            || self.read_metadata(HEAD_KEY).await?.is_none()
+                && self.read_metadata(CHECKPOINT_KEY).await?.is_none()
+        {
+            let new_lineage = Lineage { id: rand::random() };
+            match self.overwrite_document(LINEAGE_KEY, &new_lineage).await {
+                Err(error) if is_store_full(&error) => record.head = Head::default(),
+                outcome => lineage = outcome.map(|()| new_lineage)?,
+            }
+        }
+        if lineage != record.lineage {
+            record.superseded.retain(|&other| other != lineage);
+            record.superseded.extend(previous.map(|previous| previous.lineage));
+            (record.lineage, record.head) = (lineage, Head::default());
+        }
+        *self.store_record.lock() = Some((path, record));
+        Ok(())
+    }
+
+    /// Fails if the loaded catalog lacks the recorded version.
+    pub(crate) async fn verify_store_record(&self) -> Result<()> {
+        let Some((path, StoreRecord { head, .. })) = self.store_record.lock().clone() else { return Ok(()) };
+        // A version that the checkpoint includes may be lost.
+        let is_present = match self.read_transaction(head.version).await? {
+            Some(transaction) => transaction.nonce == head.nonce,
+            None => head.version <= self.checkpoint_version.load(Relaxed),
+        };
+        if !is_present {
+            bail!(
+                DataCorrupted,
+                "store {} has lost the committed transaction {}, which {} records: restore it, or delete {PROBE_KEY} in the store \
+                 to continue without it, as after the restore of a snapshot",
+                self.url,
+                get_version_key(head.version),
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Records the cached catalog's version if it is new. A store without a commit therefore supersedes no other.
+    pub(crate) async fn save_store_record(&self) {
+        let catalog = self.get_cached_catalog();
+        let (path, record) = match &mut *self.store_record.lock() {
+            Some((path, record)) if record.head.version < catalog.version => {
+                record.head = Head { version: catalog.version, nonce: catalog.nonce };
+                (path.clone(), record.clone())
+            }
+            _ => return,
+        };
+        let name = path.display().to_string();
+        let write = move || replace_file(&path, &record.encode()?).map_err(|source| error!(Io, "{source}"));
+        if let Some(Ok(Err(error))) = limit_running_time(WRITE_TIMEOUT, run_file_access(&name, write)).await {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("cannot write {name}, so a loss of the newest commits may go unnoticed after a restart: {error}");
+            });
+        }
+    }
+}

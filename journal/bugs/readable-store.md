@@ -1,0 +1,8 @@
+# Every account could read a store in an existing directory
+
+- **Found by** the operator tester (a model).
+- **Symptom.** With a umask of 022, the catalog, the checkpoint, manifests and history were readable by all, with the salted passwords.
+- **Cause.** Only directories that `plimsoll init` created got mode 0700. A restored backup had the same fault.
+- **Fix.** Each start creates every subdirectory but `exports/` with mode 0700, and restricts one that others can access. The checkpoint is written with mode 0600.
+  Changing the mode of the store's own directory was rejected, since it may hold other files, and exports that other accounts read.
+- **Test.** `test_store_in_an_existing_or_restored_directory_is_private` in `tests/store/test_store_location.py`.

@@ -1,0 +1,132 @@
+"""Each request to the store fails in turn. The answer is right or an error, never older or fewer rows."""
+
+import random
+from contextlib import closing, contextmanager
+from itertools import count
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig, Coordinator
+from harness.memory_bucket import MemoryBucket
+from harness.process import wait_until
+from harness.session import raises_sqlstate
+
+FAILURES = [(404, "NoSuchBucket"), (400, "IncompleteBody")]
+TOTAL_SQL = "SELECT sum(amount) FROM (TABLE fees UNION ALL TABLE exported_fees) AS all_fees"
+
+
+@pytest.fixture
+def bucket():
+    with MemoryBucket() as bucket:
+        yield bucket
+
+
+def build_config(bucket):
+    return ClusterConfig(store="s3://bucket/store", worker_count=1, environment=bucket.client_environment)
+
+
+def classify_request(method, key):
+    return method, key.split("/")[1] if "/" in key else key
+
+
+@contextmanager
+def fail_requests(bucket, is_selected, failure):
+    bucket.intercept_request = lambda method, key, _query: failure if is_selected(method, key) else None
+    try:
+        yield
+    finally:
+        bucket.intercept_request = lambda *_request: None
+
+
+def try_fetch_value(endpoint, sql):
+    try:
+        return endpoint.fetch_value(sql)
+    except psycopg.Error:
+        return None
+
+
+def create_tables(endpoint):
+    endpoint.execute("""CREATE TABLE fees AS SELECT 1::bigint AS amount;
+        COPY fees TO 'fees/0.parquet';
+        CREATE EXTERNAL TABLE exported_fees LOCATION 's3://bucket/store/exports/fees'""")
+
+
+@pytest.mark.parametrize("failure", FAILURES, ids=lambda failure: failure[1])
+def test_query_after_a_commit_of_another_coordinator(bucket, tmp_path, failure):
+    with Cluster(build_config(bucket), tmp_path, coordinator_count=2) as cluster:
+        (writer, reader), totals = cluster.coordinators, count(3)
+
+        def commit_unseen_row():
+            reader.pause()
+            writer.execute("INSERT INTO fees VALUES (1)")
+            return next(totals)
+
+        create_tables(writer)
+        expected = commit_unseen_row()
+        bucket.requests.clear()
+        reader.resume()
+        assert reader.fetch_value(TOTAL_SQL) == expected
+        kinds = sorted({classify_request(*request) for request in bucket.requests})
+        assert {("GET", "catalog"), ("GET", "tables"), ("LIST", "exports"), ("PUT", "manifests")} <= set(
+            kinds
+        )
+        random.Random(1).shuffle(kinds)
+        for kind in kinds:
+            # Only the catalog is read in the background too, so that one failure may miss the query.
+            for failure_count in [1, 1000] if kind == ("GET", "catalog") else [1]:
+                expected, indexes = commit_unseen_row(), count()
+
+                def is_selected(*request, kind=kind, indexes=indexes, failure_count=failure_count):
+                    return classify_request(*request) == kind and next(indexes) < failure_count
+
+                with fail_requests(bucket, is_selected, failure):
+                    reader.resume()
+                    assert try_fetch_value(reader, TOTAL_SQL) in {expected, None}, kind
+                assert (
+                    wait_until(lambda: try_fetch_value(reader, TOTAL_SQL), "the query succeeds") == expected
+                ), kind
+
+
+@pytest.mark.parametrize("failure", FAILURES, ids=lambda failure: failure[1])
+def test_start(bucket, tmp_path, failure):
+    config, sql = build_config(bucket), "SELECT name FROM system.relations ORDER BY 1"
+    with Cluster(config, tmp_path) as cluster:
+        create_tables(cluster)
+        assert cluster.coordinators[0].stop() == 0
+    bucket.requests.clear()
+    with closing(Coordinator(config, tmp_path, 0)) as coordinator:
+        wait_until(lambda: "coordinator ready" in coordinator.read_log(), "the coordinator is ready")
+        kinds = sorted({classify_request(*request) for request in list(bucket.requests)})
+    for index, kind in enumerate(kinds, 1):
+        indexes = count()
+
+        def is_selected(*request, kind=kind, indexes=indexes):
+            return classify_request(*request) == kind and next(indexes) == 0
+
+        with (
+            fail_requests(bucket, is_selected, failure),
+            closing(Coordinator(config, tmp_path, index)) as process,
+        ):
+            wait_until(
+                lambda: "coordinator ready" in process.read_log() or not process.is_running(),
+                "the start ends",
+            )
+            if process.is_running():
+                assert process.fetch_rows(sql) == [("exported_fees",), ("fees",)], kind
+
+
+def test_empty_bucket_of_the_same_name_gives_no_answer_and_takes_no_commit(bucket, tmp_path):
+    with Cluster(build_config(bucket), tmp_path, coordinator_count=2) as cluster:
+        writer, reader = cluster.coordinators
+        writer.execute("CREATE VIEW rate AS SELECT 1")
+        assert reader.fetch_value("TABLE rate") == 1
+        reader.pause()
+        writer.execute("CREATE OR REPLACE VIEW rate AS SELECT 2")
+        writer.kill()
+        with fail_requests(bucket, lambda method, _key: method in {"GET", "HEAD"}, (404, "NoSuchKey")):
+            reader.resume()
+            for sql in ["TABLE rate", "CREATE VIEW other AS SELECT 1"]:
+                with raises_sqlstate("58030"):
+                    reader.execute(sql)
+        assert wait_until(lambda: try_fetch_value(reader, "TABLE rate"), "the query succeeds") == 2
