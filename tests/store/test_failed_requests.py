@@ -1,8 +1,10 @@
 """Each request to the store fails in turn. The answer is right or an error, never older or fewer rows."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from itertools import count
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -130,3 +132,48 @@ def test_empty_bucket_of_the_same_name_gives_no_answer_and_takes_no_commit(bucke
                 with raises_sqlstate("58030"):
                     reader.execute(sql)
         assert wait_until(lambda: try_fetch_value(reader, "TABLE rate"), "the query succeeds") == 2
+
+
+def test_commit_that_outlasts_an_outage_is_not_confirmed_on_an_old_disk(bucket, tmp_path):
+    def replace_objects(objects):
+        with bucket.lock:
+            bucket.objects.clear()
+            bucket.add_objects(objects.items())
+
+    with Cluster(build_config(bucket), tmp_path) as cluster, ThreadPoolExecutor(1) as executor:
+        old_objects, real_objects, write_indexes = dict(bucket.objects), {}, count()
+        cluster.execute("CREATE VIEW earlier AS SELECT 1")
+
+        def swap_disks(method, key, _query):
+            if method == "PUT" and key.startswith("store/catalog/") and next(write_indexes) == 0:
+                real_objects.update(bucket.objects)
+                replace_objects(old_objects)
+
+        bucket.intercept_request = swap_disks
+        bucket.requests.clear()
+        future = executor.submit(cluster.execute, "CREATE VIEW later AS SELECT 1")
+        wait_until(
+            lambda: future.done() or bucket.count_requests("PUT", "store/catalog/") > 1,
+            "the write is repeated",
+        )
+        replace_objects(real_objects)
+        future.result()
+        assert len(bucket.list_keys("store/catalog/")) == 2
+
+
+def test_denied_read_of_a_table_does_not_complete_the_migration(bucket, tmp_path):
+    directory = Path(__file__).with_name("released_store_edab888")
+    for path in filter(Path.is_file, directory.rglob("*")):
+        bucket.put_object(f"store/{path.relative_to(directory)}", path.read_bytes())
+    with (
+        fail_requests(
+            bucket, lambda *request: classify_request(*request) == ("GET", "tables"), (403, "AccessDenied")
+        ),
+        closing(Coordinator(build_config(bucket), tmp_path, 0)) as process,
+    ):
+        wait_until(
+            lambda: "coordinator ready" in process.read_log() or not process.is_running(), "the start ends"
+        )
+    with Cluster(build_config(bucket), tmp_path) as cluster, cluster.connect("admin") as connection:
+        connection.execute("INSERT INTO series VALUES (1000)")
+        assert cluster.fetch_value("SELECT sum(n) FROM series") == 6050

@@ -1,11 +1,13 @@
 """A restore gives the state of the backup, whatever its destination held. A loss of commits is refused."""
 
+import os
 from contextlib import closing
 
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import wait_until
+from harness.session import fetch_with_id, raises_sqlstate
 
 BACKUP_NAMES = ["format", "catalog_head", "checkpoint", "catalog"]
 
@@ -98,3 +100,28 @@ def test_loss_of_the_newest_writes_is_noticed_at_a_restart(store, tmp_path):
         assert f"has lost the committed transaction {lost_key}" in coordinator.read_log()
     store.filesystem.delete_file("probe")
     assert run_statements(store, tmp_path) == ["durable"]
+
+
+def test_lost_write_of_the_checkpoint_is_repeated(store, tmp_path):
+    run_statements(store, tmp_path, "CREATE VIEW first AS SELECT 1")
+    old_content = store.read_object("checkpoint")
+    with Cluster(build_config(store), tmp_path) as cluster:
+        cluster.execute("CREATE VIEW second AS SELECT 1")
+        wait_until(lambda: b"second" in store.read_object("checkpoint"), "the checkpoint has the view")
+        store.write_object("checkpoint#1", old_content)
+        store.filesystem.move("checkpoint#1", "checkpoint")
+        wait_until(lambda: b"second" in store.read_object("checkpoint"), "the checkpoint has it again", 20)
+
+
+@pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
+def test_running_coordinator_of_format_1_reads_no_new_result(start_cluster):
+    with (
+        start_cluster(
+            worker_count=1, binary_directory=os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]
+        ) as old,
+        start_cluster(worker_count=1) as new,
+        new.connect() as connection,
+    ):
+        query_id, _ = fetch_with_id(connection, "TABLE shipments")
+        with raises_sqlstate("0A000", "format version"):
+            old.execute(f"SELECT * FROM query_result('{query_id}')")

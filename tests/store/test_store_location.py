@@ -24,7 +24,7 @@ FOREIGN_KEYS = [
 ]
 
 
-@pytest.mark.parametrize("key", [key for key in FOREIGN_KEYS if key != "invoice#12"])
+@pytest.mark.parametrize("key", [key for key in FOREIGN_KEYS if "#" not in key])
 def test_no_store_is_created_over_a_file_with_one_of_its_names(store, tmp_path, key):
     store.write_object(key, b"foreign")
     environment = {**store.environment, "STATE_DIRECTORY": str(tmp_path)}

@@ -317,6 +317,7 @@ def test_claims_are_renewed_while_the_history_fails(data, tmp_path):
     store = Store.create(tmp_path / "store", None)
     config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--orphan-timeout=3s"])
     with Cluster(config, tmp_path, 2) as cluster, cluster.connect() as connection:
+        store.filesystem.delete_dir("history")
         store.write_object("history", b"a file in place of the directory")
         connection.execute("BEGIN; CREATE TABLE created AS TABLE numbers")
         store.wait_for_collection(cluster.coordinators[1])

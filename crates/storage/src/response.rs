@@ -16,6 +16,7 @@ use crate::errors::{SERVICE_UNAVAILABLE, parse_error_code};
 use crate::hedging::may_hedge;
 use crate::throttle::Throttle;
 
+const BAD_REQUEST: u16 = 400;
 const FORBIDDEN: u16 = 403;
 const TOO_MANY_REQUESTS: u16 = 429;
 /// S3 also passes on the codes of KMS, and the credentials come from STS.
@@ -102,18 +103,24 @@ async fn fetch_response(
             }
             _ => source,
         })?;
-    attempts.denied_count.fetch_add((response.status() == FORBIDDEN).into(), SeqCst);
     let is_success = response.status().is_success();
     if is_success && !is_post {
         return Ok((response, Bytes::new()));
     }
-    let (parts, body) = response.into_parts();
+    let (mut parts, body) = response.into_parts();
     let body = match body.bytes().await {
         // This is the kind that is retried for every method, and that a lost response has.
         Err(source) if is_success => return Err(HttpError::new(HttpErrorKind::Request, source)),
         // The status decides how an error is handled.
         body => body.unwrap_or_default(),
     };
+    if parts.status == FORBIDDEN {
+        match str::from_utf8(&body).ok().and_then(parse_error_code) {
+            // Ceph gives a full bucket the status of a denial. MinIO gives it this one.
+            Some("QuotaExceeded") => parts.status = BAD_REQUEST.try_into().expect("it is a valid status"),
+            _ => _ = attempts.denied_count.fetch_add(1, SeqCst),
+        }
+    }
     let error_body = if is_success { Bytes::new() } else { body.clone() };
     Ok((HttpResponse::from_parts(parts, body.into()), error_body))
 }

@@ -50,11 +50,14 @@ impl Store {
         Ok(())
     }
 
-    /// Saves the cached catalog if it has changed, without the ended queries and removed files that no collector needs.
+    /// Saves the cached catalog unless the checkpoint has it, without the ended queries and removed files that no collector needs.
     /// `deleted_keys` are the files that were deleted from directories that still exist.
     pub(crate) async fn write_checkpoint(&self, deleted_keys: &HashSet<String>) -> Result<()> {
         let listed_version = self.get_cached_catalog().version;
-        if listed_version <= self.checkpoint_version.load(Relaxed) {
+        // The store can lose a write, and another coordinator can overwrite it with an older version.
+        if listed_version <= self.checkpoint_version.load(Relaxed)
+            && listed_version <= self.read_checkpoint_head().await?.unwrap_or_default().version
+        {
             return Ok(());
         }
         let mut attempts = self.list_attempts(ResultTarget::Table).await?;

@@ -22,7 +22,7 @@ impl Store {
         }
         let mut catalog = self.read_catalog().await?;
         if catalog.version > 0 {
-            self.append_version(&mut catalog, &[]).await?;
+            self.append_version(&mut catalog, &[], ReserveUser::Probe).await?;
         }
         self.ensure_writable(ReserveUser::Probe).await
     }

@@ -249,6 +249,15 @@ impl Store {
         &self,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
     ) -> Result<Arc<Catalog>> {
+        self.update_catalog_with_reserve(ReserveUser::Probe, plan_changes).await
+    }
+
+    /// Like [`Self::update_catalog`], but in a full store it may use at least the reserve of `reserve_user`.
+    pub(crate) async fn update_catalog_with_reserve(
+        &self,
+        reserve_user: ReserveUser,
+        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
+    ) -> Result<Arc<Catalog>> {
         let mut position = QueuePosition::wait_for_local_turn(self).await;
         loop {
             let mut catalog = self.read_catalog().await?;
@@ -256,13 +265,13 @@ impl Store {
             if changes.is_empty() {
                 return Ok(catalog);
             }
-            if changes.iter().any(|change| matches!(change, Change::RemoveAllFiles { .. })) {
-                // The commit reports any error.
-                _ = self.ensure_writable(ReserveUser::DropTable).await;
-            }
+            let reserve_user = reserve_user.max(ReserveUser::find_for_commit(&catalog, &changes));
             let (is_newest, predecessor_count) =
                 try_join!(self.verify_log_end(&catalog), position.count_predecessors())?;
-            if is_newest && predecessor_count == 0 && self.append_version(&mut catalog, &changes).await? {
+            if is_newest
+                && predecessor_count == 0
+                && self.append_version(&mut catalog, &changes, reserve_user).await?
+            {
                 return Ok(catalog);
             }
             position.wait_for_retry(catalog.version, predecessor_count).await;
@@ -274,6 +283,7 @@ impl Store {
         &self,
         catalog: &mut Arc<Catalog>,
         changes: &[Change],
+        reserve_user: ReserveUser,
     ) -> Result<bool> {
         let version = catalog.version + 1;
         let convert_error = |source| build_format_error(version, source);
@@ -285,13 +295,31 @@ impl Store {
             store_url: Some(self.url.to_string()),
             changes,
         };
-        if self.create_document(&get_version_key(version), &transaction).await?.is_some() {
+        let (key, parent) =
+            (get_version_key(version), Head { version: catalog.version, nonce: catalog.nonce });
+        if self
+            .create_confirmed_document(&key, &transaction, reserve_user, || self.check_parent(parent))
+            .await?
+            .is_some()
+        {
             return Ok(false);
         }
         Arc::make_mut(catalog).apply_transaction(transaction, &self.url).map_err(convert_error)?;
         self.install_catalog(catalog.clone());
         join!(self.write_head(catalog), self.save_store_record());
         Ok(true)
+    }
+
+    /// Fails unless the store has `parent`. A write can outlast an outage, after which the store may have another disk.
+    async fn check_parent(&self, parent: Head) -> Result<()> {
+        if parent.version == 0 {
+            return self.check_bucket_attached().await;
+        }
+        match self.read_transaction(parent.version).await? {
+            Some(found) if found.nonce == parent.nonce => Ok(()),
+            _ => Err(self
+                .build_error(&get_version_key(parent.version), "the previous version is missing or differs")),
+        }
     }
 
     async fn write_head(&self, catalog: &Catalog) {

@@ -24,7 +24,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A store of an earlier release has the default.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Lineage {
+pub(crate) struct Lineage {
     id: u64,
 }
 
@@ -48,7 +48,9 @@ async fn read_record(path: PathBuf) -> Result<Option<StoreRecord>> {
     use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
     let name = path.display().to_string();
     match run_file_access(&name, move || std::fs::read(path)).await? {
-        Ok(content) => StoreRecord::decode(&content, &name).map(Some),
+        Ok(content) => StoreRecord::decode(&content, &name).map(Some).map_err(|error| {
+            error.with_context(format_args!("delete the record of the store to start without it"))
+        }),
         // A coordinator with a bucket needs no state directory.
         Err(source) if matches!(source.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(None),
         Err(source) => Err(error!(Io, "cannot read {name}: {source}")),
@@ -56,12 +58,12 @@ async fn read_record(path: PathBuf) -> Result<Option<StoreRecord>> {
 }
 
 impl Store {
-    /// Fails if the store is superseded. It precedes every other write of a start.
-    pub(crate) async fn load_store_record(&self) -> Result<()> {
-        let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
-        let mut lineage =
-            skip_unreadable(self.read_document(LINEAGE_KEY).await)?.flatten().unwrap_or_default();
+    /// Returns the store's lineage, whether it is an unused backup, and its record. Fails if the store is superseded.
+    pub(crate) async fn read_store_record(&self) -> Result<(Lineage, bool, Option<StoreRecord>)> {
+        let Some(path) = find_store_record_path(&self.url) else { return Ok(Default::default()) };
         let (is_backup, previous) = (self.is_unused_backup().await?, read_record(path.clone()).await?);
+        // A first start writes it before the probe.
+        let lineage = skip_unreadable(self.read_document(LINEAGE_KEY).await)?.flatten().unwrap_or_default();
         if !is_backup && previous.as_ref().is_some_and(|record| record.superseded.contains(&lineage)) {
             bail!(
                 InvalidArgument,
@@ -70,6 +72,13 @@ impl Store {
                 path.display()
             );
         }
+        Ok((lineage, is_backup, previous))
+    }
+
+    /// Gives a new or restored store its lineage id. It precedes every write of the catalog and the probe.
+    pub(crate) async fn load_store_record(&self) -> Result<()> {
+        let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
+        let (mut lineage, is_backup, previous) = self.read_store_record().await?;
         let mut record = previous.clone().unwrap_or_default();
         // An operator deletes the head and the checkpoint to continue without a lost version.
         if is_backup

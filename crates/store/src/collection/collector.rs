@@ -311,7 +311,7 @@ impl Collector {
         } else {
             (
                 skip_unreadable(self.store.write_tombstone(query_id.parse()?).await)?,
-                self.end_pending_query(query_id).await?,
+                self.end_pending_queries(&[query_id], ReserveUser::Probe).await?,
             )
         };
         let has_succeeded = if catalog.ended_writes.contains_key(query_id)
@@ -346,12 +346,17 @@ impl Collector {
         Ok(records)
     }
 
-    pub(super) async fn end_pending_query(&self, query_id: &str) -> Result<Arc<Catalog>> {
+    pub(super) async fn end_pending_queries(
+        &self,
+        query_ids: &[&str],
+        reserve_user: ReserveUser,
+    ) -> Result<Arc<Catalog>> {
         let plan_changes = |catalog: &Catalog| {
-            let query_id = catalog.pending_query_ids.get(query_id).cloned();
-            Ok(Vec::from_iter(query_id.map(|query_id| Change::EndWrite { query_id, is_committed: false })))
+            let pending_ids =
+                query_ids.iter().filter_map(|query_id| catalog.pending_query_ids.get(*query_id).cloned());
+            Ok(pending_ids.map(|query_id| Change::EndWrite { query_id, is_committed: false }).collect())
         };
-        self.store.update_catalog(plan_changes).await
+        self.store.update_catalog_with_reserve(reserve_user, plan_changes).await
     }
 
     async fn expire_objects(&mut self, pass: &Pass) -> Result<()> {

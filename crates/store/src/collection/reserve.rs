@@ -3,23 +3,42 @@
 use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result};
 
-use crate::Store;
 use crate::objects::Marker;
 use crate::objects::layout::{PROBE_KEY, RESERVE_PREFIX};
+use crate::{Catalog, Change, Store};
 
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCK_COUNT: usize = 6;
 /// Other writes use up what a probe releases, so the remaining blocks are kept for the writes that free files.
 const COLLECTOR_BLOCK_COUNT: usize = 3;
 
-#[derive(Clone, Copy)]
+/// In the order of the blocks that they may use.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ReserveUser {
     /// May delete no block.
     Probe,
     Collector,
-    /// A collector's write that frees more than the whole reserve. One block stays for `DROP TABLE`.
+    /// A collector's write that frees more than the whole reserve, or the removal of a small table. One block stays.
     Orphan,
     DropTable,
+}
+
+impl ReserveUser {
+    /// Returns the user for a commit of `changes` to `catalog`. The last block goes only to one that frees as much.
+    pub(crate) fn find_for_commit(catalog: &Catalog, changes: &[Change]) -> Self {
+        let removed_sizes = changes.iter().filter_map(|change| match change {
+            Change::RemoveAllFiles { relation_id } => {
+                Some(catalog.get_files(*relation_id).iter().map(|file| file.byte_count).sum::<u64>())
+            }
+            Change::FinishMigration => Some(u64::MAX),
+            _ => None,
+        });
+        match removed_sizes.reduce(u64::saturating_add) {
+            None => Self::Probe,
+            Some(byte_count) if byte_count < BLOCK_BYTES as u64 => Self::Orphan,
+            Some(_) => Self::DropTable,
+        }
+    }
 }
 
 pub(crate) fn is_store_full(error: &Error) -> bool {
@@ -33,6 +52,15 @@ fn get_block_key(index: usize) -> String {
 impl Store {
     /// Fails unless the store accepts a small write, after deleting as much of the reserve as that takes.
     pub(crate) async fn ensure_writable(&self, user: ReserveUser) -> Result<()> {
+        self.write_with_reserve(user, || self.overwrite_document(PROBE_KEY, &Marker {})).await
+    }
+
+    /// Repeats `write` while the store is full, each time after deleting a block that `user` may use.
+    pub(crate) async fn write_with_reserve<T, Write: Future<Output = Result<T>>>(
+        &self,
+        user: ReserveUser,
+        write: impl Fn() -> Write,
+    ) -> Result<T> {
         let block_count = match user {
             ReserveUser::Probe => 0,
             ReserveUser::Collector => COLLECTOR_BLOCK_COUNT,
@@ -41,7 +69,7 @@ impl Store {
         };
         let mut keys = (0..block_count).rev().map(get_block_key);
         loop {
-            match self.overwrite_document(PROBE_KEY, &Marker {}).await {
+            match write().await {
                 Err(error) if is_store_full(&error) && self.delete_first(&mut keys).await == Ok(true) => {}
                 outcome => return outcome,
             }
@@ -49,7 +77,8 @@ impl Store {
     }
 
     /// Like [`Self::ensure_writable`], for the write that lets a collector delete the directories at `prefixes`.
-    pub(crate) async fn make_room_for_orphan(&self, prefixes: &[String]) -> Result<()> {
+    /// Returns the user that this write is.
+    pub(crate) async fn make_room_for_orphan(&self, prefixes: &[String]) -> Result<ReserveUser> {
         match self.ensure_writable(ReserveUser::Collector).await {
             Err(error) if is_store_full(&error) => {
                 let mut byte_count = 0;
@@ -57,11 +86,11 @@ impl Store {
                     byte_count += self.measure_directory(prefix).await?;
                 }
                 match byte_count > (BLOCK_COUNT * BLOCK_BYTES) as u64 {
-                    true => self.ensure_writable(ReserveUser::Orphan).await,
+                    true => self.ensure_writable(ReserveUser::Orphan).await.map(|()| ReserveUser::Orphan),
                     false => Err(error),
                 }
             }
-            outcome => outcome,
+            outcome => outcome.map(|()| ReserveUser::Collector),
         }
     }
 

@@ -38,8 +38,18 @@ impl Collector {
         let retained = self.list_retained_attempts(&catalog).await?;
         candidates.retain(|attempt_id| !retained.contains(attempt_id));
         self.add_renewed_claims(pass, ResultTarget::Table, candidates).await;
+        // One commit ends them all, so that many small writes together justify the use of the reserve.
+        let (mut query_ids, mut prefixes) = (Vec::new(), Vec::new());
         for query_id in &catalog.pending_query_ids {
-            self.end_write_if_abandoned(pass, query_id, &attempts).await?;
+            if let Some(own_prefixes) = self.find_abandoned_write(pass, query_id, &attempts).await? {
+                query_ids.push(query_id.as_str());
+                prefixes.extend(own_prefixes);
+            }
+        }
+        if !query_ids.is_empty()
+            && let Ok(reserve_user) = self.store.make_room_for_orphan(&prefixes).await
+        {
+            self.end_pending_queries(&query_ids, reserve_user).await?;
         }
         self.delete_unused_files(pass, &attempts).await
     }
@@ -57,14 +67,15 @@ impl Collector {
         Ok(attempts)
     }
 
-    async fn end_write_if_abandoned(
+    /// Returns the directories of the pending write `query_id`, if it is abandoned.
+    async fn find_abandoned_write(
         &mut self,
         pass: &Pass,
         query_id: &str,
         attempts: &HashSet<AttemptId>,
-    ) -> Result<()> {
+    ) -> Result<Option<Vec<String>>> {
         if pass.claims.query_ids.contains(query_id) {
-            return Ok(());
+            return Ok(None);
         }
         let parsed_id = query_id.parse()?;
         let outcome = skip_unreadable(self.store.read_outcome(parsed_id).await)?.flatten();
@@ -72,12 +83,7 @@ impl Collector {
         let prefixes = Vec::from_iter(own_attempts.map(|&id| get_attempt_prefix(ResultTarget::Table, id)));
         let is_orphan = self.is_orphan(pass, query_id.into())
             && (!prefixes.is_empty() || self.candidate_ages[query_id] >= EMPTY_TABLE_TIMEOUT);
-        if (outcome == Some(Outcome::Aborted) || is_orphan)
-            && self.store.make_room_for_orphan(&prefixes).await.is_ok()
-        {
-            self.end_pending_query(query_id).await?;
-        }
-        Ok(())
+        Ok((outcome == Some(Outcome::Aborted) || is_orphan).then_some(prefixes))
     }
 
     /// Deletes each directory of `attempts` in which nothing is needed, and the removed files in the others.

@@ -42,7 +42,12 @@ pub trait RelationConverter: Sync {
 /// One damaged table or invalid view must not keep the others from being used.
 fn skip_permanent_error<T>(name: &str, conversion: Result<T>) -> Result<Option<T>> {
     match conversion {
-        Err(error) if error.kind != ErrorKind::Io => {
+        Err(error)
+            if !matches!(
+                error.kind,
+                ErrorKind::Io | ErrorKind::PermissionDenied | ErrorKind::InvalidAuthorization
+            ) =>
+        {
             tracing::warn!("relation \"{name}\" keeps its definition of format 1: {error}");
             Ok(None)
         }

@@ -214,7 +214,7 @@ impl Store {
             }
             self.ensure_writable(ReserveUser::DropTable).await?;
             let sealed = crate::Catalog { version: end.version, nonce: end.nonce, ..Default::default() };
-            if self.append_version(&mut Arc::new(sealed), &[]).await? {
+            if self.append_version(&mut Arc::new(sealed), &[], ReserveUser::DropTable).await? {
                 return Ok(catalog);
             }
         }

@@ -9,12 +9,15 @@ use serde::de::DeserializeOwned;
 
 /// That of the store as a whole, and of its catalog.
 pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const HEADER_PREFIX: &str = "plimsoll ";
 
 pub(crate) trait Document: DeserializeOwned {
     const KIND: &'static str;
     /// The format in which this kind last changed.
     const VERSION: u32 = 1;
     const MIN_VERSION: u32 = Self::VERSION;
+    /// Releases of format 1 compare the version as text, so they refuse one with a leading zero. Later ones read it.
+    const VERSION_WIDTH: usize = 1;
 
     fn encode(&self) -> Result<Bytes>
     where
@@ -23,7 +26,13 @@ pub(crate) trait Document: DeserializeOwned {
         let json = serde_json::to_string(self)
             .map_err(|source| error!(Internal, "cannot encode a {}: {source}", Self::KIND))?;
         let checksum = crc_fast::crc64_nvme(json.as_bytes());
-        Ok(format!("plimsoll {} {} {checksum:016x}\n{json}", Self::KIND, Self::VERSION).into())
+        Ok(format!(
+            "{HEADER_PREFIX}{} {:02$} {checksum:016x}\n{json}",
+            Self::KIND,
+            Self::VERSION,
+            Self::VERSION_WIDTH
+        )
+        .into())
     }
 
     fn decode(content: &[u8], key: &str) -> Result<Self> {
@@ -33,7 +42,7 @@ pub(crate) trait Document: DeserializeOwned {
             .and_then(|text| text.split_once('\n'))
             .ok_or_else(|| build_error("it has no header"))?;
         let (version, checksum) = header
-            .strip_prefix(&format!("plimsoll {} ", Self::KIND))
+            .strip_prefix(&format!("{HEADER_PREFIX}{} ", Self::KIND))
             .and_then(|fields| fields.split_once(' '))
             .ok_or_else(|| build_error("its header is invalid"))?;
         if !version.parse().is_ok_and(|version| (Self::MIN_VERSION..=Self::VERSION).contains(&version)) {

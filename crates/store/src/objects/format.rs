@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
-use object_store::{ObjectStoreExt, RetryError};
+use futures::future::join_all;
+use object_store::{ObjectMeta, ObjectStoreExt, RetryError};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{check_mount, enable_mount_recording, replace_recorded_mounts};
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,8 @@ use tokio::task::spawn_blocking;
 use crate::Store;
 use crate::catalog::log::Head;
 use crate::collection::reserve::is_store_full;
-use crate::objects::document::{Document, FORMAT_VERSION, skip_unreadable};
-use crate::objects::layout::{FORMAT_KEY, list_reserved_names};
+use crate::objects::document::{Document, FORMAT_VERSION, HEADER_PREFIX, skip_unreadable};
+use crate::objects::layout::{FORMAT_KEY, is_store_key, list_reserved_names};
 use crate::objects::permissions::create_private_directories;
 use crate::objects::request_creation;
 
@@ -46,14 +46,16 @@ fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
 impl Store {
     /// Creates the store unless it exists, and returns whether it did.
     pub async fn create_if_absent(&self) -> Result<bool> {
-        let existing_key = match self.read_format().await? {
-            Some(content) => return Format::decode(&content, FORMAT_KEY).map(|_| false),
-            None => self.find_reserved_key().await?,
-        };
+        if let Some(content) = self.read_format().await? {
+            return Format::decode(&content, FORMAT_KEY).map(|_| false);
+        }
         // A store that has lost `format` has a catalog, and another process may just have created one.
-        if let Some(key) = existing_key
+        let foreign_key = self.find_foreign_key().await;
+        if self.read_format().await?.is_some() {
+            return Ok(false);
+        }
+        if let Some(key) = foreign_key?
             && !self.has_catalog().await?
-            && self.read_format().await?.is_none()
         {
             bail!(
                 InvalidArgument,
@@ -82,6 +84,8 @@ impl Store {
             )
         })?;
         Format::decode(&content, FORMAT_KEY)?;
+        // The mount of a superseded store must not be recorded.
+        self.read_store_record().await?;
         enable_mount_recording();
         // A backup may have been restored to the local disk, in place of a file system that was lost.
         if let Some(directory) = &self.directory
@@ -109,8 +113,9 @@ impl Store {
         }
     }
 
-    /// Returns the key of any object that is at or under a name of the store.
-    async fn find_reserved_key(&self) -> Result<Option<String>> {
+    /// Returns the key of an object that is at or under a name of the store, and that no store has written.
+    /// It examines one object for each name.
+    async fn find_foreign_key(&self) -> Result<Option<String>> {
         let find_key = |name: &'static str| {
             self.run_startup_request(name, async move {
                 let object = match self.objects.head(&name.into()).await {
@@ -119,10 +124,16 @@ impl Store {
                     }
                     response => Some(response?),
                 };
-                Ok::<_, object_store::Error>(object.map(|object| object.location.to_string()))
+                let Some(ObjectMeta { location, size, .. }) = object else { return Ok(None) };
+                let prefix_range = 0..HEADER_PREFIX.len() as u64;
+                let is_own = is_store_key(location.as_ref())
+                    && size >= prefix_range.end
+                    && self.objects.get_range(&location, prefix_range).await? == HEADER_PREFIX;
+                Ok::<_, object_store::Error>((!is_own).then(|| location.to_string()))
             })
         };
-        Ok(try_join_all(list_reserved_names().map(find_key)).await?.into_iter().flatten().next())
+        let keys = join_all(list_reserved_names().map(find_key)).await;
+        keys.into_iter().find_map(Result::transpose).transpose()
     }
 
     async fn has_catalog(&self) -> Result<bool> {

@@ -37,8 +37,9 @@ use tokio::time::Instant;
 
 use crate::catalog::store_record::StoreRecord;
 use crate::collection::claims::Claim;
+use crate::collection::reserve::ReserveUser;
 use crate::objects::document::Document;
-use crate::objects::layout::{CATALOG_PREFIX, FORMAT_KEY, PROBE_KEY, is_store_key};
+use crate::objects::layout::{FORMAT_KEY, PROBE_KEY, is_store_key};
 use crate::objects::outage::{OutageClock, StoreAccess};
 use crate::objects::pinning::MISSING_FORMAT_MESSAGE;
 use crate::results::part_upload::UploadQueue;
@@ -193,20 +194,33 @@ impl Store {
         key: &str,
         document: &D,
     ) -> Result<Option<D>> {
+        self.create_confirmed_document(key, document, ReserveUser::Probe, || ready(Ok(()))).await
+    }
+
+    /// Like [`Self::create_document`], but a response counts only if `confirm_store` then succeeds, and a full store deletes
+    /// the part of the reserve that `reserve_user` may use.
+    pub(crate) async fn create_confirmed_document<
+        D: Document + Serialize,
+        Confirmation: Future<Output = Result<()>>,
+    >(
+        &self,
+        key: &str,
+        document: &D,
+        reserve_user: ReserveUser,
+        confirm_store: impl Fn() -> Confirmation,
+    ) -> Result<Option<D>> {
         let content = document.encode()?;
-        // A commit to another bucket of this name would be lost.
-        let confirm_bucket = || async {
-            if key.starts_with(CATALOG_PREFIX) { self.check_bucket_attached().await } else { Ok(()) }
-        };
         let read_durably = || async {
+            confirm_store().await?;
             let existing = self.read_object(key).await?;
-            confirm_bucket().await?;
+            confirm_store().await?;
             self.sync_directory(key).await.map(|()| existing)
         };
         let attempts = Arc::<WriteAttempts>::default();
         let create = || async {
-            let is_created = self.create_object(key, content.clone(), attempts.clone()).await?;
-            confirm_bucket().await.map(|()| is_created)
+            let write = || self.create_object(key, content.clone(), attempts.clone());
+            let is_created = self.write_with_reserve(reserve_user, write).await?;
+            confirm_store().await.map(|()| is_created)
         };
         let denial = async {
             sleep_while_running(DENIAL_TIMEOUT).await;

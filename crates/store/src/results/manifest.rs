@@ -63,6 +63,8 @@ struct StoredPart {
 
 impl Document for StoredOutcome {
     const KIND: &'static str = "manifest";
+    /// A coordinator of format 1 that outlives the migration does not learn of dropped users, so it must read no result.
+    const VERSION_WIDTH: usize = 2;
 }
 
 impl Manifest {

@@ -74,6 +74,7 @@ async fn two_attempts_and_a_tombstone_agree_on_one_outcome() {
 async fn publication_outlasts_a_short_outage() {
     let directory = tempfile::tempdir().unwrap();
     let (store, obstacle) = (open_store(directory.path()).await, directory.path().join("manifests"));
+    std::fs::remove_dir(&obstacle).unwrap();
     std::fs::write(&obstacle, "a file in place of the directory").unwrap();
     let mut publication = Box::pin(publish_parts(&store, build_attempt_id(1, 1), Client, vec![]));
     assert!(tokio::time::timeout(std::time::Duration::from_millis(100), &mut publication).await.is_err());

@@ -1,0 +1,12 @@
+# A coordinator of edab888 on a migrated store serves dropped users
+
+- **Found by** the operator tester (a model).
+- **Symptom.** An administrator who was dropped after the migration logged in to an old coordinator that still ran, read a new result, and exported a file.
+- **Cause.** edab888 logs users in from the last catalog that it could read, and manifests kept version 1.
+- **Fixed: new results.** A manifest's version is now written as `01`. edab888 compares it as text and refuses it, and 0.5.0 parses it.
+  The test, `test_running_coordinator_of_format_1_reads_no_new_result`, needs a build of edab888.
+- **Open: the login,** and with it `system.users` as of the migration and an export of constants. That code is in the old binary, which changes its users only if one read
+  of the log succeeds to its end. Two ways were examined and not built:
+  - A transaction of format 1 that drops every user, and a wait before the seal. A paused coordinator misses it, it does nothing for a store that 0.5.0 has migrated, and 0.5.0 would lose
+    every user if it completed an interrupted migration.
+  - A refusal to migrate while an old coordinator runs. An idle one writes only `probe`, once a minute, and a paused one nothing.

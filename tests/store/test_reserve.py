@@ -1,0 +1,88 @@
+"""A full bucket keeps its reserve for the commits that free space, and those can use it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.memory_bucket import MemoryBucket
+from harness.process import wait_until
+
+MINIO_REFUSAL = (400, "XMinioAdminBucketQuotaExceeded")
+ROWS_SQL = "SELECT md5(random()::text) AS code FROM generate_series(1, {})"
+
+
+@pytest.fixture
+def bucket():
+    with MemoryBucket() as bucket:
+        yield bucket
+
+
+@pytest.fixture
+def cluster(bucket, tmp_path):
+    config = ClusterConfig(
+        store="s3://bucket/store",
+        worker_count=1,
+        environment=bucket.client_environment,
+        coordinator_arguments=["--orphan-timeout=3s"],
+    )
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(f"CREATE TABLE archive AS {ROWS_SQL.format(20_000)}")
+        wait_until(lambda: count_blocks(bucket) == 6, "the reserve is complete")
+        yield cluster
+
+
+def count_blocks(bucket):
+    return len(bucket.list_keys("store/reserve/"))
+
+
+def refuse_writes(bucket, block_count, prefix="store/", refusal=MINIO_REFUSAL):
+    """Refuse the writes under `prefix` while the reserve has more than `block_count` blocks."""
+    bucket.intercept_request = lambda method, key, _query: (
+        refusal if method == "PUT" and key.startswith(prefix) and count_blocks(bucket) > block_count else None
+    )
+
+
+def test_table_is_dropped_although_only_the_probe_fits(bucket, cluster):
+    refuse_writes(bucket, 5, "store/catalog/")
+    cluster.execute("DROP TABLE archive")
+
+
+def test_bucket_that_reports_its_quota_as_ceph_does_is_full(bucket, cluster):
+    refuse_writes(bucket, 0, refusal=(403, "QuotaExceeded"))
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    cluster.wait_until_whole()
+    cluster.execute("DROP TABLE archive")
+
+
+def test_truncation_that_frees_nothing_leaves_a_block_for_a_large_table(bucket, cluster):
+    cluster.execute("CREATE TABLE staging AS SELECT 1")
+    refuse_writes(bucket, 0)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(cluster.execute, "TRUNCATE staging")
+        wait_until(lambda: count_blocks(bucket) <= 1, "the truncation has used its part of the reserve")
+        bucket.requests.clear()
+        wait_until(
+            lambda: future.done() or bucket.count_requests("PUT", "store/catalog/") > 2, "it is repeated"
+        )
+        assert count_blocks(bucket) == 1
+        refuse_writes(bucket, 1)
+        future.result()
+    refuse_writes(bucket, 0)
+    cluster.execute("DROP TABLE archive")
+
+
+def test_many_small_writes_of_a_rollback_together_may_use_the_reserve(bucket, cluster):
+    table_keys = bucket.list_keys("store/tables/")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        for _ in range(8):
+            connection.execute(f"INSERT INTO archive {ROWS_SQL.format(12_000)}")
+        refuse_writes(bucket, 2)
+        cluster.coordinators[0].kill()
+        connection.close()
+    cluster.coordinators[0].start()
+    wait_until(
+        lambda: bucket.list_keys("store/tables/") == table_keys, "the uncommitted files are deleted", 40
+    )
