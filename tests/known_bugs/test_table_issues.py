@@ -60,7 +60,8 @@ def check_rows_or_refusal(outcome, expected):
 def test_truncated_delta_commit_is_noticed(location, query_table):
     write_deltalake(location, pa.table({"id": [1, 2], "key": ["a", "b"]}), partition_by="key")
     [path] = location.glob("_delta_log/*.json")
-    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
+    # Only the first line, which not every writer has, counts the actions.
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[1:-1]))
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
@@ -75,11 +76,6 @@ def test_complete_log_needs_no_checkpoint(location, query_table):
     write_deltalake(location, pa.table({"id": [1]}))
     DeltaTable(location).create_checkpoint()
     next(location.glob("_delta_log/*.checkpoint.parquet")).unlink()
-    check_equal(query_table(), [(1,)])
-
-
-def test_empty_delta_log_hides_no_iceberg_table(iceberg_table, location, query_table):
-    (location / "_delta_log").mkdir()
     check_equal(query_table(), [(1,)])
 
 

@@ -24,7 +24,9 @@ def data(request, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(data, tmp_path_factory):
-    config = ClusterConfig(data=data.url, environment=data.environment)
+    # pyiceberg writes no version hint.
+    environment = {**data.environment, "PLIMSOLL_ALLOW_ICEBERG_VERSION_GUESS": "true"}
+    config = ClusterConfig(data=data.url, environment=environment)
     with Cluster(config, tmp_path_factory.mktemp("state")) as cluster:
         yield cluster
         cluster.check_memory_cap()

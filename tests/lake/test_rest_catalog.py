@@ -183,6 +183,8 @@ def test_every_statement_finds_a_namespace_that_was_never_listed(cluster, connec
         "INSERT INTO orders VALUES (5)",
         "ALTER TABLE orders DROP COLUMN note",
         "COMMENT ON TABLE orders IS 'other'",
+        "CREATE OR REPLACE TABLE orders AS SELECT 1",
+        "CREATE TABLE other (id integer)",
     ]
     for index, sql in enumerate(statements):
         for namespace in [f"region_{index}", f"sales.region_{index}"]:
@@ -196,7 +198,17 @@ def test_every_statement_finds_a_namespace_that_was_never_listed(cluster, connec
 def test_nested_namespace_in_search_path(connection, catalog):
     create_orders(catalog, "sales.europe")
     connection.execute('SET search_path = "sales.absent", "sales.europe", sales')
-    assert connection.execute("SELECT id FROM orders").fetchall() == [(7,)]
+    assert connection.execute("SELECT id, current_schema() FROM orders").fetchall() == [(7, "sales.europe")]
+
+
+def test_like_copies_the_columns_of_an_iceberg_table(connection):
+    connection.execute("CREATE TABLE orders AS SELECT 1 AS other; SET search_path = sales, public")
+    for index, source in enumerate(["orders", "sales.orders"]):
+        connection.execute(f"CREATE TABLE public.copy_{index} (LIKE {source})")
+        assert [column.name for column in connection.execute(f"TABLE copy_{index}").description] == [
+            "id",
+            "city",
+        ]
 
 
 def test_no_failed_request_changes_what_a_name_means(cluster, connection, server):

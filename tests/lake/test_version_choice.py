@@ -9,6 +9,8 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from harness.cluster import Cluster, ClusterConfig
+from harness.lake import LakeTable
 from harness.session import raises_sqlstate
 
 LOCAL_ONLY = pytest.mark.parametrize("data", ["directory"], indirect=True)
@@ -26,6 +28,20 @@ def write_hint(table, text, age_seconds=0):
 
 def get_metadata_name(writer):
     return Path(writer.metadata_location).name
+
+
+@LOCAL_ONLY
+def test_version_is_not_guessed_by_default(table, data, create_iceberg, tmp_path):
+    writer = create_iceberg(build_rows(1))
+    committed_name = get_metadata_name(writer)
+    # In the directory, a commit that the catalog refused looks like this one.
+    writer.append(build_rows(2))
+    with Cluster(ClusterConfig(data=data.url, worker_count=1), tmp_path / "state") as cluster:
+        table = LakeTable(table.directory, data, cluster)
+        with raises_sqlstate("0A000", "--allow-iceberg-version-guess"):
+            table.fetch_ids()
+        write_hint(table, committed_name, age_seconds=-1)
+        assert table.fetch_ids() == [1]
 
 
 @LOCAL_ONLY
@@ -62,6 +78,7 @@ def test_hint_of_a_table_that_was_registered_in_a_catalog_fails(table, catalog, 
 
 def test_iceberg_table_is_replaced_by_a_delta_table(table, create_iceberg):
     create_iceberg(build_rows(1))
+    (table.directory / "_delta_log").mkdir()
     assert table.fetch_ids() == [1]
     write_deltalake(table.directory, build_rows(2))
     assert table.fetch_ids() == [2]
@@ -108,9 +125,65 @@ def test_time_of_an_expired_snapshot(table, catalog, format_version):
             count_rows(3)
 
 
+@LOCAL_ONLY
+@pytest.mark.parametrize("operation", ["append", "overwrite", "delete", "merge"])
+def test_delta_commit_that_is_truncated_between_lines(table, operation):
+    rows = pa.table({"id": [1, 2, 3, 4], "part": [0, 0, 1, 1]})
+    write_deltalake(table.directory, rows, partition_by=["part"])
+    writer = DeltaTable(table.directory)
+    if operation == "delete":
+        writer.delete("id = 1")
+    elif operation == "merge":
+        writer.merge(
+            rows, "s.id = t.id", source_alias="s", target_alias="t"
+        ).when_matched_update_all().execute()
+    else:
+        write_deltalake(writer, rows, mode=operation)
+    path = table.directory / f"_delta_log/{1:020}.json"
+    lines = path.read_text().splitlines(keepends=True)
+    path.write_text("".join(lines[:-1]))
+    with raises_sqlstate("XX001", "file actions"):
+        table.fetch_ids()
+    path.write_text("".join(lines))
+    assert table.fetch_ids() == sorted(DeltaTable(table.directory).to_pyarrow_table()["id"].to_pylist())
+
+
 def test_vacuumed_delta_version_has_expired(table):
     for id_ in range(2):
         write_deltalake(table.directory, build_rows(id_), mode="overwrite")
     DeltaTable(table.directory).vacuum(0, dry_run=False, enforce_retention_duration=False)
     with raises_sqlstate("42704", "expired"):
         table.fetch_rows("SELECT * FROM @ VERSION AS OF 0")
+
+
+@LOCAL_ONLY
+def test_time_has_the_value_of_its_expression(table, connection):
+    for version, commit_time in enumerate(["2026-01-01 00:00Z", "2026-01-31 00:00Z", "2026-02-01 08:00Z"]):
+        write_deltalake(table.directory, build_rows(version), mode="overwrite")
+        seconds = datetime.fromisoformat(commit_time).timestamp()
+        os.utime(table.directory / f"_delta_log/{version:020}.json", (seconds, seconds))
+    cases = {
+        "'2026-02-01 09:00'": 2,
+        "'2026-02-01 09:00'::date": 1,
+        "DATE '2026-01-31'": 1,
+        "timestamp '2026-02-01 09:00+05'": 2,
+        "timestamptz '2026-02-01 09:00+05'": 1,
+        "timestamptz '2026-02-01 09:00'": 2,
+        "'2026-02-01 07:59:59.9'::timestamp(0)": 2,
+    }
+    connection.execute("SET TimeZone = 'UTC'")
+    for expression, expected in cases.items():
+        sql = f"SELECT id FROM {table.name} TIMESTAMP AS OF {expression}"
+        connection.execute(f"CREATE OR REPLACE VIEW month_end AS {sql}")
+        assert connection.execute(sql).fetchall() == [(expected,)], expression
+        with table.cluster.connect() as reader:
+            reader.execute("SET TimeZone = 'Asia/Tokyo'; SET DateStyle = 'ISO, DMY'")
+            assert reader.execute("TABLE month_end").fetchall() == [(expected,)], expression
+    connection.execute(
+        "CREATE OR REPLACE VIEW month_end AS " + (sql := sql.replace(expression, "'2026-02-01 09:00'"))
+    )
+    connection.execute("SET TimeZone = 'Asia/Tokyo'; SET DateStyle = 'ISO, DMY'")
+    assert connection.execute(f"SELECT (TABLE month_end), ({sql})").fetchall() == [(2, 1)]
+    assert connection.execute(f"SELECT id FROM {table.name} TIMESTAMP AS OF '01/02/2026'").fetchall() == [
+        (1,)
+    ]

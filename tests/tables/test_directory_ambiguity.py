@@ -50,6 +50,8 @@ def table(data, tmp_path_factory):
         "SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE (id) FROM parcels) p",
         "SELECT count(p.depot) FROM (SELECT * FROM parcels UNION ALL BY NAME SELECT 'Ulm' AS depot) p",
         "SELECT id FROM (TABLE parcels UNION ALL BY NAME SELECT 'Ulm' AS depot) p WHERE depot = 'Kiel'",
+        "SELECT (address).* FROM addresses",
+        "SELECT ((sender).address).* FROM addresses",
         "SELECT stop.* FROM addresses, unnest(stops) stop",
         "SELECT * EXCLUDE (street) FROM (SELECT (address).* FROM addresses) a",
         "SELECT count(*) FROM addresses WHERE address IS NOT NULL",

@@ -182,9 +182,9 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         (data := Path(directory, "data")).mkdir()
-        with Cluster(
-            ClusterConfig(data=data, worker_count=8, thread_count=1), Path(directory, "state")
-        ) as cluster:
+        arguments = ["--allow-iceberg-version-guess"]
+        config = ClusterConfig(data=data, worker_count=8, thread_count=1, coordinator_arguments=arguments)
+        with Cluster(config, Path(directory, "state")) as cluster:
             if options.data:
                 compare_route_day(cluster, data, options.data, options.rounds, options.partition_cache)
             else:

@@ -22,6 +22,7 @@ use plimsoll_table::{NameUsage, Table};
 use crate::expression::build_null;
 use crate::format_1_scale::restore_numeric;
 use crate::relation::{self, ColumnSet, Operator, Query, Relation};
+use crate::scalar::ALL_FIELDS;
 use crate::{convert_error, normalize_name, run_planning_task};
 
 /// The maximum length of a column that is declared `varchar` without one.
@@ -277,6 +278,11 @@ impl Visitor for NameCollector {
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
         match expr {
             ast::Expr::Identifier(name) => _ = self.usage.names.insert(normalize_name(name)),
+            ast::Expr::Function(call)
+                if call.name == vec![ast::Ident::with_quote('"', ALL_FIELDS)].into() =>
+            {
+                self.has_wildcard = true
+            }
             ast::Expr::IsNull(_) | ast::Expr::IsNotNull(_) => self.usage.may_expand_structs = true,
             _ => {}
         }

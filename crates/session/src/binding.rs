@@ -133,9 +133,7 @@ impl Session {
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
         if mode == BindingMode::Query && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
-            if self.has_unknown_schema_in_search_path() {
-                self.service.iceberg_schemas.refresh_names().await?;
-            }
+            self.refresh_search_path().await?;
         }
         let catalog = self.get_cached_catalog();
         let context = BindingContext {

@@ -276,14 +276,14 @@ impl Execution<'_> {
             return Ok(());
         }
         let namespace = self.resolver.get_namespace().await?;
-        let key = namespace.find_relation(source).await?.ok_or_else(|| source.build_missing_error())?;
-        let schema_name = quote_name(namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default());
-        let sql = format!("SELECT * FROM {schema_name}.{}", quote_name(&key.name));
+        let (schema_name, key) =
+            (namespace.resolve_schema_name(source).await?, namespace.find_relation(source).await?);
+        let sql = format!("SELECT * FROM {}.{}", quote_name(schema_name), quote_name(&source.name));
         let plan =
             self.resolver.plan_query(self.resolver.bind_sql(&sql, &[], BindingMode::Query).await?).await?;
         let mut columns = self.derive_columns(&self.prepare_for_parquet(plan).await?, &[]).await?;
         if let Some(Definition::Managed { columns: originals, .. }) =
-            namespace.catalog.get_relation(&key).map(|relation| &relation.definition)
+            key.and_then(|key| namespace.catalog.get_relation(&key)).map(|relation| &relation.definition)
         {
             for (column, original) in columns.iter_mut().zip(originals) {
                 (column.is_not_null, column.max_length) = (original.is_not_null, original.max_length);
@@ -322,11 +322,7 @@ impl Execution<'_> {
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
     async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
         let namespace = self.resolver.get_namespace().await?;
-        if let Some(schema_name) = target.name.schema.as_ref().or(namespace.search_path.first())
-            && namespace.is_iceberg_schema(schema_name).await?
-        {
-            bail!(PermissionDenied, "schema \"{schema_name}\" is in --iceberg-catalog, which is read-only");
-        }
+        namespace.check_writable_schema(&target.name).await?;
         let key = namespace.locate_new_relation(&target.name)?;
         match namespace.find_read_only_source(&key).await? {
             None => check_replacement(&self.session.identity, &namespace.catalog, &key, target, is_new_view),

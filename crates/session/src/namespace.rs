@@ -170,8 +170,28 @@ impl Namespace {
         Ok(matches!(resolution, Resolution::IcebergTable(_)))
     }
 
-    pub async fn is_iceberg_schema(&self, name: &str) -> Result<bool> {
-        Ok(!self.catalog.schemas.contains_key(name) && self.service.iceberg_schemas.has_schema(name).await?)
+    /// Returns the schema of the relation that `name` means.
+    pub async fn resolve_schema_name<'a>(&'a self, name: &'a RelationName) -> Result<&'a str> {
+        match self.resolve_name(self.list_searched_schemas(name), &name.name).await? {
+            Resolution::Relation(key) => Ok(self.catalog.get_schema_name(key.schema_id).unwrap_or_default()),
+            Resolution::IcebergTable(schema_name) => Ok(schema_name),
+            Resolution::Missing => Err(name.build_missing_error()),
+        }
+    }
+
+    /// Fails if a new relation with `name` would go to a namespace of `--iceberg-catalog`.
+    pub async fn check_writable_schema(&self, name: &RelationName) -> Result<()> {
+        for schema_name in name.schema.as_ref().map_or(&self.creation_path[..], std::slice::from_ref) {
+            if !self.catalog.schemas.contains_key(schema_name)
+                && self.service.iceberg_schemas.has_schema(schema_name).await?
+            {
+                bail!(
+                    PermissionDenied,
+                    "schema \"{schema_name}\" is in --iceberg-catalog, which is read-only"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the relation of the catalog that `name` means. It is `None` only with `if_exists`.
@@ -197,9 +217,7 @@ impl Namespace {
 
     /// Returns where a new relation with `name` goes.
     pub fn locate_new_relation(&self, name: &RelationName) -> Result<RelationKey> {
-        let current_schema = self.creation_path.iter().find(|name| {
-            is_known_schema(&self.catalog, name) || self.service.iceberg_schemas.has_cached_name(name)
-        });
+        let current_schema = self.creation_path.last().filter(|name| is_known_schema(&self.catalog, name));
         let Some(schema_name) = name.schema.as_ref().or(current_schema) else {
             bail!(UndefinedSchema, "cannot create \"{}\", because no schema of search_path exists", name.name)
         };

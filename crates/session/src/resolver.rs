@@ -39,7 +39,9 @@ use crate::equality_deletes::plan_anti_join;
 use crate::iceberg_schemas::is_reserved_name;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
-use crate::table_versions::{build_version_error, copy_version, parse_revision, remove_version};
+use crate::table_versions::{
+    build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
+};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -311,7 +313,7 @@ impl<'a> Resolver<'a> {
     ) -> BoxFuture<'b, Result<Arc<LogicalPlan>>> {
         async move {
             let opening = try_join_all(
-                query.references.iter().map(|reference| self.open_reference(reference, &query, depth)),
+                query.references.iter().map(|reference| self.open_reference(state, reference, &query, depth)),
             );
             let targets =
                 if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
@@ -327,13 +329,17 @@ impl<'a> Resolver<'a> {
     /// Returns an entry of [`RelationTargets`], if `reference` needs one.
     async fn open_reference(
         &self,
+        state: &Arc<SessionState>,
         reference: &TableReference,
         query: &BoundQuery,
         depth: usize,
     ) -> Result<Option<(TableReference, TableReference)>> {
         let target = self.find_target(reference, query).await?.map(|target| copy_version(reference, &target));
         let written = TableReference::partial(reference.schema().unwrap_or(USER_SCHEMA), reference.table());
-        let target = target.filter(|target| *target != written);
+        let target = match evaluate_time(state, reference).await? {
+            Some(evaluated) => Some(copy_version(&evaluated, target.as_ref().unwrap_or(&written))),
+            None => target.filter(|target| *target != written),
+        };
         let may_be_function =
             target.is_none() && matches!(written.schema(), Some(USER_SCHEMA | "pg_catalog"));
         if !(may_be_function && self.is_table_function(reference.table(), &query.statement).await?) {
@@ -379,7 +385,7 @@ impl<'a> Resolver<'a> {
             error!(UndefinedTable, "relation \"{}\" does not exist", remove_version(&reference.to_string()))
         };
         let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
-        let revision = parse_revision(name, &get_time_zone(self.state.config_options()))?;
+        let revision = parse_revision(name)?;
         let is_builtin =
             BUILTIN_SCHEMAS.contains(&schema_name) || pg_catalog::find_view_sql(reference).is_some();
         let schema_id = match is_builtin {

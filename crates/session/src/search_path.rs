@@ -42,12 +42,15 @@ impl Session {
         VisibleSchemas { search_path, all }
     }
 
-    pub(crate) fn has_unknown_schema_in_search_path(&self) -> bool {
-        let known_names = self.list_visible_schemas(&self.get_cached_catalog()).all;
-        let names = parse_names(self.get_settings().get_search_path()).unwrap_or_default();
-        names
-            .iter()
-            .any(|name| name != USER_PLACEHOLDER && !name.starts_with("pg_") && !known_names.contains(name))
+    /// Asks `--iceberg-catalog` for each name in `search_path` that is not known as a schema.
+    pub(crate) async fn refresh_search_path(&self) -> Result<()> {
+        let known_names = self.list_visible_schemas(&self.get_cached_catalog()).search_path;
+        for name in self.list_search_path() {
+            if !known_names.contains(&name) && name != self.identity.user_name {
+                self.service.iceberg_schemas.has_schema(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// If so, unqualified names can be resolved without the catalog.

@@ -50,6 +50,10 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "FILE")]
     pub iceberg_properties_file: Option<PathBuf>,
 
+    /// Read an Iceberg table that has no version hint at its highest metadata file, whose commit may have failed
+    #[arg(long)]
+    pub allow_iceberg_version_guess: bool,
+
     /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]
     #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
     pub export_location: Vec<String>,
@@ -138,6 +142,7 @@ impl Service {
         let locations = Arc::new(Locations::new(&config, &store).await?);
         let (link_locations, log_locations) = (locations.clone(), locations.clone());
         let storage = MetadataStorage::new(storage)
+            .with_iceberg_version_guess(config.allow_iceberg_version_guess)
             .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)))
             .with_location_check(move |url| Box::pin(log_locations.clone().check_readable(url)));
         let service = Arc::new(Self {

@@ -23,6 +23,7 @@ pub struct MetadataStorage {
     storage: Arc<TableStorage>,
     pub(crate) check_link: Arc<CheckUrl>,
     pub(crate) check_location: Arc<CheckUrl>,
+    pub(crate) allows_iceberg_version_guess: bool,
     pub(crate) caches: Arc<Caches>,
 }
 
@@ -47,8 +48,14 @@ impl MetadataStorage {
             storage: storage.into(),
             check_link: Arc::new(|_| Box::pin(async { Ok(()) })),
             check_location: Arc::new(|_| Box::pin(async { Ok(()) })),
+            allows_iceberg_version_guess: false,
             caches: Arc::default(),
         }
+    }
+
+    /// If `is_allowed`, an Iceberg table without a hint is read at its highest metadata file, which may be uncommitted.
+    pub fn with_iceberg_version_guess(self, is_allowed: bool) -> Self {
+        Self { allows_iceberg_version_guess: is_allowed, ..self }
     }
 
     /// `check_link` gets the URL of each symbolic link below a table's directory, and fails if it may not be followed.

@@ -81,7 +81,7 @@ pub(crate) async fn open_any_format(
         )
     };
     if let Some(mut format) = formats.get(url) {
-        if format == Format::Iceberg && has_delta_log(storage, url).await? {
+        if format == Format::Iceberg && preview_delta_log(storage, url).await? == Some(true) {
             format = Format::Delta;
             formats.insert(url.clone(), format);
         }
@@ -108,14 +108,17 @@ pub(crate) async fn open_any_format(
     open_log(format).await
 }
 
-async fn has_delta_log(storage: &MetadataStorage, url: &str) -> Result<bool> {
-    Ok(storage.preview_directory(&format!("{url}/{}", delta::LOG_DIRECTORY)).await?.is_some())
+/// Returns `None` if there is no directory of a Delta log, and otherwise whether that has a file.
+async fn preview_delta_log(storage: &MetadataStorage, url: &str) -> Result<Option<bool>> {
+    let preview = storage.preview_directory(&format!("{url}/{}", delta::LOG_DIRECTORY)).await?;
+    Ok(preview.map(|preview| !preview.names.is_empty() || !preview.is_complete))
 }
 
 /// Delta comes first, since its writers can derive Iceberg metadata, which may lag.
 async fn find_format(storage: &MetadataStorage, url: &str) -> Result<Option<Format>> {
-    if has_delta_log(storage, url).await? {
-        return Ok(Some(Format::Delta));
+    let has_delta_file = preview_delta_log(storage, url).await?;
+    if has_delta_file != Some(true) && ICEBERG_MARKER.is_in_table(storage, url).await? {
+        return Ok(Some(Format::Iceberg));
     }
-    Ok(ICEBERG_MARKER.is_in_table(storage, url).await?.then_some(Format::Iceberg))
+    Ok(has_delta_file.map(|_| Format::Delta))
 }

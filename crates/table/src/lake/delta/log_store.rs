@@ -18,6 +18,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_storage::{FileEntry, is_local, name_file};
 
 use super::LOG_DIRECTORY;
+use super::commit_counts::check_action_count;
 use super::nesting::check_json_depth;
 use crate::{File, MetadataStorage};
 
@@ -88,6 +89,7 @@ impl LogStore {
         let bytes = file.read_range_with_timeout(&self.storage, range.clone()).await?;
         if is_json {
             check_json_depth(&bytes)?;
+            check_action_count(&bytes)?;
         }
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed()),

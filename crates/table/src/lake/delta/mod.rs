@@ -1,6 +1,7 @@
 //! Delta Lake. `delta_kernel` replays the log, through this project's storage.
 
 mod actions;
+mod commit_counts;
 mod engine;
 mod file_index;
 mod log_store;

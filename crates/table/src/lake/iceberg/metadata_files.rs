@@ -145,7 +145,12 @@ async fn choose_files(storage: &MetadataStorage, url: &str) -> Result<Choice> {
                 bail!(DataCorrupted, "{url} lacks the version \"{hint}\" that {HINT_NAME} names");
             }
         }
-        (_, None, None) => {}
+        (_, None, None) if storage.allows_iceberg_version_guess => {}
+        (Some(_), None, None) => bail!(
+            Unsupported,
+            "only the catalog of the Iceberg table knows which file in {url} was committed: use --iceberg-catalog, \
+             write the current file's name to {HINT_NAME}, or set --allow-iceberg-version-guess"
+        ),
         _ => bail!(SourceChanged, "{url}/{HINT_NAME} is empty, or is being replaced"),
     }
     let current = match candidates[..] {
