@@ -36,6 +36,8 @@ POSTGRES_CASES = {
         INSERT INTO t VALUES (1)""",
     "ignored_vacuum_option": "ANALYZE (nonsense) items",
     "table_of_an_empty_row": "CREATE TABLE t AS SELECT row()",
+    "distinct_negative_zero": "SELECT sum(DISTINCT x) FROM (VALUES ('-0'::float8)) v (x)",
+    "array_type_name_as_regtype": "SELECT '_int4'::regtype",
     "toast_namespace": "SELECT 'pg_toast'::regnamespace",
 }
 
