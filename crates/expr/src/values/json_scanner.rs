@@ -8,7 +8,7 @@ use plimsoll_protocol::{Result, error};
 
 use super::text::build_syntax_error;
 
-const MAX_DEPTH: usize = 200;
+pub(crate) const MAX_DEPTH: usize = 200;
 
 /// Validates `document`, and calls `visit` with the quoted name and the document of each member. An element's name is empty.
 pub(crate) fn visit_entries<'a>(

@@ -8,7 +8,7 @@ mod division;
 pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod json;
-mod json_scanner;
+pub(crate) mod json_scanner;
 pub(crate) mod jsonb;
 pub(crate) mod numeric;
 pub(crate) mod text;

@@ -2,18 +2,22 @@
 
 use plimsoll_protocol::{Result, bail};
 
-use super::JSON;
+use super::{JSON, convert_to_text};
 use crate::SqlType;
 use crate::functions::Type::{SessionZone, Tagged};
 use crate::functions::{Overload, define_text};
 use crate::nested::Value;
 use crate::row::Row;
 use crate::text_writer::TextWriter;
+use crate::values::json::count_entries;
+use crate::values::json_scanner::MAX_DEPTH;
 
 pub(crate) const OVERLOADS: &[Overload] = &[
     define_text("format json value", &[SessionZone, Tagged], |row, output| {
         match iterate_fields(row)?.next() {
-            Some(field) if !field.0.is_null() => write_value(row, field, output),
+            Some(field) if !field.0.is_null() => {
+                write_value(row, field, output).and_then(|()| check_depth(row, output))
+            }
             _ => row.return_null(),
         }
     })
@@ -69,6 +73,16 @@ fn write_value(row: &Row, (value, sql_type): TypedValue, output: &mut TextWriter
     output.push_nested(row.get_zone(0)?, &mut |formatter| formatter.write_json(value, sql_type))
 }
 
+/// Fails if the finished document exceeds the limit on nesting, at which every function that reads it would fail.
+/// Only a part that is JSON already can make it that deep.
+fn check_depth(row: &Row, output: &TextWriter) -> Result<()> {
+    let is_json = |part: &SqlType| matches!(part, SqlType::Json | SqlType::Jsonb);
+    if output.get_value().len() > 2 * MAX_DEPTH && row.get_nested_type(1)?.contains_type(is_json) {
+        count_entries(convert_to_text(output.get_value())?)?;
+    }
+    Ok(())
+}
+
 /// `indentation` precedes each element but the first, unless it is NULL.
 fn write_array(
     row: &Row,
@@ -83,7 +97,7 @@ fn write_array(
         }
         write_value(row, element, output)?;
     }
-    output.push_char(']')
+    output.push_char(']').and_then(|()| check_depth(row, output))
 }
 
 /// `parts` are names and values in turn.
@@ -117,5 +131,5 @@ fn write_object(
         output.push_str(" : ")?;
         write_value(row, value, output)?;
     }
-    write!(output, "{padding}}}")
+    write!(output, "{padding}}}").and_then(|()| check_depth(row, output))
 }
