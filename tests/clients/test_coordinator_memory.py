@@ -11,7 +11,7 @@ from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import read_peak_rss_bytes
-from harness.session import fetch_with_id
+from harness.session import fetch_with_id, raises_sqlstate
 from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message, build_parse
 
 BUDGET_BYTES = 1 << 30
@@ -211,3 +211,18 @@ def test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statem
         cluster.execute("COPY flags TO 'wide.parquet'")
         assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 640 << 20
     assert pq.read_metadata(tmp_path / "store/exports/wide.parquet").num_rows == 21_000
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        'BEGIN; SAVEPOINT "{text}"',
+        "BEGIN; CREATE VIEW v{index} AS SELECT '{text}' AS line",
+        "CREATE TEMPORARY VIEW v{index} AS SELECT '{text}' AS line",
+    ],
+)
+def test_open_transaction_is_charged(cluster, template):
+    with cluster.connect() as connection, raises_sqlstate("53200"):
+        for index in range(150):
+            connection.execute(template.format(text="x" * 1_000_000, index=index))
+    check_budget_and_other_sessions(cluster)

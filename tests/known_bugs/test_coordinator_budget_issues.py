@@ -1,9 +1,7 @@
 """Requests that take a coordinator past its `--memory-budget`. They may be refused, but only within it."""
 
-import json
 import time
-import zlib
-from contextlib import ExitStack, closing, suppress
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -11,8 +9,6 @@ import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import dbapi as flight_sql
 from known_issues import check_at_most, deterministic_issue, fetch_rows_or_sqlstate, intermittent_issue
-from pyiceberg.avro.encoder import BinaryEncoder
-from pyiceberg.catalog.sql import SqlCatalog
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import DeltaLog
@@ -75,24 +71,6 @@ def test_flight_list_parameter_is_budgeted(cluster):
 
 
 @deterministic_issue
-@pytest.mark.parametrize(
-    "template", ['SAVEPOINT "{}"', "ALTER USER reader PASSWORD '{}'"], ids=["savepoint", "password"]
-)
-def test_open_transaction_is_budgeted(cluster, template):
-    cluster.execute(f"CREATE USER reader PASSWORD '{PASSWORD}'")
-    with ExitStack() as stack:
-        for _ in range(2):
-            client = stack.enter_context(
-                closing(cluster.connect("reader", password=PASSWORD, prepare_threshold=None))
-            )
-            client.execute("BEGIN")
-            for _ in range(520):
-                if fetch_rows_or_sqlstate(client, template.format("a" * 1_000_000)):
-                    break
-        check_peak_rss(cluster)
-
-
-@deterministic_issue
 def test_nested_result_is_budgeted_as_arrow(cluster, tables):
     ids = np.arange(280_000)
     pq.write_table(pa.table({"id": ids, "route": ids % 10}), tables / "events.parquet")
@@ -109,40 +87,6 @@ def test_nested_result_is_budgeted_as_text(cluster, connection, tables):
     pq.write_table(pa.table({"note": ['5" pipe'] * 250}), tables / "events.parquet")
     # Each level doubles the quotes, so a row has 3 MB of text.
     fetch_rows_or_sqlstate(connection, f"SELECT {'ROW(' * 20}note{')' * 20} FROM events")
-    check_peak_rss(cluster)
-
-
-def write_avro_file(path, field_type, codec, block):
-    """Write one record of one field. `block` is its encoding, compressed with `codec`."""
-    schema = {"type": "record", "name": "entry", "fields": [{"name": "value", "type": field_type}]}
-    sync_marker = bytes(16)
-    with path.open("wb") as file:
-        encoder = BinaryEncoder(file)
-        file.write(b"Obj\x01")
-        encoder.write_int(2)
-        for text in ["avro.schema", json.dumps(schema), "avro.codec", codec]:
-            encoder.write_utf8(text)
-        file.write(b"\0" + sync_marker)
-        encoder.write_int(1)
-        encoder.write_bytes(block)
-        file.write(sync_marker)
-
-
-@deterministic_issue
-@pytest.mark.parametrize("content", ["nulls", "compressed_zeros"])
-def test_small_manifest_is_budgeted(cluster, connection, tables, tmp_path, content):
-    catalog, rows = SqlCatalog("test", uri=f"sqlite:///{tmp_path}/catalog.db"), pa.table({"id": [1]})
-    catalog.create_namespace("test")
-    catalog.create_table("test.items", rows.schema, location=f"file://{tables}/items").append(rows)
-    [path] = tables.glob("items/metadata/*-m0.avro")
-    if content == "nulls":
-        # The varint is an element count of 25,165,824.
-        write_avro_file(path, {"type": "array", "items": "null"}, "null", b"\x80\x80\x80\x18\0")
-    else:
-        compressor = zlib.compressobj(1, wbits=-15)
-        block = b"".join(compressor.compress(bytes(1 << 20)) for _ in range(1100)) + compressor.flush()
-        write_avro_file(path, "long", "deflate", block)
-    fetch_rows_or_sqlstate(connection, "TABLE items")
     check_peak_rss(cluster)
 
 

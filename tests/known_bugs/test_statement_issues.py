@@ -14,8 +14,6 @@ TABLES = """CREATE TABLE items (id int, label varchar(5), tags text[]);
 POSTGRES_CASES = {
     "zone_hours_after_two_spaces": "SELECT to_timestamp('2000 -10', 'YYYY  TZH')",
     "skipped_hour_of_msk": "SELECT '2011-03-27 02:30 MSK'::timestamptz",
-    "alter_table_action_order": """CREATE TABLE t (a int, b int);
-        ALTER TABLE t ALTER b SET DEFAULT 3, ALTER b DROP DEFAULT; INSERT INTO t (a) VALUES (1) RETURNING b""",
     "matrix_literal_for_array_column": "INSERT INTO items (tags) VALUES ('{{a},{b}}')",
     "long_series_is_inserted": "INSERT INTO items (id) SELECT * FROM generate_series(1, 300000)",
     "quoted_join_condition": "SELECT count(*) FROM items a JOIN items b ON 't'",
@@ -34,7 +32,6 @@ POSTGRES_CASES = {
     "backend_pid_as_sort_key": "SELECT 1 ORDER BY pg_backend_pid()",
     "read_only_insert_into_temporary_table": """CREATE TEMP TABLE t (a int); SET TRANSACTION READ ONLY;
         INSERT INTO t VALUES (1)""",
-    "ignored_vacuum_option": "ANALYZE (nonsense) items",
     "table_of_an_empty_row": "CREATE TABLE t AS SELECT row()",
     "distinct_negative_zero": "SELECT sum(DISTINCT x) FROM (VALUES ('-0'::float8)) v (x)",
     "array_type_name_as_regtype": "SELECT '_int4'::regtype",

@@ -534,3 +534,29 @@ def test_previous_collector_keeps_what_a_new_coordinator_reads(start_cluster, st
                 assert future.result(60).fetchall() == [(sum(range(300_000)),)]
         reader.execute("MOVE 299990 IN slow")
         assert len(reader.execute("FETCH ALL IN slow").fetchall()) == 10
+
+
+def test_view_of_edab888_keeps_its_column_names(store, tmp_path):
+    # That build gave these names.
+    names = {
+        "1::oid": "int8",
+        "'x'::name": "text",
+        "'x'::\"char\"": "varchar",
+        "(array[1,2])[1]": "case",
+        "pg_get_userbyid(relowner)::text": "max",
+        "oid::regclass": "oid",
+        "'int'::regtype": "regtype",
+        "(current_user)": "current_user",
+        "to_regclass('x')::text": "to_regclass",
+    }
+    copy_released_store("released_store_edab888", store, None)
+    transaction = decode_document(store.read_object(key := f"catalog/{LAST_VERSION:020}"))
+    definition = transaction["changes"][0]["relation"]["definition"]
+    definition |= {
+        "sql": f"SELECT {', '.join(names)} FROM pg_class",
+        "column_names": [],
+        "renamed_columns": [],
+    }
+    store.write_object(key, encode_document("catalog", transaction))
+    with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
+        assert fetch_column_names(cluster, "renamed") == list(names.values())

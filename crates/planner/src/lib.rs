@@ -38,7 +38,7 @@ pub use cacheable::{CacheablePlan, plan_with_cache};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
-pub use declared_scale::has_declared_scale;
+pub use declared_scale::{has_declared_scale, has_unstorable_scale};
 pub use distribute::{FillRequest, plan_fill};
 pub use error::convert_error;
 pub use explain::format_plan;
@@ -55,12 +55,12 @@ pub use scalar::{
     parse_array_keyword, resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
+pub use sql::{BindingRecorder, NameBindings, check_nesting, has_set_call, lower_inserted_value};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
     RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
     derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
 };
-pub use sql::{check_nesting, lower_inserted_value};
 pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
 use tokio::runtime::Handle;
 

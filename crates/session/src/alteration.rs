@@ -2,17 +2,18 @@
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change, Column, Definition, Relation, RelationKey, have_same_rows};
 
 use crate::Identity;
 use crate::binding::BindingMode;
-use crate::command::{AlterRelation, Alteration, ColumnChange, ColumnDeclaration};
+use crate::command::{AlterRelation, Alteration, ColumnChange};
 use crate::definition::{find_dependents, get_dependencies, get_owned_relation, is_view};
 use crate::namespace::quote_name;
 use crate::parser::tokens::tokenize;
 use crate::query::Execution;
-use crate::table_writes::{WrittenFiles, find_column_index, get_writable_columns};
+use crate::table_writes::{WrittenFiles, find_column_index, find_name_index, get_writable_columns};
+use crate::view_bindings::check_no_view_of_data_table;
 
 struct ColumnAlteration {
     key: RelationKey,
@@ -103,6 +104,7 @@ impl Execution<'_> {
             true => self.rewrite_rows(&alteration).await?,
             false => None,
         };
+        let view_upgrades = self.session.prepare_view_upgrades(catalog, &key).await?;
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             let (relation, relation_id) = (alteration.apply_changes(catalog, identity)?, original.id);
             if affects_rows
@@ -116,6 +118,7 @@ impl Execution<'_> {
                 );
             }
             let mut changes = vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }];
+            changes.extend(view_upgrades.plan_changes(catalog));
             if let Some(written) = &rewritten {
                 changes.extend([
                     Change::RemoveAllFiles { relation_id },
@@ -164,6 +167,11 @@ impl Execution<'_> {
         if let Some(source) = namespace.find_read_only_source(&new_key).await? {
             bail!(DuplicateTable, "relation \"{new_name}\" already exists in {source}");
         }
+        check_no_view_of_data_table(
+            &self.session.service.store.get_cached_catalog(),
+            &namespace.catalog,
+            &new_key,
+        )?;
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             let relation = get_owned_relation(catalog, identity, &key)?;
             if is_view_required && !is_view(&relation.definition) {
@@ -206,23 +214,28 @@ fn apply_column_change(
     change: &ColumnChange,
     new_column: Option<Column>,
 ) -> Result<()> {
-    let has_column = |name: &str| columns.iter().any(|column| column.name == name);
+    let find_index = |name: &str| find_name_index(columns.iter().map(|column| &column.name), name);
+    let build_duplicate_error = |index: usize| {
+        error!(DuplicateColumn, "table \"{table_name}\" already has a column \"{}\"", columns[index].name)
+    };
     match change {
-        ColumnChange::Rename { name, .. } if !has_column(name) => {
-            _ = find_column_index(table_name, columns, name)?
-        }
-        ColumnChange::Add { column, if_not_exists: true } if has_column(&column.name) => {}
-        ColumnChange::Drop { name, if_exists: true } if !has_column(name) => {}
-        ColumnChange::Add { column: ColumnDeclaration { name, .. }, .. }
-        | ColumnChange::Rename { new_name: name, .. }
-            if has_column(name) =>
-        {
-            bail!(DuplicateColumn, "table \"{table_name}\" already has a column \"{name}\"")
-        }
-        ColumnChange::Add { .. } => columns.extend(new_column),
+        ColumnChange::Add { column, if_not_exists } => match find_index(&column.name)? {
+            None => columns.extend(new_column),
+            Some(_) if *if_not_exists => {}
+            Some(index) => return Err(build_duplicate_error(index)),
+        },
+        ColumnChange::Drop { name, if_exists: true } if find_index(name)?.is_none() => {}
         ColumnChange::Drop { name, .. } => _ = columns.remove(find_column_index(table_name, columns, name)?),
         ColumnChange::Rename { name, new_name } => {
             let index = find_column_index(table_name, columns, name)?;
+            // The new name must not hide another column, unless `ALTER TABLE` gave that one its capitals, in quotes.
+            let is_conflict = |&other: &usize| {
+                let Column { name, stored_name, .. } = &columns[other];
+                name == new_name || other != index && name == stored_name
+            };
+            if let Some(other) = find_index(new_name)?.filter(is_conflict) {
+                return Err(build_duplicate_error(other));
+            }
             columns[index].name = new_name.clone();
         }
         ColumnChange::SetDefault { name, default_sql } => {

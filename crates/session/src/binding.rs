@@ -20,7 +20,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_budget::{PlanningBudget, check_budget};
 use plimsoll_pgformat::{Kind, Parameter, Type};
-use plimsoll_planner::{InsertionTarget, convert_error, convert_to_flow, normalize_name};
+use plimsoll_planner::{BindingRecorder, InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Catalog, Dependency, Role};
@@ -54,6 +54,8 @@ pub struct BoundQuery {
     pub dependencies: Option<Vec<Dependency>>,
     /// Set if it is the query of an `INSERT`.
     pub insertion_target: Option<InsertionTarget>,
+    /// Set if it is the query of a user's view.
+    pub recorder: Option<Arc<BindingRecorder>>,
 }
 
 impl Statement {
@@ -135,6 +137,10 @@ impl Session {
             self.service.refresh_catalog_briefly().await;
             self.refresh_search_path().await?;
         }
+        // The name of a schema is checked against the cached catalog.
+        if mode == BindingMode::Query && sql.to_ascii_lowercase().contains("regnamespace") {
+            self.service.refresh_catalog_briefly().await;
+        }
         let catalog = self.get_cached_catalog();
         let context = BindingContext {
             schemas: self.list_visible_schemas(&catalog),
@@ -206,6 +212,7 @@ impl BindingContext {
             required_relations,
             dependencies: self.dependencies.clone(),
             insertion_target: None,
+            recorder: None,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
     }

@@ -7,7 +7,7 @@ use crate::Identity;
 use crate::command::{Comment, CommentSubject};
 use crate::definition::{check_kind, get_owned_relation};
 use crate::query::Execution;
-use crate::table_writes::find_column_index;
+use crate::table_writes::{find_column_index, find_name_index};
 
 /// Every coordinator holds all comments in memory.
 const MAX_COMMENT_BYTES: usize = 64 << 10;
@@ -41,10 +41,10 @@ impl Execution<'_> {
                 columns[find_column_index(&key.name, columns, name)?].id as usize
             }
             (CommentSubject::Column(name), _) => {
-                let index = self.resolver.describe_relation(&key).await?.index_of(name);
-                1 + index.map_err(|_| {
-                    error!(UndefinedColumn, "relation \"{}\" has no column \"{name}\"", key.name)
-                })?
+                let schema = self.resolver.describe_relation(&key).await?;
+                1 + find_name_index(schema.fields().iter().map(|field| field.name()), name)?.ok_or_else(
+                    || error!(UndefinedColumn, "relation \"{}\" has no column \"{name}\"", key.name),
+                )?
             }
             (subject, _) => {
                 check_kind(&key.name, relation, matches!(subject, CommentSubject::View)).map(|()| 0)?

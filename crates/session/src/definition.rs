@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
-use plimsoll_planner::{has_declared_scale, run_planning_task};
+use plimsoll_planner::{BindingRecorder, has_declared_scale, has_unstorable_scale, run_planning_task};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
     Catalog, Change, Column, Definition, Dependency, Relation, RelationId, RelationKey, Role, SchemaId,
@@ -19,6 +19,7 @@ use crate::namespace::{RelationName, quote_name};
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::table_writes::WrittenFiles;
+use crate::view_bindings::{check_no_view_of_data_table, find_reassigned_name};
 use crate::{Identity, Response, pg_catalog};
 
 pub fn is_view(definition: &Definition) -> bool {
@@ -188,7 +189,9 @@ impl Execution<'_> {
 
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
-            let plan = self.resolver.plan_view(&query.sql, &target.column_names, 1).await?;
+            let recorder = Arc::<BindingRecorder>::default();
+            let plan =
+                self.resolver.plan_view(&query.sql, &target.column_names, Some(recorder.clone())).await?;
             let renamed_count = if query.sql.contains('*') { target.column_names.len() } else { 0 };
             let renamed_columns = self.resolver.list_renamed_columns(&plan, renamed_count).await?;
             let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View).await?;
@@ -214,6 +217,7 @@ impl Execution<'_> {
                         written_schema: written.schema,
                         written_name: written.name,
                         key,
+                        bound_relation: None,
                     });
                 }
             }
@@ -221,12 +225,18 @@ impl Execution<'_> {
             if dependencies.iter().any(|used| used.key.schema_id == SchemaId::TEMPORARY) {
                 target.name.make_temporary()?;
             }
+            if namespace.locate_new_relation(&target.name)?.schema_id == SchemaId::TEMPORARY {
+                for used in &mut dependencies {
+                    used.bound_relation = namespace.catalog.get_relation(&used.key).cloned();
+                }
+            }
             let definition = Definition::View {
                 sql: query.sql.to_string(),
                 column_names: target.column_names.clone(),
                 renamed_columns,
                 dependencies,
                 time_zone: Some(self.session.get_settings().get_time_zone_name().into()),
+                bindings: Some(recorder.take_bindings()),
             };
             self.add_relation(&target, definition, None).await?;
         }
@@ -298,6 +308,13 @@ impl Execution<'_> {
         let schema = self.describe_plan(plan).await?;
         let (names, source) = (get_column_names(&schema, column_names)?, plan.clone());
         run_planning_task(&self.resolver.state, move |_, _| {
+            if let Some(index) = (0..names.len()).find(|&index| has_unstorable_scale(&source, index)) {
+                bail!(
+                    Unsupported,
+                    "the scale of column \"{}\" must be from 0 to its precision; cast it to numeric",
+                    names[index]
+                );
+            }
             let mut columns = build_columns(&names, &schema, |index| has_declared_scale(&source, index))?;
             for (column, field) in columns.iter_mut().zip(source.schema().fields()) {
                 let is_varchar = *field.data_type() == plimsoll_expr::SqlType::Varchar.get_logical_type();
@@ -350,6 +367,15 @@ impl Execution<'_> {
         let used_relations = Vec::from_iter(
             get_dependencies(&definition).map(|used| namespace.catalog.get_relation(used).cloned()),
         );
+        check_no_view_of_data_table(
+            &self.session.service.store.get_cached_catalog(),
+            &namespace.catalog,
+            &key,
+        )?;
+        let view_upgrades = match target.or_replace {
+            true => self.session.prepare_view_upgrades(&namespace.catalog, &key).await?,
+            false => Default::default(),
+        };
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
         let is_row_count_final = self.session.transaction.is_some() && written.is_some();
@@ -365,12 +391,23 @@ impl Execution<'_> {
                         used.name
                     );
                 }
-                let Some(earlier) = earlier else { continue };
-                let Some(later) = catalog.get_relation(used) else {
-                    bail!(UndefinedTable, "relation \"{}\" does not exist", used.name);
-                };
-                if has_altered_columns(earlier, later) {
-                    bail!(SourceChanged, "another transaction has changed the columns of \"{}\"", used.name);
+                match (earlier, catalog.get_relation(used)) {
+                    (None, None) => {}
+                    (Some(_), None) => bail!(UndefinedTable, "relation \"{}\" does not exist", used.name),
+                    (Some(earlier), Some(later)) if earlier.get_original_id() == later.get_original_id() => {
+                        if has_altered_columns(earlier, later)
+                            || find_reassigned_name(earlier, later).is_some()
+                        {
+                            bail!(
+                                SourceChanged,
+                                "another transaction has changed the columns of \"{}\"",
+                                used.name
+                            );
+                        }
+                    }
+                    (_, Some(_)) => {
+                        bail!(SourceChanged, "another transaction has created relation \"{}\"", used.name)
+                    }
                 }
             }
             let is_added = check_replacement(identity, catalog, &key, &target, is_view(&definition))?;
@@ -380,14 +417,17 @@ impl Execution<'_> {
             }
             let mut changes = Vec::new();
             if is_added {
+                let replaced = catalog.get_relation(&key);
                 let relation = Relation {
                     id,
                     owner: catalog.find_owner(&identity.user_name),
                     definition: definition.clone(),
                     comments: Default::default(),
+                    original_id: replaced.map(|replaced| replaced.get_original_id()),
                 };
+                changes.extend(view_upgrades.plan_changes(catalog));
                 changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
-                changes.extend(catalog.get_relation(&key).and_then(|replaced| build_file_removal(replaced)));
+                changes.extend(replaced.and_then(|replaced| build_file_removal(replaced)));
                 changes.extend(
                     written
                         .iter()

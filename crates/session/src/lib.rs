@@ -4,6 +4,7 @@
 
 mod alteration;
 mod binding;
+mod cached_segments;
 mod command;
 mod comments;
 mod compaction;
@@ -46,6 +47,7 @@ mod timeline;
 mod tokens;
 mod transaction;
 mod uploads;
+mod view_bindings;
 mod view_columns;
 
 use std::sync::Arc;
@@ -53,7 +55,7 @@ use std::time::SystemTime;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use plimsoll_budget::Account;
+use plimsoll_budget::{Account, Charge};
 use plimsoll_pgformat::{Parameter, RowFormat};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail};
@@ -118,11 +120,15 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// The uncommitted changes of `transaction`, or without one, of the running statement.
     catalog_transaction: Arc<Mutex<CatalogTransaction>>,
+    /// Pays for the definitions of the temporary relations.
+    temporary_charge: Mutex<Charge>,
     insert_buffer: InsertBuffer,
     /// That of the running statement.
     interrupt: Interrupt,
     /// When the latest statement began to execute.
     statement_start: SystemTime,
+    /// The length of its text.
+    statement_bytes: usize,
     /// The files that `COPY` has written so far.
     export_count: u64,
     notices: mpsc::UnboundedSender<Notice>,
@@ -133,11 +139,14 @@ impl Session {
     pub fn new(
         service: Arc<Service>,
         identity: Identity,
-        settings: Settings,
+        mut settings: Settings,
     ) -> (Self, mpsc::UnboundedReceiver<Notice>) {
+        settings.remove_read_write_mode();
         let (notices, receiver) = mpsc::unbounded_channel();
+        let account = service.create_account();
         let mut session = Self {
-            account: service.create_account(),
+            temporary_charge: account.create_charge().into(),
+            account,
             service,
             identity,
             id: rand::random(),
@@ -150,6 +159,7 @@ impl Session {
             insert_buffer: InsertBuffer::default(),
             interrupt: Interrupt::default(),
             statement_start: SystemTime::now(),
+            statement_bytes: 0,
             export_count: 0,
             notices,
         };
@@ -174,6 +184,7 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Option<SchemaRef>> {
+        self.service.refresh_identity(&self.identity)?;
         Ok(match &statement.command {
             Command::Query(query) => Some(self.describe_query(query, parameters).await?),
             Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
@@ -192,6 +203,7 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Response> {
         (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
+        self.statement_bytes = statement.sql.len();
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;

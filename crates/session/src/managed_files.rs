@@ -121,7 +121,7 @@ impl Service {
         build_casting_view(name, table, &Vec::from_iter(columns.iter().map(get_logical_type)))
     }
 
-    fn build_managed_url(&self, relation_id: RelationId) -> String {
+    pub(crate) fn build_managed_url(&self, relation_id: RelationId) -> String {
         format!("{}#{relation_id:?}", self.store.get_url())
     }
 

@@ -89,6 +89,7 @@ impl Visitor for OutputParameterFinder {
 impl Session {
     /// Replaces each `Type::UNKNOWN` by the type that the parameter's context implies, or by `text`.
     pub async fn infer_parameter_types(&self, statement: &Statement, types: &mut [Type]) -> Result<()> {
+        self.service.refresh_identity(&self.identity)?;
         let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
             return Ok(());
         };

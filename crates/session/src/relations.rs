@@ -254,14 +254,16 @@ impl Session {
             for ((name, sql), id) in
                 pg_catalog::list_information_schema().zip(FIRST_BUILTIN_ID..).collect::<Vec<_>>()
             {
-                let schema =
-                    Some(get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], 1).await?).await?);
+                let schema = Some(
+                    get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], None).await?).await?,
+                );
                 let definition = Definition::View {
                     sql: sql.into(),
                     column_names: vec![],
                     renamed_columns: vec![],
                     dependencies: vec![],
                     time_zone: None,
+                    bindings: None,
                 };
                 infos.push(RelationInfo {
                     id,

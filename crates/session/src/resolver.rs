@@ -23,7 +23,7 @@ use plimsoll_expr::SqlType;
 use plimsoll_pgformat::Parameter;
 use plimsoll_pgformat::Zone;
 use plimsoll_planner::{
-    FieldOrder, ListingObserver, LiteralSource, ParquetTable, RelationTargets, SessionTimes,
+    BindingRecorder, FieldOrder, ListingObserver, LiteralSource, ParquetTable, RelationTargets, SessionTimes,
     compute_result_schema, convert_error, create_logical_plan, get_planning_budget, get_result_schema,
     get_time_zone, observe_listing, resolve_calls, run_planning_task, set_cache_mode,
     set_forced_distribution, set_forced_filters, set_forced_routing,
@@ -42,6 +42,7 @@ use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
 };
+use crate::view_bindings::{check_bindings, locate_dependencies};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -178,10 +179,10 @@ impl<'a> Resolver<'a> {
         &self,
         sql: &str,
         column_names: &[String],
-        depth: usize,
+        recorder: Option<Arc<BindingRecorder>>,
     ) -> Result<Arc<LogicalPlan>> {
-        let query = self.bind_sql(sql, &[], BindingMode::View).await?;
-        self.plan_bound_view(query, column_names, depth, LiteralSource::NewView, None).await
+        let query = BoundQuery { recorder, ..self.bind_sql(sql, &[], BindingMode::View).await? };
+        self.plan_bound_view(query, column_names, 1, LiteralSource::NewView, None).await
     }
 
     async fn plan_bound_view(
@@ -237,8 +238,10 @@ impl<'a> Resolver<'a> {
         if let Some(relation) = namespace.catalog.get_relation(key) {
             if self.purpose != Purpose::Describe {
                 namespace.record_read(key, relation);
+                let committed = self.session.service.store.get_cached_catalog();
+                self.session.catalog_transaction.lock().validate_relation(&committed, key, relation.id)?;
             }
-            return self.open_definition(name, relation, revision, depth).await;
+            return self.open_definition(key, relation, revision, depth).await;
         }
         let urls =
             if key.schema_id == SchemaId::PUBLIC { namespace.find_data_table(name).await? } else { None };
@@ -252,12 +255,12 @@ impl<'a> Resolver<'a> {
 
     async fn open_definition(
         &self,
-        name: &str,
+        key: &RelationKey,
         relation: &Relation,
         revision: Revision,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        let service = &self.session.service;
+        let (service, name) = (&self.session.service, &key.name);
         match &relation.definition {
             Definition::External { location, columns, has_column_list } => {
                 self.open_external_table(location, columns, *has_column_list, revision).await
@@ -267,14 +270,37 @@ impl<'a> Resolver<'a> {
                 let files = self.get_namespace().await?.catalog.get_files(relation.id);
                 service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
             }
-            Definition::View { sql, column_names, renamed_columns, dependencies, time_zone } => {
-                let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
-                let literal_zone =
-                    literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
-                let view = self.open_view(sql, column_names, dependencies, depth, literal_zone).await?;
-                self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
+            Definition::View { bindings, .. } => {
+                let recorded = bindings.as_ref().filter(|recorded| !recorded.is_empty());
+                let recorder = recorded.map(|_| Arc::<BindingRecorder>::default());
+                let view = self.open_stored_view(key, &relation.definition, depth, recorder.clone()).await?;
+                if let Some((recorded, recorder)) = recorded.zip(recorder) {
+                    check_bindings(name, recorded, &recorder.take_bindings())?;
+                }
+                Ok(view)
             }
         }
+    }
+
+    pub async fn open_stored_view(
+        &self,
+        key: &RelationKey,
+        definition: &Definition,
+        depth: usize,
+        recorder: Option<Arc<BindingRecorder>>,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let Definition::View { sql, column_names, renamed_columns, dependencies, time_zone, .. } = definition
+        else {
+            bail!(Internal, "\"{}\" is not a view", key.name)
+        };
+        let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
+        let literal_zone = literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
+        let dependencies = locate_dependencies(key, &self.get_namespace().await?.catalog, dependencies)?;
+        let query = BoundQuery { recorder, ..self.bind_stored_view(sql, dependencies).await? };
+        let planning =
+            self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
+        let view = build_view_table(planning.await?);
+        self.check_renamed_columns(&key.name, &*view, renamed_columns).await.map(|()| view)
     }
 
     pub async fn open_external_table(
@@ -290,19 +316,16 @@ impl<'a> Resolver<'a> {
         self.open_table(&url, fields, has_column_list, revision).await
     }
 
-    async fn open_view(
-        &self,
-        sql: &str,
-        column_names: &[String],
-        dependencies: &[Dependency],
-        depth: usize,
-        literal_zone: Option<Zone>,
-    ) -> Result<Arc<dyn TableProvider>> {
-        let (budget, dependencies) = (get_planning_budget(&self.state), Some(dependencies.to_vec()));
-        let query = self.session.bind_sql(&budget, sql, &[], BindingMode::View, dependencies).await?;
-        let planning =
-            self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
-        planning.await.map(build_view_table)
+    async fn bind_stored_view(&self, sql: &str, dependencies: Vec<Dependency>) -> Result<BoundQuery> {
+        let budget = get_planning_budget(&self.state);
+        self.session.bind_sql(&budget, sql, &[], BindingMode::View, Some(dependencies)).await
+    }
+
+    async fn open_builtin_view(&self, sql: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
+        let query = self.bind_stored_view(sql, Vec::new()).await?;
+        self.plan_bound_view(query, &[], depth + 1, LiteralSource::StoredView, None)
+            .await
+            .map(build_view_table)
     }
 
     fn plan_at_depth<'b>(
@@ -320,6 +343,9 @@ impl<'a> Resolver<'a> {
             let (targets, mut state) = (HashMap::from_iter(targets.into_iter().flatten()), state.clone());
             if !targets.is_empty() {
                 Arc::make_mut(&mut state).config_mut().set_extension(Arc::new(RelationTargets(targets)));
+            }
+            if let Some(recorder) = query.recorder {
+                Arc::make_mut(&mut state).config_mut().set_extension(recorder);
             }
             create_logical_plan(&state, query.statement, query.insertion_target).await
         }
@@ -356,7 +382,8 @@ impl<'a> Resolver<'a> {
     ) -> Result<Option<TableReference>> {
         let name = RelationName::from_reference(reference);
         let key = match &query.dependencies {
-            Some(dependencies) => name.find_dependency(dependencies),
+            Some(dependencies) if let Some(key) = name.find_dependency(dependencies) => Some(key),
+            Some(_) => self.check_iceberg_schema_visible(&name).await.map(|()| None)?,
             None if name.schema.is_some()
                 || self.session.has_default_search_path()
                 || pg_catalog::find_view_sql(reference).is_some() =>
@@ -378,6 +405,21 @@ impl<'a> Resolver<'a> {
         let Some(key) = key else { return Ok(None) };
         let schema_name = self.get_namespace().await?.catalog.get_schema_name(key.schema_id);
         Ok(Some(TableReference::partial(schema_name.ok_or_else(|| name.build_missing_error())?, key.name)))
+    }
+
+    /// In a view, a `name` that has a user's schema and no dependency is that of a table of `--iceberg-catalog`.
+    async fn check_iceberg_schema_visible(&self, name: &RelationName) -> Result<()> {
+        if let Some(schema_name) =
+            name.schema.as_ref().filter(|name| !is_reserved_name(name) && *name != USER_SCHEMA)
+            && self.get_namespace().await?.catalog.schemas.contains_key(schema_name)
+        {
+            bail!(
+                UndefinedTable,
+                "a view reads table \"{}\" of --iceberg-catalog, whose namespace the schema \"{schema_name}\" hides",
+                name.name
+            );
+        }
+        Ok(())
     }
 
     async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
@@ -406,7 +448,7 @@ impl<'a> Resolver<'a> {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
-            (Some(sql), ..) => self.open_view(sql, &[], &[], depth, None).await?,
+            (Some(sql), ..) => self.open_builtin_view(sql, depth).await?,
             _ if let Some(schema_id) = schema_id => {
                 self.open_relation(
                     &RelationKey { schema_id, name: remove_version(name).into() },
@@ -436,7 +478,7 @@ impl<'a> Resolver<'a> {
                     .ok_or_else(build_error)?
             }
             (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
-                self.open_view(&sql, &[], &[], depth, None).await?
+                self.open_builtin_view(&sql, depth).await?
             }
             (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
             (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,

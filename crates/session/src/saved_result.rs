@@ -20,6 +20,7 @@ use plimsoll_store::{Manifest, Outcome};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
+use crate::managed_table::build_columns;
 use crate::namespace::quote_name;
 use crate::{RowStream, Session};
 
@@ -76,13 +77,13 @@ pub fn find_whole_result(statement: &Statement, references: &[TableReference]) -
 
 impl Session {
     pub(crate) async fn read_manifest(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
-        let store = &self.service.store;
+        let (store, identity) = (&self.service.store, self.service.refresh_identity(&self.identity)?);
         if let Some(Outcome::Published(manifest)) = store.read_outcome(query_id).await? {
             let written_at = match manifest.user_created_at {
                 None => store.read_outcome_time(query_id).await?.unwrap_or_default(),
                 Some(_) => 0,
             };
-            if self.identity.may_access_record(&manifest.user_name, manifest.user_created_at, written_at) {
+            if identity.may_access_record(&manifest.user_name, manifest.user_created_at, written_at) {
                 return Ok(manifest);
             }
         }
@@ -148,11 +149,14 @@ impl Session {
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.service;
         check_parquet_types(&rows.schema)?;
+        // The file has text for JSON, and for a nested `numeric` or `interval`.
+        let names = Vec::from_iter(rows.schema.fields().iter().map(|field| field.name().clone()));
+        let columns = build_columns(&names, &rows.schema, |_| false)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
         write_parquet(&mut table.upload, rows, reservation).await?;
         let files = Arc::new(vec![Arc::new(table.finish().await?)]);
-        service.open_managed_files(None, "temporary copy", &[], &Default::default(), files).await
+        service.open_managed_files(None, "temporary copy", &columns, &Default::default(), files).await
     }
 }
 

@@ -103,6 +103,10 @@ impl Settings {
         Self { values: BTreeMap::new(), user_priority }
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.values.values().map(String::len).sum()
+    }
+
     /// Returns the setting's canonical name and its value.
     pub fn get_entry(&self, name: &str) -> Result<(&'static str, &str)> {
         find_definition(name).map(|definition| (definition.name, self.get_value(definition)))
@@ -216,6 +220,11 @@ impl Settings {
     /// Makes the transaction's mode independent of `default_transaction_read_only`.
     pub(crate) fn set_read_only(&mut self, is_read_only: bool) {
         self.values.insert("transaction_read_only", format_boolean(is_read_only).into());
+    }
+
+    /// A start-up option `transaction_read_only=off` must not override `default_transaction_read_only` for the whole session.
+    pub(crate) fn remove_read_write_mode(&mut self) {
+        self.values.retain(|name, value| (*name, value.as_str()) != ("transaction_read_only", "off"));
     }
 
     fn get_value(&self, definition: &Definition) -> &str {

@@ -57,7 +57,9 @@ pub async fn build_table(
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
         "queries" => list_query_columns(&list_queries(session, purpose, budget).await?)?,
         "partition_cache" if purpose == Purpose::Describe => list_segment_columns(&[]),
-        "partition_cache" => list_segment_columns(&session.service.cluster.list_cached_segments()),
+        "partition_cache" => list_segment_columns(
+            &session.service.list_cached_segments(&session.identity, &session.get_cached_catalog()),
+        ),
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
         "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),

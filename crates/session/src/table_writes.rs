@@ -9,6 +9,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
     Catalog, Change, Column, DataFiles, Definition, Manifest, Relation, RelationKey, SpanKind,
 };
+use plimsoll_table::list_sql_names;
 
 use crate::Identity;
 use crate::definition::get_owned_relation;
@@ -55,8 +56,26 @@ pub fn get_writable_columns<'a>(name: &str, relation: &'a Relation) -> Result<&'
     }
 }
 
+/// Returns the index of the one of `names` that a query means by `name`: the equal one, or else the only one that has it
+/// in another letter case.
+pub fn find_name_index<'a>(
+    names: impl Iterator<Item = &'a String> + Clone,
+    name: &str,
+) -> Result<Option<usize>> {
+    if let Some(index) = names.clone().position(|candidate| candidate == name) {
+        return Ok(Some(index));
+    }
+    let mut matches = names
+        .enumerate()
+        .filter(|(_, candidate)| list_sql_names(candidate).iter().any(|other| other == name));
+    match (matches.next(), matches.next()) {
+        (first, None) => Ok(first.map(|(index, _)| index)),
+        _ => bail!(AmbiguousColumn, "column reference \"{name}\" is ambiguous"),
+    }
+}
+
 pub fn find_column_index(table_name: &str, columns: &[Column], name: &str) -> Result<usize> {
-    let index = columns.iter().position(|column| column.name == name);
+    let index = find_name_index(columns.iter().map(|column| &column.name), name)?;
     index.ok_or_else(|| error!(UndefinedColumn, "table \"{table_name}\" has no column \"{name}\""))
 }
 

@@ -1,8 +1,10 @@
 //! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
+use plimsoll_budget::Charge;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
@@ -45,6 +47,8 @@ struct Savepoint {
     settings: ScopedSettings,
     step_count: usize,
     export_count: u64,
+    /// The start of a block has none.
+    _charge: Option<Arc<Charge>>,
 }
 
 pub(crate) struct Transaction {
@@ -154,9 +158,18 @@ impl Session {
         }
         self.service.store.read_catalog().await?;
         let (service, identity) = (self.service.clone(), self.identity.clone());
-        let plan_changes =
-            move |catalog: &Catalog| plan_changes(catalog, &service.refresh_identity(&identity)?);
-        self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
+        let charge = Arc::new(Mutex::new(self.account.create_charge()));
+        let step_charge = charge.clone();
+        let plan_changes = move |catalog: &Catalog| {
+            let _charge = &step_charge;
+            plan_changes(catalog, &service.refresh_identity(&identity)?)
+        };
+        let change_bytes = self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
+        // An error fails the transaction, which discards the step.
+        if self.transaction.is_some() {
+            charge.lock().resize(self.statement_bytes + change_bytes)?;
+            self.account.check_headroom(0.0)?;
+        }
         match self.transaction {
             Some(_) => Ok(self.identity.clone()),
             None => self.commit_changes().await,
@@ -185,6 +198,7 @@ impl Session {
             self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
             let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
+            self.temporary_charge.lock().resize(relations.estimate_bytes())?;
             *planned.lock() = (relations, list_appended_tables(catalog, &durable_changes));
             Ok(durable_changes)
         };
@@ -235,6 +249,7 @@ impl Session {
         };
         self.transaction = None;
         std::mem::take(&mut *self.catalog_transaction.lock());
+        self.temporary_charge = self.account.create_charge().into();
         self.reset_settings();
         if is_pipeline {
             self.begin_transaction(TransactionScope::Pipeline);
@@ -312,7 +327,12 @@ impl Session {
                 self.assign_settings(assignments, true).map(|_| *tag)
             }
             Savepoint(name) => {
-                let savepoint = self.build_savepoint(name);
+                let byte_count =
+                    name.len() + self.settings.current.count_bytes() + self.settings.committed.count_bytes();
+                let charge = self.account.charge_bytes(byte_count)?;
+                self.account.check_headroom(0.0)?;
+                let savepoint =
+                    self::Savepoint { _charge: Some(charge.into()), ..self.build_savepoint(name) };
                 let (transaction, _) = self.find_savepoint("")?;
                 if transaction.savepoints.len() > MAX_SAVEPOINT_COUNT {
                     bail!(LimitExceeded, "a transaction may have at most {MAX_SAVEPOINT_COUNT} savepoints");
@@ -334,6 +354,7 @@ impl Session {
             settings: self.settings.clone(),
             step_count: self.catalog_transaction.lock().get_step_count(),
             export_count: self.export_count,
+            _charge: None,
         }
     }
 

@@ -122,7 +122,7 @@ pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
 }
 
 /// Returns the names in SQL of a column that is spelled `stored_name`.
-pub(crate) fn list_sql_names(stored_name: &str) -> [String; 3] {
+pub fn list_sql_names(stored_name: &str) -> [String; 3] {
     [stored_name.into(), stored_name.to_ascii_lowercase(), stored_name.to_lowercase()]
 }
 

@@ -35,7 +35,7 @@ mod table;
 mod weak_map;
 
 pub use cache_input::CacheInput;
-pub use column::{FieldId, NameUsage, TableColumn, TableDefinition};
+pub use column::{FieldId, NameUsage, TableColumn, TableDefinition, list_sql_names};
 pub use combination::{CombinedScans, FileClass, ScanFiles};
 pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
 pub use directory::{DataDirectory, Declaration};

@@ -42,6 +42,8 @@ use crate::Cluster;
 #[derive(Clone, Debug, Serialize)]
 pub struct SegmentInfo {
     pub segment_id: String,
+    #[serde(skip)]
+    pub table_url: String,
     pub table_name: String,
     pub key_names: Vec<String>,
     pub file_count: u64,
@@ -103,6 +105,7 @@ impl Cluster {
                 let held = held.unwrap_or_default();
                 SegmentInfo {
                     segment_id: format!("{:?}", segment.id.0),
+                    table_url: segment.manifest.layout.table_url.clone(),
                     table_name: segment.manifest.table_name.clone(),
                     key_names: segment.manifest.key_names.clone(),
                     file_count: segment.manifest.files.len() as u64,

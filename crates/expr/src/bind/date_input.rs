@@ -1,10 +1,11 @@
 //! The input of dates and times that depends on the session: `today`, `now`, and the order of `01/02/03`.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar, is_nested_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, build_named_call, build_text_literal};
+use crate::SqlType;
 use crate::projection::evaluate_constant;
 use crate::types::build_timestamptz_type;
 use crate::values::datetime_input::FieldOrder;
@@ -32,7 +33,32 @@ pub struct DateInput {
     pub now: Option<i64>,
 }
 
+impl SqlType {
+    /// Returns whether `data_type` is a date or a time, or a nested type that has one.
+    pub fn has_temporal_part(data_type: &DataType) -> bool {
+        let is_temporal =
+            |part: &Self| matches!(part, Self::Date | Self::Time | Self::Timestamp | Self::TimestampTz);
+        Self::from_arrow(data_type).is_ok_and(|sql_type| sql_type.contains_type(is_temporal))
+    }
+}
+
 impl Binder<'_> {
+    /// Returns whether the quoted literal `text` has another value as `target` in the default field order.
+    fn depends_on_field_order(&self, text: &str, target: &DataType) -> bool {
+        let own_order = self.date_input.field_order;
+        if !is_nested_type(target) {
+            return matches!(target, Date32 | Timestamp(..)) && own_order.reorder_fields(text) != text;
+        }
+        let evaluate = |field_order| {
+            let binder = Binder { date_input: DateInput { field_order, ..self.date_input }, ..*self };
+            binder
+                .cast::<usize>(build_text_literal(text), target)
+                .and_then(|value| evaluate_constant(&value))
+                .ok()
+        };
+        SqlType::has_temporal_part(target) && evaluate(own_order) != evaluate(FieldOrder::default())
+    }
+
     /// Returns a constant expression for the quoted literal `text` as `target`.
     pub(super) fn cast_quoted_literal<C: ColumnReference>(
         &self,
@@ -40,10 +66,7 @@ impl Binder<'_> {
         target: &DataType,
     ) -> Result<Expr<C>> {
         let DateInput { field_order, literal_source, literal_zone, .. } = self.date_input;
-        if literal_source == LiteralSource::NewView
-            && matches!(target, Date32 | Timestamp(..))
-            && field_order.reorder_fields(text) != text
-        {
+        if literal_source == LiteralSource::NewView && self.depends_on_field_order(text, target) {
             bail!(Unsupported, "the date '{text}' in a view needs DateStyle MDY; write it as YYYY-MM-DD");
         }
         let field_order =

@@ -101,7 +101,11 @@ pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Res
             {
                 projection.expr[index].clone().unalias()
             }
-            (_, Some(text @ ScalarValue::Utf8(_))) if target.is_temporal() => lit(text.clone()),
+            (_, Some(text @ ScalarValue::Utf8(_)))
+                if target.is_temporal() || plimsoll_expr::SqlType::has_temporal_part(target) =>
+            {
+                lit(text.clone())
+            }
             _ => Expr::Column(column.clone()),
         };
         Ok(convert_expr(value, schema, target)?.alias_qualified(column.relation, column.name))

@@ -290,6 +290,9 @@ impl LeafExtractor<'_, '_> {
                 None => return Ok(()),
             },
         };
+        if matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)) {
+            self.planner.record_name(expr, &leaf);
+        }
         self.adjacent_leaf_count += 1;
         check_lookup_cost(self.adjacent_leaf_count, self.planner.get_level().inputs.len())?;
         let index = self.leaves.iter().position(|known| *known == leaf).unwrap_or_else(|| {

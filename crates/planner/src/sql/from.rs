@@ -1,6 +1,6 @@
 //! Plans a FROM clause. USING and NATURAL become ON, and each merged column an expression over both sides.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use datafusion::common::{DFSchema, JoinType, NullEquality, TableReference};
@@ -94,7 +94,12 @@ impl Planner<'_> {
         left.scope = self.get_level().scopes.pop().unwrap_or_default();
 
         let (mut merged_columns, mut equalities) = (Vec::new(), Vec::new());
-        for name in list_merged_names(&constraint, &left.scope, &right.scope, &self.spellings)? {
+        let merged_names = list_merged_names(&constraint, &left.scope, &right.scope, &self.spellings)?;
+        if constraint == JoinConstraint::Natural {
+            let sorted_names = BTreeSet::from_iter(merged_names.iter().map(|name| name.to_lowercase()));
+            self.record_column_list("NATURAL JOIN", &Vec::from_iter(sorted_names));
+        }
+        for name in merged_names {
             let right_value = take_column(&mut right.scope, &name, &self.spellings)?.value;
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
             let sides = [value, right_value];
@@ -142,6 +147,10 @@ impl Planner<'_> {
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let joined = self.plan_joins(*table_with_joins)?;
+                self.record_column_aliases(
+                    alias.as_ref(),
+                    joined.scope.columns.iter().map(|column| &column.name),
+                );
                 return FromItem::new(joined.plan, joined.scope.columns, None, alias);
             }
             TableFactor::Table { name, alias, args: None, .. } => {
@@ -163,6 +172,7 @@ impl Planner<'_> {
             }
             _ => bail!(Unsupported, "{factor} is not supported in FROM"),
         };
+        self.record_column_aliases(alias.as_ref(), relation.names.iter());
         let (plan, columns) = self.add_relation(relation)?;
         FromItem::new(plan, columns, name, alias)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, SchemaRef};
 use datafusion::common::DFSchema;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
@@ -15,7 +16,7 @@ use super::rewrite::rewrite_expr;
 use crate::analyze::analyze_plan;
 use crate::convert_error;
 use crate::projection::build_projection;
-use crate::scalar::{assign_columns, assign_value, lower_expr};
+use crate::scalar::{ARRAY_ELEMENT, assign_columns, assign_value, lower_expr};
 
 /// The table that an INSERT writes.
 #[derive(Clone)]
@@ -60,6 +61,18 @@ impl InsertionTarget {
     }
 }
 
+/// Returns the VALUES list that `query` is, apart from parentheses and the WITH clause of its INSERT.
+fn find_inserted_values(query: &mut ast::Query) -> Option<&mut ast::Values> {
+    if query.order_by.is_some() || query.limit_clause.is_some() {
+        return None;
+    }
+    match &mut *query.body {
+        ast::SetExpr::Values(values) => Some(values),
+        ast::SetExpr::Query(inner) => find_inserted_values(inner),
+        _ => None,
+    }
+}
+
 impl Planner<'_> {
     /// Returns a plan with all columns of `target`.
     pub fn plan_insertion(
@@ -68,10 +81,7 @@ impl Planner<'_> {
         mut target: InsertionTarget,
     ) -> Result<NamedPlan> {
         target.defaults.values_mut().try_for_each(rewrite_expr)?;
-        let has_clauses = query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some();
-        if let ast::SetExpr::Values(values) = &mut *query.body
-            && !has_clauses
-        {
+        if let Some(values) = find_inserted_values(&mut query) {
             for row in &mut values.rows {
                 target.replace_default_keywords(&mut row.content)?;
             }
@@ -99,6 +109,12 @@ impl Planner<'_> {
     pub fn plan_inserted_value(&mut self, entry: ast::Expr, field: &Field) -> Result<Expr> {
         assign_value(self.plan_clause("VALUES", entry, &[])?, field)
     }
+}
+
+/// Returns whether `expr`, outside its subqueries, calls a set-returning function.
+pub fn has_set_call(expr: &Expr) -> bool {
+    expr.exists(|node| Ok(matches!(node, Expr::ScalarFunction(call) if call.name() == ARRAY_ELEMENT)))
+        .unwrap_or(true)
 }
 
 /// Returns the expression of `plan`, which inserts a VALUES list of one entry. Call it in a planning task.

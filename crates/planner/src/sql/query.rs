@@ -295,7 +295,9 @@ impl<'a> Planner<'a> {
         self.plan_nested(|planner| {
             let reference_counts =
                 query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+            let values_target = planner.values_target.take();
             query.with.map_or(Ok(()), |with| planner.plan_ctes(with, &reference_counts))?;
+            planner.values_target = values_target;
             let sort_keys = match query.order_by.map(|order_by| order_by.kind) {
                 None => vec![],
                 Some(ast::OrderByKind::Expressions(keys)) => keys,
@@ -330,6 +332,7 @@ impl<'a> Planner<'a> {
             }
             let has_parameter = contains_parameter(&cte.query);
             let mut body = self.plan_query(*cte.query)?;
+            self.record_column_aliases(Some(&cte.alias), body.names.iter());
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
@@ -419,6 +422,7 @@ impl<'a> Planner<'a> {
             }
             _ => quantifier,
         };
+        self.record_column_pairs(&left.names, &right.names);
         let (names, right_count) = (left.names.clone(), right.names.len());
         if names.len() != right_count {
             bail!(Syntax, "the queries of {operator} have {} and {right_count} columns", names.len());

@@ -4,10 +4,14 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use datafusion::catalog::MemTable;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::LogicalPlan;
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Result, bail};
+use plimsoll_table::list_sql_names;
 
 use super::scope::NamedValue;
 use crate::convert_error;
@@ -28,7 +32,26 @@ impl Spellings {
                 }
             }
         });
-        outcome.map_err(convert_error)
+        outcome.and_then(|()| self.add_memory_tables(plan)).map_err(convert_error)
+    }
+
+    /// A small saved result is such a table.
+    fn add_memory_tables(&mut self, plan: &LogicalPlan) -> datafusion::common::Result<()> {
+        let visit_scan = |node: &LogicalPlan| {
+            plimsoll_budget::check_budget();
+            if let LogicalPlan::TableScan(scan) = node
+                && source_as_provider(&scan.source)?.is::<MemTable>()
+            {
+                for field in scan.projected_schema.fields() {
+                    self.add_names(field.name(), list_sql_names(field.name()));
+                    SqlType::from_arrow(field.data_type())
+                        .iter()
+                        .for_each(|sql_type| self.add_fields(sql_type));
+                }
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        plan.apply_with_subqueries(visit_scan).map(drop)
     }
 
     fn add_fields(&mut self, sql_type: &SqlType) {

@@ -124,6 +124,7 @@ impl Planner<'_> {
         if query.names.len() != column_count {
             bail!(Syntax, "the subquery has {} columns, but must have {column_count}", query.names.len());
         }
+        self.record_column_list("subquery", &query.names);
         Ok(query)
     }
 

@@ -77,11 +77,15 @@ impl Planner<'_> {
             if (has_name(outputs) || !scopes.iter().any(|scope| has_name(&scope.columns)))
                 && let Some(index) = self.spellings.find_output(outputs, &name)?
             {
+                self.record_name(&key, &outputs[index].value);
                 return Ok(index);
             }
         }
         match parse_position(&key, clause)? {
-            Some(position @ 1..) if position as usize <= outputs.len() => Ok(position as usize - 1),
+            Some(position @ 1..) if position as usize <= outputs.len() => {
+                self.record_position(&outputs[position as usize - 1]);
+                Ok(position as usize - 1)
+            }
             Some(position) => {
                 bail!(InvalidColumnReference, "{clause} position {position} is not in the SELECT list")
             }

@@ -16,7 +16,7 @@ impl Planner<'_> {
         options: ast::WildcardAdditionalOptions,
     ) -> Result<Vec<NamedValue>> {
         let ast::WildcardAdditionalOptions {
-            wildcard_token: _,
+            wildcard_token,
             opt_ilike,
             opt_exclude,
             opt_except,
@@ -29,6 +29,7 @@ impl Planner<'_> {
             ("EXCEPT after *", opt_except.is_some()),
             ("an alias of *", opt_alias.is_some()),
         ])?;
+        self.record_wildcard(wildcard_token.0.span, &columns);
         let excluded_names = match opt_exclude {
             None => vec![],
             Some(ExcludeSelectItem::Single(name)) => vec![name],

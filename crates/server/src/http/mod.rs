@@ -18,13 +18,13 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::Listener;
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 use hyper::server::conn::http1;
 use hyper::service::Service as _;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use plimsoll_session::Service;
+use plimsoll_session::{Identity, Service};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::SetOnce;
@@ -162,8 +162,11 @@ async fn limit_response(State(service): State<Arc<Service>>, response: Response)
     charged.unwrap_or_else(|error| (StatusCode::SERVICE_UNAVAILABLE, error.message).into_response())
 }
 
-async fn list_cached_segments(State(server): State<Arc<HttpServer>>) -> impl IntoResponse {
-    Json(server.service.get_cluster().list_cached_segments())
+async fn list_cached_segments(
+    State(server): State<Arc<HttpServer>>,
+    Extension(identity): Extension<Identity>,
+) -> impl IntoResponse {
+    Json(server.service.list_committed_segments(&identity))
 }
 
 async fn check_readiness(State(started): State<StartedServer>) -> Response {

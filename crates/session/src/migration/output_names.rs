@@ -1,6 +1,6 @@
 //! The default names of outputs in earlier releases, which the migration writes into their views as aliases.
 //!
-//! Both named an expression after its catalog macros were expanded. 7eb0671 also gave a cast the name of a cast, typed
+//! All three named an expression after its catalog macros were expanded. 7eb0671 also gave a cast the name of a cast, typed
 //! literal or CASE inside it, and a CASE the name of such an ELSE.
 
 use std::collections::HashSet;
@@ -22,6 +22,8 @@ enum Release {
     First,
     /// 73f8706.
     Second,
+    /// edab888, which named session functions and conversions of object ids as this build does.
+    Third,
 }
 
 pub fn alias_outputs(sql: &str, naming: OutputNaming) -> Result<String> {
@@ -86,6 +88,7 @@ impl Aliaser {
         }
         match (Namer { release, translates_types: self.translates_types }).derive_name(expr) {
             Some(Name::Inherited(name) | Name::Fallback(name)) => name,
+            None if release == Release::Third => choose_name(expr),
             None => DEFAULT_NAME.into(),
         }
     }
@@ -105,6 +108,7 @@ impl VisitorMut for Aliaser {
         let release = match self.naming {
             OutputNaming::FirstRelease => Release::First,
             OutputNaming::Upgraded { .. } if self.needs_first_names(select) => Release::First,
+            OutputNaming::ThirdRelease => Release::Third,
             _ => Release::Second,
         };
         for item in &mut select.projection {
@@ -148,6 +152,11 @@ impl Namer {
             }
             Expr::Cast { expr, data_type, .. } => {
                 match (derive_type_name(data_type).trim_start_matches("pg_catalog."), &**expr) {
+                    (type_name @ ("regclass" | "regtype" | "regnamespace"), _)
+                        if self.release == Release::Third =>
+                    {
+                        inherit_name(Some(expr), type_name)
+                    }
                     ("regtype", Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => {
                         inherit_name(None, "case")
                     }
@@ -159,11 +168,17 @@ impl Namer {
                 }
             }
             Expr::Case { else_result, .. } => inherit_name(else_result.as_deref(), "case"),
-            Expr::CompoundFieldAccess { .. } if choose_name(expr) == "current_schemas" => {
+            Expr::CompoundFieldAccess { .. }
+                if choose_name(expr) == "current_schemas"
+                    || self.translates_types && choose_name(expr) == "array" =>
+            {
                 inherit_name(None, "case")
             }
             Expr::TypedString(_) | Expr::Interval(_) => Some(Name::Fallback(choose_name(expr))),
             Expr::Function(function) => match choose_name(expr).as_str() {
+                name @ ("to_regclass" | "to_regtype") if self.release == Release::Third => {
+                    Some(Name::Inherited(name.into()))
+                }
                 "pg_get_userbyid" | "pg_get_viewdef" | "to_regclass" | "to_regtype" => {
                     Some(Name::Inherited("max".into()))
                 }

@@ -4,7 +4,7 @@ use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
-use super::tables::{parse_alteration, parse_column_declaration};
+use super::tables::{parse_alteration, parse_column_declaration, parse_external_column};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
 use crate::command::{AlterRelation, Command, DropRelations, NewRelation, UserCommand};
@@ -149,7 +149,7 @@ fn parse_like_clause(tokens: &mut Tokens) -> Result<(RelationName, bool)> {
 }
 
 fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {
-    let (mut columns, mut location) = (tokens.parse_list(Tokens::parse_column)?, None);
+    let (mut columns, mut location) = (tokens.parse_list(parse_external_column)?, None);
     let has_column_list = !columns.is_empty();
     while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
         match clause {
@@ -160,7 +160,7 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
             },
             // A partition column without a type is either declared already, or inferred.
             _ => columns.extend(
-                tokens.parse_list(Tokens::parse_column)?.into_iter().filter(|column| !column.1.is_empty()),
+                tokens.parse_list(parse_external_column)?.into_iter().filter(|column| !column.1.is_empty()),
             ),
         }
     }

@@ -2,13 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{self, SetExpr};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_budget::check_budget;
+use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, bail};
 
-use super::parse_query;
 use super::tables::is_plain_type;
 use super::tokens::{Tokens, split_statements};
+use super::{parse_query, parse_tree};
 use crate::command::{Command, Insertion, Query, TargetName};
 use crate::namespace::{SYSTEM_SCHEMA, quote_name};
 use crate::uploads::{Entry, INSERTED_ROWS_NAME, Literal, LiteralRows};
@@ -35,7 +40,8 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
         }
         None => parse_source_query(tokens, with_clause)?,
     };
-    let returning = tokens.take_words("returning").then(|| parse_returning(tokens, &alias)).transpose()?;
+    let returning =
+        tokens.take_words("returning").then(|| parse_returning(tokens, &alias, with_clause)).transpose()?;
     Ok(Some(Command::Insert(Insertion {
         target: TargetName { table, column_names },
         query,
@@ -54,18 +60,48 @@ fn parse_source_query(tokens: &mut Tokens, with_clause: &str) -> Result<Query> {
     let has_own_clause = tokens.starts_with("with");
     match tokens.take_until(&["returning"]) {
         "" => Err(tokens.build_error("VALUES or a query")),
+        // As in PostgreSQL, a VALUES list that has its own WITH clause is an ordinary query.
+        sql if has_own_clause
+            && (!with_clause.is_empty() || matches!(*parse_tree(sql)?.body, SetExpr::Values(_))) =>
+        {
+            parse_query(format!("{with_clause} SELECT * FROM ({sql}) source").trim_start())
+        }
         sql if with_clause.is_empty() => parse_query(sql),
-        sql if has_own_clause => parse_query(&format!("{with_clause} SELECT * FROM ({sql}) source")),
         sql => parse_query(&format!("{with_clause} {sql}")),
     }
 }
 
-fn parse_returning(tokens: &mut Tokens, alias: &str) -> Result<Query> {
-    if tokens.is_at_end() || tokens.starts_with("distinct") {
+fn parse_returning(tokens: &mut Tokens, alias: &str, with_clause: &str) -> Result<Query> {
+    if tokens.is_at_end() || tokens.starts_with("distinct") || tokens.starts_with("all") {
         return Err(tokens.build_error("an expression"));
     }
     let (relation, alias) = (quote_name(INSERTED_ROWS_NAME), quote_name(alias));
-    parse_query(&format!("SELECT {} FROM {SYSTEM_SCHEMA}.{relation} AS {alias}", tokens.take_rest()))
+    let sql = format!("SELECT {} FROM {SYSTEM_SCHEMA}.{relation} AS {alias}", tokens.take_rest());
+    let tree = parse_tree(&sql)?;
+    if !matches!(*tree.body, SetExpr::Select(_)) {
+        bail!(Syntax, "syntax error: RETURNING takes only a list of expressions");
+    }
+    if !with_clause.is_empty() {
+        check_no_cte_reference(tree, with_clause)?;
+    }
+    parse_query(&sql)
+}
+
+/// `RETURNING` is a second query, which could only evaluate a query of `with_clause` again, and so get other rows.
+fn check_no_cte_reference(tree: Box<ast::Query>, with_clause: &str) -> Result<()> {
+    let statement = Statement::Statement(Box::new(ast::Statement::Query(tree)));
+    let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+    let ctes =
+        parse_tree(&format!("{with_clause} SELECT 1"))?.with.into_iter().flat_map(|with| with.cte_tables);
+    for name in ctes.map(|cte| normalize_name(&cte.alias.name)) {
+        if references.contains(&TableReference::bare(name.as_str())) {
+            bail!(
+                Unsupported,
+                "WITH query \"{name}\" is not supported in RETURNING; repeat it in the subquery"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn describe_literal_rows(sql: &str, rows: &LiteralRows) -> Query {

@@ -3,10 +3,11 @@
 mod control;
 mod copy;
 mod definition;
+mod index;
 pub mod insertion;
 mod setting_calls;
 pub mod spelling;
-mod tables;
+pub mod tables;
 pub mod tokens;
 
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::sqlparser::ast;
 use plimsoll_budget::{Charge, PlanningBudget, check_budget};
 use plimsoll_planner::parse_sql;
-use plimsoll_protocol::{Error, ErrorKind, Result, bail};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
 use self::tokens::Tokens;
 use crate::binding::{count_parameters, has_repeated_parameter};
@@ -23,6 +24,9 @@ use crate::command::{Command, Query, Statement};
 use crate::parameter_types::ParameterizedColumns;
 use crate::settings::parse_boolean;
 use crate::{Identity, Session};
+
+/// Includes those that a word processor substitutes.
+const QUOTE_CHARACTERS: [char; 10] = ['\'', '"', '$', '`', '‘', '’', '‚', '“', '”', '„'];
 
 impl Session {
     /// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
@@ -38,14 +42,24 @@ impl Session {
         charge.resize(budget.get_heap_bytes()).map(|()| (statements, charge))
     }
 
-    /// Lists `sql` as a failed query, unless it may be a statement about a user, which can contain a password.
+    /// Lists `sql` as a failed query, without its literals, any of which may be a password. Quotes may be unbalanced, so
+    /// the text ends at the first. A statement about a user is not listed, since its password may lack quotes.
     fn record_syntax_error(&self, sql: &str, error: &Error) {
         let mut words = sql.split(|character: char| !character.is_alphanumeric() && character != '_');
         let is_user_keyword = |word: &str| {
-            ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+            ["user", "role", "password", "identified"]
+                .iter()
+                .any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
-        if error.kind == ErrorKind::Syntax && !words.any(is_user_keyword) {
-            self.record_failure(sql, error);
+        if error.kind != ErrorKind::Syntax || words.any(is_user_keyword) {
+            return;
+        }
+        match sql.split_once(QUOTE_CHARACTERS) {
+            // The message can repeat a literal.
+            Some((prefix, _)) => {
+                self.record_failure(&format!("{prefix}..."), &error!(Syntax, "syntax error"))
+            }
+            None => self.record_failure(sql, error),
         }
     }
 
@@ -81,6 +95,7 @@ fn parse_query(sql: &str) -> Result<Query> {
     if let Some((_, rest)) =
         sql.split_once(char::is_whitespace).filter(|(word, _)| word.eq_ignore_ascii_case("table"))
     {
+        check_table_command(rest)?;
         return parse_query(&format!("SELECT * FROM {rest}"));
     }
     let tree = parse_tree(sql)?;
@@ -91,6 +106,31 @@ fn parse_query(sql: &str) -> Result<Query> {
         _ => ParameterizedColumns::analyze_query(tree),
     };
     Ok(Query { sql: sql.into(), parameter_count, has_repeated_parameter, parameterized_columns })
+}
+
+/// `sql` follows the word `TABLE`. In a `SELECT`, a further word such as `COMMIT` would be ignored as an alias.
+fn check_table_command(sql: &str) -> Result<()> {
+    const CLAUSES: [&str; 11] = [
+        "(",
+        "union",
+        "intersect",
+        "except",
+        "order by",
+        "limit",
+        "offset",
+        "fetch",
+        "for",
+        "version as of",
+        "timestamp as of",
+    ];
+    for mut tokens in tokens::split_statements(sql)? {
+        tokens.take_words("only");
+        tokens.parse_qualified_name()?;
+        if tokens.take_any(&CLAUSES).is_none() {
+            tokens.expect_end()?;
+        }
+    }
+    Ok(())
 }
 
 fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result<()> {

@@ -10,6 +10,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::check_not_repeated;
 use super::definition::{parse_cascade, parse_table_name, refuse_clause};
+use super::index::parse_index;
 use super::tokens::Tokens;
 use crate::command::{
     Alteration, ColumnChange, ColumnDeclaration, Command, Comment, CommentSubject, TargetName,
@@ -34,6 +35,23 @@ const COLUMN_CLAUSES: [&str; 12] = [
     "generated",
 ];
 const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
+const MAINTENANCE_OPTIONS: [&str; 15] = [
+    "analyse",
+    "analyze",
+    "buffer_usage_limit",
+    "disable_page_skipping",
+    "freeze",
+    "full",
+    "index_cleanup",
+    "only_database_stats",
+    "parallel",
+    "process_main",
+    "process_toast",
+    "skip_database_stats",
+    "skip_locked",
+    "truncate",
+    "verbose",
+];
 const INDEX_NOTICE: &str = "tables have no indexes, so this statement does nothing";
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
@@ -62,17 +80,11 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
         "create unique index" => {
             bail!(Unsupported, "a unique index is not supported, since it would not be enforced")
         }
-        "create index" => {
-            tokens.take_until(&["on"]);
-            let table = tokens.expect_words("on").and_then(|()| parse_table_name(tokens))?;
-            tokens.take_until(&["("]);
-            tokens.expect_words("(")?;
-            let column_names = tokens.parse_separated(",", parse_index_key)?.into_iter().flatten().collect();
-            tokens.expect_words(")")?;
-            tokens.take_rest();
-            let tables = vec![TargetName { table, column_names }];
-            Command::Ignore { tag: "CREATE INDEX", notice: Some(INDEX_NOTICE), tables }
-        }
+        "create index" => Command::Ignore {
+            tag: "CREATE INDEX",
+            notice: Some(INDEX_NOTICE),
+            tables: vec![parse_index(tokens)?],
+        },
         "drop index" => {
             tokens.take_words("concurrently");
             tokens.take_words("if exists");
@@ -91,16 +103,12 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     }))
 }
 
-/// Returns the key's column, or `None` if it is an expression.
-fn parse_index_key(tokens: &mut Tokens) -> Result<Option<String>> {
-    let name = if tokens.starts_with("(") { None } else { tokens.parse_qualified_name()?.pop() };
-    let column_name = name.filter(|_| !tokens.starts_with("("));
-    tokens.take_until(&[",", ")"]);
-    Ok(column_name)
-}
-
 fn parse_maintenance(tokens: &mut Tokens, tag: &'static str) -> Result<Command> {
-    tokens.parse_list(Tokens::parse_option)?;
+    for (name, _) in tokens.parse_list(Tokens::parse_option)? {
+        if !MAINTENANCE_OPTIONS.contains(&name.as_str()) {
+            bail!(Syntax, "unrecognized {tag} option \"{name}\"");
+        }
+    }
     while tokens.take_any(&["full", "freeze", "verbose", "analyze", "analyse"]).is_some() {}
     let parse_table = |tokens: &mut Tokens| {
         let table = tokens.parse_relation_name()?;
@@ -163,7 +171,18 @@ pub fn parse_column_declaration(tokens: &mut Tokens) -> Result<ColumnDeclaration
     Ok(column)
 }
 
-fn parse_type(text: &str) -> Result<DataType, ParserError> {
+/// Returns the name, and the type or else an empty text. Files are read as they are, so no limit of a type is enforced.
+pub fn parse_external_column(tokens: &mut Tokens) -> Result<(String, String)> {
+    let (name, text) = tokens.parse_column()?;
+    if let Ok(data_type) = parse_type(&text)
+        && check_column_type(&data_type)?.is_some_and(|length| length != UNLIMITED_LENGTH)
+    {
+        bail!(Unsupported, "an external column of type {data_type} is not supported; use text");
+    }
+    Ok((name, text))
+}
+
+pub fn parse_type(text: &str) -> Result<DataType, ParserError> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?;
     let data_type = parser.parse_data_type()?;
     parser.expect_token(&Token::EOF).map(|_| data_type)
@@ -234,9 +253,25 @@ pub fn parse_alteration(tokens: &mut Tokens, verb: &str) -> Result<Alteration> {
     if tokens.take_words("rename to") {
         tokens.parse_identifier().map(Alteration::Rename)
     } else if verb == "alter table" {
-        tokens.parse_separated(",", parse_column_change).map(Alteration::ChangeColumns)
+        let mut changes = tokens.parse_separated(",", parse_column_change)?;
+        if changes.iter().all(|change| get_execution_rank(change).is_some()) {
+            changes.sort_by_key(get_execution_rank);
+        }
+        Ok(Alteration::ChangeColumns(changes))
     } else {
         Err(refuse_clause(tokens, verb))
+    }
+}
+
+/// PostgreSQL runs the actions of one statement in this order. It has no list with a rename, which runs as it is written.
+fn get_execution_rank(change: &ColumnChange) -> Option<u8> {
+    match change {
+        ColumnChange::Drop { .. }
+        | ColumnChange::SetDefault { default_sql: None, .. }
+        | ColumnChange::SetNotNull { is_not_null: false, .. } => Some(0),
+        ColumnChange::Add { .. } => Some(1),
+        ColumnChange::SetDefault { .. } | ColumnChange::SetNotNull { .. } => Some(2),
+        ColumnChange::Rename { .. } => None,
     }
 }
 

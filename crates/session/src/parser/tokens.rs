@@ -118,11 +118,13 @@ impl<'a> Tokens<'a> {
         if self.is_at_end() { Ok(()) } else { Err(self.build_error("the end of the statement")) }
     }
 
+    #[must_use]
     pub fn take_rest(&mut self) -> &'a str {
         self.take_until(&[])
     }
 
     /// Consumes the text before the first of `terminators` that is outside parentheses and brackets.
+    #[must_use]
     pub fn take_until(&mut self, terminators: &[&str]) -> &'a str {
         let (start, mut depth) = (self.index, 0);
         while let Some((token, _)) = self.tokens.get(self.index)
@@ -144,7 +146,7 @@ impl<'a> Tokens<'a> {
         if tokens.len() > MAX_EXPRESSION_TOKEN_COUNT {
             bail!(
                 StatementTooComplex,
-                "a column's definition has more than {MAX_EXPRESSION_TOKEN_COUNT} tokens"
+                "an expression in a definition has more than {MAX_EXPRESSION_TOKEN_COUNT} tokens"
             );
         }
         // The parser would take `x NOT NULL` for `x IS NOT NULL`.

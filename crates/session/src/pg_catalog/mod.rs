@@ -26,6 +26,7 @@ use plimsoll_protocol::{Result, error};
 pub use self::object_ids::{build_id_conversions, find_id_relation, qualify_relation_literals};
 use crate::RelationPattern;
 use crate::namespace::{INFORMATION_SCHEMA, RelationName, SYSTEM_SCHEMA};
+use crate::parser::tables::parse_type;
 use crate::parser::tokens::{Tokens, split_statements};
 use crate::search_path::VisibleSchemas;
 
@@ -45,6 +46,8 @@ struct Definitions {
 struct View {
     sql: String,
     is_empty: bool,
+    /// By name. Only an empty one declares them.
+    column_types: HashMap<String, ast::DataType>,
 }
 
 impl Definitions {
@@ -55,7 +58,10 @@ impl Definitions {
         let rows: Vec<_> =
             names.zip(FIRST_CATALOG_ID..).map(|(name, id)| format!("({id}, 'pg_{name}')")).collect();
         let sql = format!("SELECT * FROM (VALUES {}) AS v (id, name)", rows.join(", "));
-        definitions.views.insert("pg_catalog.$catalog_relations".into(), View { sql, is_empty: false });
+        definitions.views.insert(
+            "pg_catalog.$catalog_relations".into(),
+            View { sql, is_empty: false, column_types: HashMap::new() },
+        );
         Ok(definitions)
     }
 
@@ -69,15 +75,17 @@ impl Definitions {
             return Ok(());
         }
         let (name, is_empty) = (tokens.parse_qualified_name()?.join("."), kind == Some("create table"));
+        let columns = tokens.parse_list(Tokens::parse_column)?;
         let sql = if is_empty {
-            let columns = tokens.parse_list(Tokens::parse_column)?.into_iter();
             let items: Vec<_> =
-                columns.map(|(name, sql_type)| format!("NULL::{sql_type} AS {name}")).collect();
+                columns.iter().map(|(name, sql_type)| format!("NULL::{sql_type} AS {name}")).collect();
             format!("SELECT {} WHERE false", items.join(", "))
         } else {
             tokens.expect_words("as").map(|()| tokens.take_rest().into())?
         };
-        self.views.insert(name, View { sql, is_empty });
+        let column_types =
+            columns.into_iter().filter_map(|(name, text)| Some((name, parse_type(&text).ok()?)));
+        self.views.insert(name, View { sql, is_empty, column_types: column_types.collect() });
         Ok(())
     }
 

@@ -57,9 +57,9 @@ pub fn qualify_relation_literals(query: &mut ast::Query, dependencies: &[Depende
         if let Expr::Cast { expr: operand, data_type, .. } = expr
             && get_type_name(data_type).as_deref() == Some("regclass")
             && let Some(Ok(Some(name))) = get_string_literal(operand).map(parse_user_relation)
-            && let key = name
+            && let Some(key) = name
                 .find_dependency(dependencies)
-                .unwrap_or_else(|| RelationKey::in_public_schema(&name.name))
+                .or_else(|| name.schema.is_none().then(|| RelationKey::in_public_schema(&name.name)))
             && let Some(schema_name) = catalog.get_schema_name(key.schema_id)
         {
             let text = format!("{}.{}", quote_name(schema_name), quote_name(&key.name));

@@ -4,12 +4,14 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator, Select, SelectItem, SetExpr,
-    TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
+    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator,
+    Select, SelectItem, SetExpr, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value,
+    ValueWithSpan, Visit, VisitMut, VisitorMut,
 };
-use plimsoll_planner::normalize_name;
+use plimsoll_planner::{build_call, normalize_name};
 
 use super::{find_named_view, get_base_name, get_column_name};
+use crate::binding::build_cast;
 
 pub fn prune_query(query: &mut ast::Query) {
     _ = VisitMut::visit(query, &mut Pruner::default());
@@ -18,6 +20,8 @@ pub fn prune_query(query: &mut ast::Query) {
 /// How the names of aggregates start, unless they end in `_agg`. A scalar function that matches is harmless.
 const AGGREGATE_PREFIXES: &[&str] = &[
     "any_value",
+    "approx_",
+    "arbitrary",
     "arg_",
     "avg",
     "bit_",
@@ -26,14 +30,21 @@ const AGGREGATE_PREFIXES: &[&str] = &[
     "count",
     "covar",
     "every",
+    "listagg",
     "max",
     "median",
     "min",
+    "mode",
+    "percentile_",
+    "quantile",
     "regr_",
     "stddev",
     "sum",
     "var",
 ];
+
+/// The arrays of the catalog that are always NULL.
+const OPTION_COLUMNS: [&str; 4] = ["attfdwoptions", "attoptions", "ftoptions", "reloptions"];
 
 /// Nodes are identified by their addresses, which do not change until they have been visited.
 #[derive(Default)]
@@ -44,6 +55,7 @@ struct Pruner {
     set_operands: HashSet<*const Expr>,
     /// Those of the enclosing queries, innermost last.
     ctes: Vec<Cte>,
+    pruned_selects: HashSet<*const Select>,
 }
 
 struct Cte {
@@ -82,8 +94,10 @@ impl VisitorMut for Pruner {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let is_sorted_by_aggregate = self.aggregated_selects.remove(&std::ptr::from_ref(select));
-        if select.from.iter().any(|from| is_empty_join(from, &self.ctes)) {
-            prune_select(select, is_sorted_by_aggregate);
+        if select.from.iter().any(|from| self.is_empty_join(from))
+            && prune_select(select, is_sorted_by_aggregate)
+        {
+            self.pruned_selects.insert(select);
         }
         ControlFlow::Continue(())
     }
@@ -91,7 +105,7 @@ impl VisitorMut for Pruner {
     /// The sort keys of a pruned query may name what was removed.
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
         self.ctes.truncate(self.ctes.len() - query.with.as_ref().map_or(0, |with| with.cte_tables.len()));
-        if is_empty_body(&query.body) {
+        if self.is_empty_body(&query.body) {
             query.order_by = None;
             self.ctes
                 .iter_mut()
@@ -115,8 +129,8 @@ impl VisitorMut for Pruner {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         let is_set_operand = self.set_operands.remove(&std::ptr::from_ref(expr));
         match expr {
-            Expr::Subquery(query) if !is_set_operand && is_empty_body(&query.body) => {
-                *expr = Expr::value(Value::Null)
+            Expr::Subquery(query) if !is_set_operand && self.is_empty_body(&query.body) => {
+                *expr = find_first_output(&query.body).cloned().unwrap_or(Expr::value(Value::Null))
             }
             _ => {}
         }
@@ -125,7 +139,8 @@ impl VisitorMut for Pruner {
 }
 
 /// A wildcard needs the relation's columns, and an aggregate with no groups returns a row. Both stay.
-fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) {
+/// Returns whether `select` was pruned.
+fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) -> bool {
     let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if is_plain_grouping(keys));
     let build_null_item = |item: &SelectItem| {
         let (expr, alias) = match item {
@@ -133,7 +148,8 @@ fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) {
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias.clone()),
             _ => return None,
         };
-        let item = SelectItem::ExprWithAlias { expr: Expr::value(Value::Null), alias };
+        let null = build_typed_null(expr, &select.from).unwrap_or(Expr::value(Value::Null));
+        let item = SelectItem::ExprWithAlias { expr: null, alias };
         (is_grouped || !has_aggregate(expr)).then_some(item)
     };
     let projection = select.projection.iter().map(build_null_item).collect::<Option<_>>();
@@ -142,11 +158,72 @@ fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) {
         || has_aggregate(&select.distinct)
         || has_aggregate(&select.named_window)
         || matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if !keys.is_empty());
-    if let Some(projection) = projection.filter(|_| is_grouped || !is_aggregated) {
-        (select.projection, select.from, select.distinct, select.having) =
-            (projection, Vec::new(), None, None);
-        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
-        select.selection = Some(Expr::value(Value::Boolean(false)));
+    let Some(projection) = projection.filter(|_| is_grouped || !is_aggregated) else { return false };
+    (select.projection, select.from, select.distinct, select.having) = (projection, Vec::new(), None, None);
+    select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+    select.selection = Some(Expr::value(Value::Boolean(false)));
+    true
+}
+
+/// Returns a NULL of the type of `expr`, if the syntax and the declarations of the empty relations in `from` show that type.
+fn build_typed_null(expr: &Expr, from: &[TableWithJoins]) -> Option<Expr> {
+    use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+    let build_null = |data_type: &DataType| build_cast(Expr::value(Value::Null), data_type.clone());
+    Some(match expr {
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => {
+            build_typed_null(inner, from)?
+        }
+        Expr::Value(ValueWithSpan { value: Value::Number(..) | Value::Boolean(_), .. }) => {
+            build_call("nullif", [expr.clone(), expr.clone()])
+        }
+        // The planner lacks most of the types that only the catalog has.
+        Expr::Cast { data_type: DataType::Custom(..) | DataType::Regclass | DataType::Array(_), .. } => {
+            return None;
+        }
+        Expr::Cast { data_type, array: false, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            build_null(data_type)
+        }
+        Expr::BinaryOp { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right } => {
+            let [left, right] = [left, right].map(|operand| build_typed_null(operand, from).map(Box::new));
+            Expr::Nested(Box::new(Expr::BinaryOp { left: left?, op: op.clone(), right: right? }))
+        }
+        Expr::Identifier(name) => build_null(find_declared_type(None, name, from)?),
+        Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
+            build_null(find_declared_type(Some(relation), name, from)?)
+        }
+        _ => return None,
+    })
+}
+
+/// A column that is declared as `text` may stand for a type that the planner lacks, so it has none.
+fn find_declared_type(
+    relation: Option<&Ident>,
+    column: &Ident,
+    from: &[TableWithJoins],
+) -> Option<&'static DataType> {
+    let mut factors =
+        from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]));
+    let data_type = factors.find_map(|factor| {
+        let TableFactor::Table { name, alias, args: None, .. } = factor else { return None };
+        let visible_name =
+            alias.as_ref().map_or_else(|| get_base_name(name), |alias| normalize_name(&alias.name));
+        let view = find_named_view(name)
+            .filter(|_| relation.is_none_or(|relation| normalize_name(relation) == visible_name))?;
+        view.column_types.get(&normalize_name(column))
+    });
+    data_type.filter(|data_type| **data_type != DataType::Text)
+}
+
+fn find_first_output(body: &SetExpr) -> Option<&Expr> {
+    match body {
+        SetExpr::Select(select)
+            if let Some(SelectItem::ExprWithAlias { expr, .. }) = select.projection.first() =>
+        {
+            Some(expr)
+        }
+        SetExpr::Query(query) => find_first_output(&query.body),
+        SetExpr::SetOperation { left, .. } => find_first_output(left),
+        _ => None,
     }
 }
 
@@ -188,48 +265,42 @@ fn is_plain_grouping(keys: &[Expr]) -> bool {
     !keys.is_empty() && !keys.iter().any(is_set)
 }
 
-fn is_empty_body(body: &SetExpr) -> bool {
-    match body {
-        SetExpr::Select(select) => {
-            let is_null = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if is_literal(expr, Value::Null));
-            select.projection.iter().all(is_null)
-                && select.having.is_none()
-                && matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
-                && select.selection.as_ref().is_some_and(|filter| is_literal(filter, Value::Boolean(false)))
-        }
-        SetExpr::Query(query) => is_empty_body(&query.body),
-        SetExpr::SetOperation { left, right, .. } => is_empty_body(left) && is_empty_body(right),
-        _ => false,
-    }
-}
-
-fn is_literal(expr: &Expr, value: Value) -> bool {
-    matches!(expr, Expr::Value(literal) if literal.value == value)
-}
-
-fn is_empty_join(from: &TableWithJoins, ctes: &[Cte]) -> bool {
-    use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
-    from.joins.iter().fold(is_empty_factor(&from.relation, ctes), |is_left_empty, join| {
-        match join.join_operator {
-            Join(_) | Inner(_) | CrossJoin(_) => is_left_empty || is_empty_factor(&join.relation, ctes),
-            Left(_) | LeftOuter(_) => is_left_empty,
+impl Pruner {
+    fn is_empty_body(&self, body: &SetExpr) -> bool {
+        match body {
+            SetExpr::Select(select) => self.pruned_selects.contains(&std::ptr::from_ref(&**select)),
+            SetExpr::Query(query) => self.is_empty_body(&query.body),
+            SetExpr::SetOperation { left, right, .. } => {
+                self.is_empty_body(left) && self.is_empty_body(right)
+            }
             _ => false,
         }
-    })
-}
+    }
 
-fn is_empty_factor(factor: &TableFactor, ctes: &[Cte]) -> bool {
-    match factor {
-        TableFactor::Table { name, args: None, .. } => {
-            let cte = ctes.iter().rfind(|cte| name.0.len() == 1 && cte.name == get_base_name(name));
-            cte.map_or(find_named_view(name).is_some_and(|view| view.is_empty), |cte| cte.is_empty)
+    fn is_empty_join(&self, from: &TableWithJoins) -> bool {
+        use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+        from.joins.iter().fold(self.is_empty_factor(&from.relation), |is_left_empty, join| {
+            match join.join_operator {
+                Join(_) | Inner(_) | CrossJoin(_) => is_left_empty || self.is_empty_factor(&join.relation),
+                Left(_) | LeftOuter(_) => is_left_empty,
+                _ => false,
+            }
+        })
+    }
+
+    fn is_empty_factor(&self, factor: &TableFactor) -> bool {
+        match factor {
+            TableFactor::Table { name, args: None, .. } => {
+                let cte = self.ctes.iter().rfind(|cte| name.0.len() == 1 && cte.name == get_base_name(name));
+                cte.map_or(find_named_view(name).is_some_and(|view| view.is_empty), |cte| cte.is_empty)
+            }
+            TableFactor::Table { name, args: Some(arguments), .. } if get_base_name(name) == "unnest" => {
+                matches!(&arguments.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))]
+                    if OPTION_COLUMNS.contains(&get_column_name(array).as_str()))
+            }
+            TableFactor::Derived { subquery, .. } => self.is_empty_body(&subquery.body),
+            TableFactor::NestedJoin { table_with_joins, .. } => self.is_empty_join(table_with_joins),
+            _ => false,
         }
-        TableFactor::Table { name, args: Some(arguments), .. } if get_base_name(name) == "unnest" => {
-            matches!(&arguments.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))]
-                if get_column_name(array).ends_with("options"))
-        }
-        TableFactor::Derived { subquery, .. } => is_empty_body(&subquery.body),
-        TableFactor::NestedJoin { table_with_joins, .. } => is_empty_join(table_with_joins, ctes),
-        _ => false,
     }
 }

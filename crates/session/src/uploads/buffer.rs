@@ -8,7 +8,8 @@ use futures::{TryStreamExt, stream};
 use plimsoll_budget::Charge;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
+use plimsoll_store::Column;
 
 use super::WriteTarget;
 use super::insertion::format_insert_tag;
@@ -27,9 +28,16 @@ const BUFFER_HEADROOM: f64 = 0.5;
 
 #[derive(Default)]
 pub struct InsertBuffer {
-    /// As under PostgreSQL's locks, a table's definition does not change between the statements.
-    targets: Vec<(TargetName, Arc<WriteTarget>)>,
+    targets: Vec<CachedTarget>,
     tables: Vec<BufferedTable>,
+}
+
+/// Saves each further statement a request to the store. One request before the write validates all of them.
+struct CachedTarget {
+    name: TargetName,
+    target: Arc<WriteTarget>,
+    /// Whether a statement has used it without reading the catalog.
+    is_reused: bool,
 }
 
 pub struct BufferedTable {
@@ -73,6 +81,17 @@ fn may_read_statement_time(target: &WriteTarget) -> bool {
     defaults.any(|sql| sql.contains("statement_timestamp") || sql.contains("clock_timestamp"))
 }
 
+/// Returns whether a statement that is valid for `earlier` stores the same values in the same columns of `later`.
+fn is_equivalent_target(earlier: &WriteTarget, later: &WriteTarget) -> bool {
+    let is_same_column = |(earlier, later): (&Column, &Column)| {
+        (earlier.id, &earlier.default_sql) == (later.id, &later.default_sql)
+    };
+    earlier.relation_id == later.relation_id
+        && earlier.insertion.listed_indexes == later.insertion.listed_indexes
+        && earlier.columns.len() <= later.columns.len()
+        && earlier.columns.iter().zip(&later.columns).all(is_same_column)
+}
+
 impl Session {
     /// Returns the command tag, or `None` if `insertion` must run as a query. Nothing has changed then.
     pub(crate) async fn buffer_insertion(
@@ -95,8 +114,14 @@ impl Session {
             return Ok(None);
         };
         let InsertBuffer { targets, tables } = &mut self.insert_buffer;
-        if targets.iter().all(|(name, _)| *name != insertion.target) && !may_read_statement_time(&target) {
-            targets.push((insertion.target.clone(), target.clone()));
+        match targets.iter_mut().find(|cached| Arc::ptr_eq(&cached.target, &target)) {
+            Some(cached) => cached.is_reused = true,
+            None if may_read_statement_time(&target) => {}
+            None => targets.push(CachedTarget {
+                name: insertion.target.clone(),
+                target: target.clone(),
+                is_reused: false,
+            }),
         }
         let is_other = |table: &&BufferedTable| {
             table.target.relation_id != target.relation_id || table.target.columns != target.columns
@@ -134,15 +159,30 @@ impl Session {
         parameters: &[Parameter],
     ) -> Result<Option<(Arc<WriteTarget>, Vec<Batch>)>> {
         let resolver = Resolver::new(self, Purpose::Run(None))?;
-        let target = match self.insert_buffer.targets.iter().find(|(name, _)| *name == insertion.target) {
-            Some((_, target)) => target.clone(),
-            None => self.resolve_target(&resolver, &insertion.target).await?.into(),
-        };
+        // An error counts only for the current definition, which may have a further column or fewer constraints.
+        if let Some(cached) =
+            self.insert_buffer.targets.iter().rfind(|cached| cached.name == insertion.target)
+            && let Ok(rows) = self.convert_values(&resolver, insertion, &cached.target, parameters).await
+        {
+            return Ok(rows.map(|batches| (cached.target.clone(), batches)));
+        }
+        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let rows = self.convert_values(&resolver, insertion, &target, parameters).await?;
+        Ok(rows.map(|batches| (target.into(), batches)))
+    }
+
+    async fn convert_values(
+        &self,
+        resolver: &Resolver<'_>,
+        insertion: &Insertion,
+        target: &WriteTarget,
+        parameters: &[Parameter],
+    ) -> Result<Option<Vec<Batch>>> {
         // The write would change a column's type, which a `Describe` must see.
         if target.has_inferred_scale() {
             return Ok(None);
         }
-        let Some(mut rows) = self.compute_values(&resolver, insertion, &target, parameters).await? else {
+        let Some(mut rows) = self.compute_values(resolver, insertion, target, parameters).await? else {
             return Ok(None);
         };
         let (mut batches, mut byte_count) = (Vec::new(), 0);
@@ -153,13 +193,38 @@ impl Session {
             }
             batches.push(batch.copy_rows()?);
         }
-        Ok(Some((target.clone(), batches)))
+        Ok(Some(batches))
+    }
+
+    /// Fails if a statement may have started after another transaction changed the definition that it used.
+    async fn validate_targets(&self, targets: &[CachedTarget]) -> Result<()> {
+        let resolver = Resolver::new(self, Purpose::Run(None))?;
+        for CachedTarget { name, target, .. } in targets.iter().filter(|cached| cached.is_reused) {
+            let is_valid = match self.resolve_target(&resolver, name).await {
+                Ok(current) => is_equivalent_target(target, &current),
+                Err(error) if error.kind.get_sqlstate().starts_with("42") => false,
+                Err(error) => return Err(error),
+            };
+            if !is_valid {
+                bail!(
+                    SourceChanged,
+                    "another transaction has changed the definition of table \"{}\" while rows were added to it",
+                    target.key.name
+                );
+            }
+        }
+        Ok(())
     }
 
     /// A failure loses the rows, so it fails the transaction.
     pub(crate) async fn write_buffered_rows(&mut self) -> Result<()> {
         self.check_transaction()?;
-        for table in std::mem::take(&mut self.insert_buffer).tables {
+        let InsertBuffer { targets, tables } = std::mem::take(&mut self.insert_buffer);
+        if targets.iter().any(|cached| cached.is_reused) {
+            let outcome = self.interrupt.run(Box::pin(self.validate_targets(&targets))).await;
+            outcome.inspect_err(|_| self.fail_transaction())?;
+        }
+        for table in tables {
             let statement =
                 Statement { sql: table.sql.clone(), command: Command::WriteBufferedRows(table.into()) };
             let outcome = Box::pin(self.execute_data_statement(&statement, &[], &self.interrupt)).await;

@@ -6,19 +6,20 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{self, TimezoneInfo, ValueWithSpan, visit_expressions};
+use datafusion::sql::sqlparser::ast::{
+    self, ArrayElemTypeDef, CastKind, TypedString, ValueWithSpan, visit_expressions,
+};
 use datafusion::sql::sqlparser::tokenizer::Location;
-use plimsoll_expr::CompiledExpr;
+use plimsoll_expr::{CompiledExpr, SqlType};
 use plimsoll_page::Batch;
-use plimsoll_pgformat::input::{InputSettings, TextConverter};
+use plimsoll_pgformat::input::TextConverter;
 use plimsoll_pgformat::{Parameter, convert_to_text};
 use plimsoll_planner::{InsertionTarget, create_logical_plan, lower_inserted_value, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_store::{Column, ColumnType};
+use plimsoll_store::Column;
 
 use super::target::build_field;
 use crate::binding::BindingMode;
-use crate::managed_table::get_data_type;
 use crate::parser::insertion::is_literal;
 use crate::parser::parse_tree;
 use crate::resolver::Resolver;
@@ -31,11 +32,46 @@ impl Resolver<'_> {
     /// Checks `sql` as a default of `column`, and returns what the catalog records for it.
     pub async fn prepare_default(&self, column: &Column, sql: Option<&str>) -> Result<Option<String>> {
         let Some(sql) = sql else { return Ok(None) };
-        let sql =
-            resolve_temporal_literals(sql, build_field(column).data_type(), &self.get_input_settings())?;
+        let sql = self.resolve_temporal_literals(sql, build_field(column).data_type()).await?;
         let (_, compiled) = self.compile_default(column, &sql).await?;
         let is_null = is_literal(&sql) && compiled.evaluate(&Batch::new(Vec::new(), 1))?.is_null(0);
         Ok((!is_null).then_some(sql))
+    }
+
+    /// Rewrites the quoted dates and times in the expression `sql`, also those in quoted arrays, so that their meaning
+    /// depends neither on the clock nor on the session that inserts.
+    async fn resolve_temporal_literals(&self, sql: &str, column_type: &DataType) -> Result<String> {
+        let mut values_sql = format!("{VALUES_PREFIX}{sql}{VALUES_SUFFIX}");
+        let query = parse_tree(&values_sql)?;
+        let whole_value = get_first_value(&query).and_then(get_literal);
+        let mut literals =
+            Vec::from_iter(whole_value.map(|literal| (literal.clone(), column_type.clone(), false)));
+        let mut casts = Vec::new();
+        _ = visit_expressions(&query, |expr| {
+            collect_cast_literals(expr, &mut casts);
+            ControlFlow::<()>::Continue(())
+        });
+        for CastLiteral { literal, sql_type, may_be_invalid } in casts {
+            let field = self.build_field("", &sql_type.to_string()).await?;
+            literals.push((literal, field.data_type().clone(), may_be_invalid));
+        }
+        literals.retain(|(_, data_type, _)| SqlType::has_temporal_part(data_type));
+        literals.sort_by_key(|(literal, ..)| Reverse(literal.span.start));
+        for (ValueWithSpan { value, span }, data_type, may_be_invalid) in literals {
+            let offsets = find_offset(&values_sql, span.start).zip(find_offset(&values_sql, span.end));
+            let Some((text, (start, end))) = value.into_string().zip(offsets) else { continue };
+            let converter = TextConverter::new(vec![data_type], &self.get_input_settings())?;
+            let replacement = match converter.convert_texts(vec![text].into()) {
+                Ok(value) => {
+                    let text = Parameter::from_array(&convert_to_text(&value)?)?.text.unwrap_or_default();
+                    format!("'{}'", text.replace('\'', "''"))
+                }
+                Err(_) if may_be_invalid => "NULL".into(),
+                Err((_, error)) => return Err(error),
+            };
+            values_sql.replace_range(start..end, &replacement);
+        }
+        Ok(values_sql[VALUES_PREFIX.len()..values_sql.len() - VALUES_SUFFIX.len()].into())
     }
 
     /// Returns the default for the planner, and for the coordinator.
@@ -77,50 +113,50 @@ fn get_first_value(query: &ast::Query) -> Option<&ast::Expr> {
     Some(value)
 }
 
-/// Rewrites the quoted dates and times in the expression `sql`, so that their meaning depends neither on the clock
-/// nor on the session that inserts.
-fn resolve_temporal_literals(sql: &str, column_type: &DataType, settings: &InputSettings) -> Result<String> {
-    let mut values_sql = format!("{VALUES_PREFIX}{sql}{VALUES_SUFFIX}");
-    let query = parse_tree(&values_sql)?;
-    let whole_value = get_first_value(&query).and_then(get_literal).filter(|_| column_type.is_temporal());
-    let mut literals = Vec::from_iter(whole_value.map(|literal| (literal.clone(), column_type.clone())));
-    _ = visit_expressions(&query, |expr| {
-        literals.extend(get_temporal_literal(expr));
-        ControlFlow::<()>::Continue(())
-    });
-    literals.sort_by_key(|(literal, _)| Reverse(literal.span.start));
-    for (ValueWithSpan { value, span }, data_type) in literals {
-        let offsets = find_offset(&values_sql, span.start).zip(find_offset(&values_sql, span.end));
-        let Some((text, (start, end))) = value.into_string().zip(offsets) else { continue };
-        let converter = TextConverter::new(vec![data_type], settings)?;
-        let value = converter.convert_texts(vec![text].into()).map_err(|(_, error)| error)?;
-        let text = Parameter::from_array(&convert_to_text(&value)?)?.text.unwrap_or_default();
-        values_sql.replace_range(start..end, &format!("'{text}'"));
-    }
-    Ok(values_sql[VALUES_PREFIX.len()..values_sql.len() - VALUES_SUFFIX.len()].into())
-}
-
 fn find_offset(sql: &str, location: Location) -> Option<usize> {
     let earlier_lines = sql.split_inclusive('\n').take((location.line as usize).checked_sub(1)?);
     let line_start: usize = earlier_lines.map(str::len).sum();
     sql[line_start..].char_indices().nth(location.column as usize - 1).map(|(offset, _)| line_start + offset)
 }
 
-/// Returns the literal and the type of `expr`, if it casts a literal to a date or a time.
-fn get_temporal_literal(expr: &ast::Expr) -> Option<(ValueWithSpan, DataType)> {
-    let (literal, sql_type) = match expr {
-        ast::Expr::Cast { expr, data_type, .. } => (get_literal(expr)?, data_type),
-        ast::Expr::TypedString(literal) => (&literal.value, &literal.data_type),
-        _ => return None,
+/// A quoted literal that a cast gives its type.
+struct CastLiteral {
+    literal: ValueWithSpan,
+    sql_type: ast::DataType,
+    /// Whether the cast is `try_cast`.
+    may_be_invalid: bool,
+}
+
+/// Adds the operand of `expr` to `casts`, if `expr` casts a quoted literal, or else the quoted elements of a cast array.
+fn collect_cast_literals(expr: &ast::Expr, casts: &mut Vec<CastLiteral>) {
+    let (mut operands, may_be_invalid) = match expr {
+        ast::Expr::Cast { expr, data_type, kind, .. } => {
+            (vec![(&**expr, data_type)], *kind == CastKind::TryCast)
+        }
+        ast::Expr::TypedString(TypedString { value, data_type, .. }) => {
+            return casts.push(CastLiteral {
+                literal: value.clone(),
+                sql_type: data_type.clone(),
+                may_be_invalid: false,
+            });
+        }
+        _ => return,
     };
-    let column_type = match sql_type {
-        ast::DataType::Date => ColumnType::Date,
-        ast::DataType::Time(..) => ColumnType::Time,
-        ast::DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => ColumnType::Timestamptz,
-        ast::DataType::Timestamp(..) => ColumnType::Timestamp,
-        _ => return None,
-    };
-    Some((literal.clone(), get_data_type(column_type)))
+    while let Some((operand, sql_type)) = operands.pop() {
+        match operand {
+            ast::Expr::Nested(inner) => operands.push((inner, sql_type)),
+            ast::Expr::Array(array) => {
+                let mut element_type = sql_type;
+                while let ast::DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element_type {
+                    element_type = inner;
+                }
+                operands.extend(array.elem.iter().map(|element| (element, element_type)));
+            }
+            ast::Expr::Value(literal) if literal.value.clone().into_string().is_some() => casts
+                .push(CastLiteral { literal: literal.clone(), sql_type: sql_type.clone(), may_be_invalid }),
+            _ => {}
+        }
+    }
 }
 
 fn get_literal(expr: &ast::Expr) -> Option<&ValueWithSpan> {

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{get_result_schema, normalize_name, plan_local_query};
+use plimsoll_planner::{get_result_schema, has_set_call, normalize_name, plan_local_query};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, DataFiles};
 
@@ -68,6 +68,9 @@ fn check_returning_plan(plan: &LogicalPlan) -> Result<()> {
     match plan {
         LogicalPlan::Aggregate(_) => bail!(Grouping, "aggregate functions are not allowed in RETURNING"),
         LogicalPlan::Window(_) => bail!(Windowing, "window functions are not allowed in RETURNING"),
+        LogicalPlan::Projection(projection) if projection.expr.iter().any(has_set_call) => {
+            bail!(Unsupported, "set-returning functions are not allowed in RETURNING")
+        }
         _ => plan.inputs().into_iter().take(1).try_for_each(check_returning_plan),
     }
 }

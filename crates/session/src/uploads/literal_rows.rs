@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::interleave;
 use arrow::datatypes::DataType;
 use plimsoll_page::Batch;
@@ -91,6 +91,10 @@ impl EntryGroup<'_> {
         let mut types = vec![find_value_type(value_type).expect("the types of the parameters were checked")];
         types.extend(self.cast_index.map(|index| cast_types[usize::from(index)].clone()));
         check_assignment(&types[types.len() - 1], field)?;
+        // Some types, such as a map, have no input from text.
+        if self.texts.iter().all(Option::is_none) {
+            return Ok(new_null_array(field.data_type(), self.texts.len()));
+        }
         types.retain(|data_type| *data_type != DataType::Utf8);
         types.push(field.data_type().clone());
         target.get_converter(types)?.convert_texts(self.texts.into()).map_err(|(_, error)| error)

@@ -3,7 +3,7 @@
 //! A field that is added later must be omitted while it has its default. A build refuses an entry with a field that it does
 //! not know, so it keeps working until a newer one uses the feature, and never ignores a constraint, a grant or a deletion.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plimsoll_expr::SqlType;
@@ -75,6 +75,16 @@ pub struct Relation {
     pub definition: Definition,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub comments: Comments,
+    /// If `OR REPLACE` created it, the id of the first relation in that series of replacements.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_id: Option<RelationId>,
+}
+
+impl Relation {
+    /// Unlike `id`, it survives `OR REPLACE`, as the views on the relation do.
+    pub fn get_original_id(&self) -> RelationId {
+        self.original_id.unwrap_or(self.id)
+    }
 }
 
 /// The key of a relation's own comment is 0. That of a column is its id in a managed table, and otherwise its position.
@@ -109,6 +119,9 @@ pub enum Definition {
         dependencies: Vec<Dependency>,
         /// The `TimeZone` in which its literals are read. `None` is that of the reader.
         time_zone: Option<String>,
+        /// The names and positions in `sql`, each with a column that it must still mean. Releases up to 0.5.0 recorded none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        bindings: Option<BTreeSet<(String, String)>>,
     },
 }
 
@@ -119,6 +132,10 @@ pub struct Dependency {
     pub written_schema: Option<String>,
     pub written_name: String,
     pub key: RelationKey,
+    /// In a temporary view, the relation at that time, unless it was a table of `--data`. Other sessions cannot see such
+    /// a view, so they neither update `key` nor spare what it reads.
+    #[serde(skip)]
+    pub bound_relation: Option<Arc<Relation>>,
 }
 
 impl Definition {

@@ -21,6 +21,8 @@ struct Step {
     changes: Vec<Change>,
     /// For each of `changes`, the state that it overwrote.
     overwritten: Vec<Option<Change>>,
+    /// For each of `changes`, the key that its relation had.
+    relation_keys: Vec<Option<RelationKey>>,
 }
 
 /// The query that wrote uncommitted files stays pending for as long as its step exists.
@@ -54,6 +56,47 @@ impl Step {
             None => Ok(self.changes.clone()),
         }
     }
+
+    /// Returns whether it changes the relation that has `relation_id`, or the one that was at `key`.
+    fn changes_relation(&self, key: &RelationKey, relation_id: RelationId) -> bool {
+        self.relation_keys.iter().flatten().any(|changed_key| changed_key == key)
+            || self.changes.iter().any(|change| match change {
+                Change::SetRelation { relation: Some(relation), .. } => relation.id == relation_id,
+                _ => get_table_id(change) == Some(relation_id),
+            })
+    }
+}
+
+/// Returns the table whose files `change` adds or removes.
+fn get_table_id(change: &Change) -> Option<RelationId> {
+    match *change {
+        Change::AddFiles { relation_id, .. }
+        | Change::RemoveFiles { relation_id, .. }
+        | Change::RemoveAllFiles { relation_id } => Some(relation_id),
+        _ => None,
+    }
+}
+
+fn list_relation_keys(catalog: &Catalog, changes: &[Change]) -> Vec<Option<RelationKey>> {
+    let table_ids = BTreeSet::from_iter(changes.iter().filter_map(get_table_id));
+    let tables = catalog.list_relations().filter(|(_, relation)| table_ids.contains(&relation.id));
+    let table_keys = BTreeMap::from_iter(tables.map(|(key, relation)| (relation.id, key)));
+    let find_key = |change: &Change| match change {
+        Change::SetRelation { key, .. } | Change::RemoveInferredScales { key } => Some(key.clone()),
+        _ => table_keys.get(&get_table_id(change)?).cloned(),
+    };
+    changes.iter().map(find_key).collect()
+}
+
+/// A step holds its content twice: in its changes, and in the function that plans them.
+fn estimate_bytes(changes: &[Change]) -> usize {
+    2 * serde_json::to_vec(changes).map_or(0, |json| json.len())
+}
+
+impl TemporaryRelations {
+    pub fn estimate_bytes(&self) -> usize {
+        estimate_bytes(&self.0)
+    }
 }
 
 fn describe_conflict(change: &Change) -> String {
@@ -74,8 +117,8 @@ fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
 #[derive(Default)]
 pub struct CatalogTransaction {
     steps: Vec<Arc<Step>>,
-    /// The committed definition of each relation when the transaction first read it.
-    read_relations: BTreeMap<RelationKey, Arc<Relation>>,
+    /// What was committed at each key when the transaction first read the relation there.
+    read_relations: BTreeMap<RelationKey, Option<Arc<Relation>>>,
     /// The same for the files of each table, with its name.
     read_files: BTreeMap<RelationId, (String, DataFiles)>,
     /// Those that the session's earlier transactions have left.
@@ -109,22 +152,25 @@ impl CatalogTransaction {
     }
 
     /// Adds the changes that `plan_changes` returns for the cached catalog of `store` with the earlier steps.
+    /// Returns an estimate of their memory.
     pub fn add_step(
         &mut self,
         store: &Store,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let catalog = self.overlay_changes(store.get_cached_catalog());
         let changes = plan_changes(&catalog)?;
+        let byte_count = estimate_bytes(&changes);
         if !changes.is_empty() {
             let overwritten = changes.iter().map(|change| catalog.get_overwritten_state(change)).collect();
             self.steps.push(store.register_claim(Step {
                 plan_changes: Box::new(plan_changes),
+                relation_keys: list_relation_keys(&catalog, &changes),
                 changes,
                 overwritten,
             }));
         }
-        Ok(())
+        Ok(byte_count)
     }
 
     pub fn get_step_count(&self) -> usize {
@@ -137,18 +183,33 @@ impl CatalogTransaction {
 
     /// Notes that a statement on the catalog `committed` reads `relation`. The transaction may then replace, drop or empty
     /// it only in that state, since it would otherwise discard rows that it has not seen.
-    pub fn record_read(&mut self, committed: &Catalog, key: &RelationKey, relation: &Arc<Relation>) {
-        if key.schema_id == SchemaId::TEMPORARY {
-            return;
-        }
-        if !self.has_changed_relation(key) {
-            self.read_relations.entry(key.clone()).or_insert_with(|| relation.clone());
-        }
-        if !self.has_removed_all_files(relation.id) {
+    pub fn record_read(&mut self, committed: &Catalog, key: &RelationKey, relation: &Relation) {
+        if key.schema_id != SchemaId::TEMPORARY {
+            self.read_relations.entry(key.clone()).or_insert_with(|| committed.get_relation(key).cloned());
             self.read_files
                 .entry(relation.id)
                 .or_insert_with(|| (key.name.clone(), committed.get_files(relation.id)));
         }
+    }
+
+    /// Fails if the transaction's own changes of the relation at `key` conflict with `committed`. Their overlay is then a
+    /// state that the relation has never had, such as a replaced table's definition with none of its files.
+    pub fn validate_relation(
+        &self,
+        committed: &Catalog,
+        key: &RelationKey,
+        relation_id: RelationId,
+    ) -> Result<()> {
+        let is_relevant = |step: &Arc<Step>| step.changes_relation(key, relation_id);
+        let Some(last_index) = self.steps.iter().rposition(is_relevant) else { return Ok(()) };
+        let mut catalog = self.add_temporary_relations(committed);
+        for step in &self.steps[..=last_index] {
+            if is_relevant(step) {
+                step.validate_changes(&catalog)?;
+            }
+            step.changes.iter().for_each(|change| catalog.apply_change(change.clone()));
+        }
+        Ok(())
     }
 
     /// Returns the changes that commit the transaction on `committed`, and the temporary relations after it.
@@ -161,7 +222,7 @@ impl CatalogTransaction {
         is_single_statement: bool,
     ) -> Result<(Vec<Change>, TemporaryRelations)> {
         let changed_relations = self.read_relations.iter().filter_map(|(key, relation)| {
-            (committed.get_relation(key) != Some(relation) && self.has_changed_relation(key))
+            (committed.get_relation(key) != relation.as_ref() && self.has_overwritten_relation(key))
                 .then_some(&key.name)
         });
         let changed_tables = self.read_files.iter().filter_map(|(&id, (name, files))| {
@@ -172,8 +233,7 @@ impl CatalogTransaction {
             let cause = format!("another transaction has changed relation \"{name}\" since this one read it");
             return Err(build_conflict_error(cause));
         }
-        let (mut catalog, mut all_changes) = (committed.clone(), Vec::new());
-        self.temporary_relations.0.iter().for_each(|change| catalog.apply_change(change.clone()));
+        let (mut catalog, mut all_changes) = (self.add_temporary_relations(committed), Vec::new());
         let mut temporary_ids = BTreeSet::from_iter(catalog.list_temporary_ids());
         for step in &self.steps {
             let changes = match is_single_statement {
@@ -191,9 +251,19 @@ impl CatalogTransaction {
         self.steps.iter().flat_map(|step| &step.changes)
     }
 
-    fn has_changed_relation(&self, relation_key: &RelationKey) -> bool {
-        self.list_changes()
-            .any(|change| matches!(change, Change::SetRelation { key, .. } if key == relation_key))
+    fn add_temporary_relations(&self, committed: &Catalog) -> Catalog {
+        let mut catalog = committed.clone();
+        self.temporary_relations.0.iter().for_each(|change| catalog.apply_change(change.clone()));
+        catalog
+    }
+
+    /// Returns whether a step has set the relation at `key`, or has removed all its rows.
+    fn has_overwritten_relation(&self, key: &RelationKey) -> bool {
+        let mut changes = self.steps.iter().flat_map(|step| step.changes.iter().zip(&step.relation_keys));
+        changes.any(|(change, changed_key)| {
+            matches!(change, Change::SetRelation { .. } | Change::RemoveAllFiles { .. })
+                && changed_key.as_ref() == Some(key)
+        })
     }
 
     fn has_removed_all_files(&self, relation_id: RelationId) -> bool {

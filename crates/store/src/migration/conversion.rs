@@ -22,6 +22,8 @@ pub enum OutputNaming {
     FirstRelease,
     /// Those of 73f8706.
     SecondRelease,
+    /// Those of edab888.
+    ThirdRelease,
     /// 7eb0671 stored the view, and a later release has served it: with the names of 73f8706, unless those made it or
     /// one of the dependent views of 7eb0671 invalid.
     Upgraded { dependent_sql: Vec<String> },
@@ -61,19 +63,20 @@ fn convert_dependency(name: &str) -> [Dependency; 2] {
         written_schema,
         written_name: name.into(),
         key: RelationKey::in_public_schema(name),
+        bound_relation: None,
     })
 }
 
 impl format_1::Catalog {
-    fn find_naming(&self, name: &str, view: &format_1::View) -> Option<OutputNaming> {
-        Some(match view.renamed_columns {
-            _ if view.has_standard_names => return None,
+    fn find_naming(&self, name: &str, view: &format_1::View) -> OutputNaming {
+        match view.renamed_columns {
+            _ if view.has_standard_names => OutputNaming::ThirdRelease,
             Some(_) => OutputNaming::SecondRelease,
             None if self.was_upgraded => {
                 OutputNaming::Upgraded { dependent_sql: self.list_dependent_sql(name) }
             }
             None => OutputNaming::FirstRelease,
-        })
+        }
     }
 
     /// Returns the queries of the views of 7eb0671 that depend on the view `name`, directly or not.
@@ -142,6 +145,7 @@ impl Store {
         for ((name, original), (definition, files)) in sealed.relations.iter().zip(converted) {
             let relation = Relation {
                 comments: Default::default(),
+                original_id: None,
                 id: RelationId::generate(),
                 owner: owners.find_owner(&original.owner),
                 definition,
@@ -176,12 +180,8 @@ impl Store {
                 return Ok((Definition::from_columns(columns, table.variable_scales.clone()), files));
             }
             format_1::Definition::View(view) => {
-                let aliased_sql = match sealed.find_naming(name, view) {
-                    Some(naming) => {
-                        skip_permanent_error(name, converter.alias_outputs(&view.sql, naming).await)?
-                    }
-                    None => None,
-                };
+                let aliasing = converter.alias_outputs(&view.sql, sealed.find_naming(name, view));
+                let aliased_sql = skip_permanent_error(name, aliasing.await)?;
                 Definition::View {
                     sql: aliased_sql.unwrap_or_else(|| view.sql.clone()),
                     column_names: view.column_names.clone(),
@@ -192,6 +192,7 @@ impl Store {
                         .flat_map(|name| convert_dependency(name))
                         .collect(),
                     time_zone: view.time_zone.clone(),
+                    bindings: None,
                 }
             }
         };

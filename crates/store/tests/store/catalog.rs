@@ -13,6 +13,7 @@ pub fn build_table_change(name: &str) -> Change {
         owner: Owner::Unlisted("analyst".into()),
         definition,
         comments: Default::default(),
+        original_id: None,
     };
     Change::SetRelation { key: RelationKey::in_public_schema(name), relation: Some(Arc::new(relation)) }
 }

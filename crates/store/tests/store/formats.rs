@@ -52,9 +52,11 @@ async fn format_1_is_readable() {
                     written_schema,
                     written_name: "managed".into(),
                     key: RelationKey::in_public_schema("managed"),
+                    bound_relation: None,
                 })
                 .into(),
             time_zone: None,
+            bindings: None,
         },
     ];
     assert_eq!(definitions, expected);

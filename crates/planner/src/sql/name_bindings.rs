@@ -1,0 +1,155 @@
+//! Records what the names and positions of a query resolve to. A view's text is resolved anew for each query, and the
+//! record shows whether a change of its tables has given that text another meaning.
+//!
+//! The catalog stores these records, so the format of their texts must not change.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use datafusion::logical_expr::Expr;
+use datafusion::sql::sqlparser::ast::{self, Spanned};
+use datafusion::sql::sqlparser::tokenizer::Span;
+
+use super::query::Planner;
+use super::scope::{NamedValue, get_depth, list_references};
+
+/// Each is a part of a query's text, and a column that it reads. A part can have several.
+pub type NameBindings = BTreeSet<(String, String)>;
+
+/// An extension of a state's configuration, for planning one query.
+#[derive(Default)]
+pub struct BindingRecorder(Mutex<Recording>);
+
+#[derive(Default)]
+struct Recording {
+    bindings: NameBindings,
+    /// By the name of a construct that has no position in the text.
+    construct_counts: HashMap<&'static str, usize>,
+}
+
+impl BindingRecorder {
+    pub fn take_bindings(&self) -> NameBindings {
+        std::mem::take(&mut self.lock_recording().bindings)
+    }
+
+    fn lock_recording(&self) -> MutexGuard<'_, Recording> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Recording {
+    fn number_construct(&mut self, construct: &'static str) -> String {
+        let count = self.construct_counts.entry(construct).or_default();
+        *count += 1;
+        format!("{construct} number {count}")
+    }
+
+    /// The letter case of a table's column depends on its files.
+    fn add_binding(&mut self, part: &str, column: &str) {
+        plimsoll_budget::check_budget();
+        self.bindings.insert((part.into(), column.to_lowercase()));
+    }
+}
+
+fn format_part(text: impl std::fmt::Display, span: Span) -> String {
+    format!("{text} at {}:{}", span.start.line, span.start.column)
+}
+
+/// Returns the number of the relation of `reference` among those of its query.
+fn get_relation_number(reference: &Expr) -> Option<&str> {
+    let Expr::OuterReferenceColumn(_, column) = reference else { return None };
+    Some(column.relation.as_ref()?.table())
+}
+
+impl Planner<'_> {
+    fn record(&self, add_bindings: impl FnOnce(&mut Recording)) {
+        if let Some(recorder) = self.state.config().get_extension::<BindingRecorder>() {
+            add_bindings(&mut recorder.lock_recording());
+        }
+    }
+
+    /// Returns `outward query count.relation number.name` for each column that `value` reads. Its namesakes in the same
+    /// query count too, because the types of a join's sides decide which of them a merged column reads.
+    fn list_sources(&self, value: &Expr) -> Vec<String> {
+        let mut sources = Vec::new();
+        for reference in list_references(value) {
+            let Some(depth) = get_depth(reference).filter(|&depth| depth < self.levels.len()) else {
+                continue;
+            };
+            let (inputs, distance) = (&self.levels[depth].inputs, self.get_depth() - depth);
+            let Some(input) = inputs.iter().find(|input| input.value == *reference) else { continue };
+            let namesakes = inputs.iter().filter(|other| other.name.eq_ignore_ascii_case(&input.name));
+            sources.extend(namesakes.filter_map(|other| {
+                Some(format!("{distance}.{}.{}", get_relation_number(&other.value)?, other.name))
+            }));
+        }
+        if sources.is_empty() { vec!["computed".into()] } else { sources }
+    }
+
+    /// `name` is an identifier, which may be qualified.
+    pub fn record_name(&self, name: &ast::Expr, value: &Expr) {
+        self.record(|recording| {
+            let part = format_part(name, name.span());
+            self.list_sources(value).iter().for_each(|source| recording.add_binding(&part, source));
+        });
+    }
+
+    /// Records that a number in a clause such as ORDER BY means `output`.
+    pub fn record_position(&self, output: &NamedValue) {
+        self.record(|recording| {
+            let part = recording.number_construct("positional key");
+            for source in self.list_sources(&output.value) {
+                recording.add_binding(&part, &format!("{} from {source}", output.name));
+            }
+        });
+    }
+
+    /// `names` are those of the columns that `alias` renames.
+    pub fn record_column_aliases<'n>(
+        &self,
+        alias: Option<&ast::TableAlias>,
+        names: impl Iterator<Item = &'n String>,
+    ) {
+        self.record(|recording| {
+            for (column, name) in alias.into_iter().flat_map(|alias| &alias.columns).zip(names) {
+                recording.add_binding(&format_part(format!("alias {}", column.name), column.name.span), name);
+            }
+        });
+    }
+
+    /// A wildcard follows the columns of its relations, but a column must not move from one of them to another.
+    pub fn record_wildcard(&self, span: Span, columns: &[NamedValue]) {
+        self.record(|recording| {
+            let inputs = &self.levels[self.get_depth()].inputs;
+            if inputs.is_sorted_by(|left, right| {
+                get_relation_number(&left.value) == get_relation_number(&right.value)
+            }) {
+                return;
+            }
+            for column in columns {
+                let part = format_part(format!("{} of *", column.name.to_lowercase()), span);
+                self.list_sources(&column.value)
+                    .iter()
+                    .for_each(|source| recording.add_binding(&part, source));
+            }
+        });
+    }
+
+    /// A set operation pairs the columns of its operands by position.
+    pub fn record_column_pairs(&self, left_names: &[String], right_names: &[String]) {
+        self.record(|recording| {
+            let construct = recording.number_construct("set operation");
+            for (left, right) in left_names.iter().zip(right_names) {
+                recording.add_binding(&format!("{} of {construct}", left.to_lowercase()), right);
+            }
+        });
+    }
+
+    /// Records that `construct` uses exactly the columns `names`, in this order.
+    pub fn record_column_list(&self, construct: &'static str, names: &[String]) {
+        self.record(|recording| {
+            let part = recording.number_construct(construct);
+            recording.add_binding(&part, &names.join(", "));
+        });
+    }
+}

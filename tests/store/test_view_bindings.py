@@ -1,0 +1,181 @@
+"""After a change of what a view reads, it returns the same columns, or it or the change fails."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.session import raises_sqlstate
+from harness.store_documents import decode_document, encode_document
+
+TABLES = "CREATE TABLE t AS SELECT 1 AS id, 10 AS net; CREATE TABLE u AS SELECT 1 AS id, 12 AS gross"
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("tables")
+
+
+@pytest.fixture(scope="module")
+def cluster(directory, tmp_path_factory):
+    config = ClusterConfig(data=directory, worker_count=1)
+    with Cluster(config, tmp_path_factory.mktemp("state"), coordinator_count=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def other(cluster, connection):
+    """A session on the second coordinator. Both use the schema `s`, which has the tables `t` and `u`."""
+    connection.execute(f"DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s; {TABLES}")
+    with cluster.coordinators[1].connect(options="-c search_path=s") as other:
+        yield other
+
+
+def replace_table(columns, name="t"):
+    return f"CREATE OR REPLACE TABLE {name} AS SELECT {columns}"
+
+
+ADDITION = "ALTER TABLE t ADD extra int DEFAULT 0"
+REORDERING = replace_table("10 AS net, 1 AS id")
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "TEMPORARY VIEW"])
+@pytest.mark.parametrize(
+    ("query", "change"),
+    [
+        ("SELECT gross FROM u WHERE id NOT IN (SELECT id FROM t)", replace_table("1 AS t_id, 10 AS net")),
+        ("SELECT (SELECT gross FROM t) FROM u", replace_table("1 AS id, 0 AS gross")),
+        ("SELECT net FROM t, u", f"{replace_table('1 AS id')}; {replace_table('1 AS id, 0 AS net', 'u')}"),
+        (
+            "SELECT net FROM (SELECT * FROM t JOIN u USING (id)) j",
+            f"{replace_table('1 AS id')}; {replace_table('1 AS id, 0 AS net', 'u')}",
+        ),
+        ("SELECT count(*) FROM t NATURAL JOIN u", replace_table("1 AS id, 0 AS gross")),
+        ("SELECT count(*) FROM t NATURAL JOIN u", replace_table("1 AS t_id")),
+        ("SELECT net % 2 AS parity FROM t GROUP BY parity, net", replace_table("10 AS net, 0 AS parity")),
+        ("SELECT id FROM (SELECT *, net * 2 AS price FROM t ORDER BY 3 LIMIT 1) p", ADDITION),
+        ("SELECT id FROM (SELECT DISTINCT ON (3) *, net > 6 AS is_heavy FROM t) p", ADDITION),
+        ("WITH p (id, net, price) AS (SELECT *, net * 2 FROM t) SELECT price FROM p", ADDITION),
+        ("SELECT * FROM (SELECT *, net * 2 FROM t) p (a, b, c)", ADDITION),
+        ("SELECT * FROM (t CROSS JOIN u) j (a, b, c, d)", ADDITION),
+        ("SELECT * FROM t p (a, b)", REORDERING),
+        ("SELECT max(id) FROM (TABLE t ORDER BY 1 LIMIT 1) p ORDER BY 1", REORDERING),
+        ("SELECT id, gross FROM u UNION ALL TABLE t", REORDERING),
+        ("SELECT count(*) FROM u WHERE (id, gross - 2) IN (SELECT * FROM t)", REORDERING),
+    ],
+)
+def test_view_fails_if_its_text_would_mean_other_columns(other, connection, kind, query, change):
+    connection.execute(f"CREATE {kind} v AS {query}; TABLE v")
+    other.execute(change)
+    with raises_sqlstate("42703", "redefine"):
+        connection.execute("TABLE v")
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "TEMPORARY VIEW"])
+@pytest.mark.parametrize(
+    ("query", "change", "expected"),
+    [
+        ("SELECT * FROM t ORDER BY 2", ADDITION, (1, 10, 0)),
+        ("SELECT * FROM t JOIN u USING (id)", ADDITION, (1, 10, 0, 12)),
+        ("SELECT id, net FROM t NATURAL JOIN u", REORDERING, (1, 10)),
+        ("SELECT id FROM t JOIN u USING (id)", replace_table("1::smallint AS id"), (1,)),
+        ("SELECT net FROM t", replace_table('11.5 AS "Net"'), (11.5,)),
+        ("SELECT net + 1 AS total FROM t ORDER BY total", replace_table("10 AS net, 0 AS total"), (11,)),
+        ("SELECT t.id, gross FROM t, u", replace_table("12 AS gross", "u"), (1, 12)),
+        ("SELECT net FROM t", "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 99 AS net", (10,)),
+        ("SELECT net FROM t", f"{replace_table('11 AS net')}; ALTER TABLE t RENAME TO renamed", (11,)),
+    ],
+)
+def test_view_follows_a_change_that_keeps_its_meaning(other, connection, kind, query, change, expected):
+    connection.execute(f"CREATE {kind} v AS {query}")
+    other.execute(change)
+    assert connection.execute("TABLE v").fetchall() == [expected]
+
+
+@pytest.mark.parametrize(
+    ("change", "sqlstate"),
+    [
+        ("DROP TABLE t; CREATE TABLE t AS SELECT 99 AS net", "42P01"),
+        ("ALTER TABLE t RENAME net TO old; ALTER TABLE t RENAME id TO net", "42703"),
+        ("ALTER TABLE t DROP net; ALTER TABLE t ADD net int DEFAULT 0", "42703"),
+        (f"{REORDERING}; ALTER TABLE t DROP net; ALTER TABLE t RENAME id TO net", "42703"),
+    ],
+)
+def test_temporary_view_fails_if_another_session_reassigns_its_names(other, connection, change, sqlstate):
+    connection.execute("CREATE TEMPORARY VIEW whole AS TABLE t; CREATE VIEW v AS SELECT net FROM whole")
+    other.execute(change)
+    with raises_sqlstate(sqlstate):
+        connection.execute("TABLE v")
+
+
+@pytest.mark.parametrize("ending", ["TABLE v", "COMMIT"])
+@pytest.mark.parametrize("removal", ["ALTER TABLE t RENAME TO old", "DROP TABLE t"])
+def test_new_view_does_not_move_to_another_table(other, connection, removal, ending):
+    connection.execute("BEGIN; CREATE VIEW v AS SELECT net FROM t")
+    other.execute(f"{removal}; CREATE TABLE t AS SELECT 99 AS net")
+    with raises_sqlstate("40001"):
+        connection.execute(ending)
+
+
+def test_new_file_does_not_shift_a_position(connection, directory):
+    (directory / "scans").mkdir()
+    pq.write_table(pa.table({"id": [1]}), directory / "scans/a.parquet")
+    connection.execute("CREATE VIEW doubled AS SELECT b FROM (SELECT *, id * 2 FROM scans) s (a, b)")
+    assert connection.execute("TABLE doubled").fetchall() == [(2,)]
+    pq.write_table(pa.table({"id": [2], "extra": [0]}), directory / "scans/b.parquet")
+    with raises_sqlstate("42703", "redefine"):
+        connection.execute("TABLE doubled")
+
+
+def test_new_table_does_not_take_the_place_of_an_absent_data_table(cluster, connection, directory):
+    for name in ("depots", "routes"):
+        (directory / name).mkdir()
+        pq.write_table(pa.table({"id": [1]}), directory / name / "a.parquet")
+    connection.execute("CREATE VIEW stored AS TABLE depots; CREATE TEMPORARY VIEW private AS TABLE routes")
+    for name in ("depots", "routes"):
+        shutil.rmtree(directory / name)
+    cluster.execute("CREATE TABLE routes AS SELECT 99 AS id")
+    for sql in ("CREATE TABLE depots AS SELECT 99 AS id", "ALTER TABLE routes RENAME TO depots"):
+        with raises_sqlstate("2BP01"):
+            cluster.execute(sql)
+    with raises_sqlstate("42P01"):
+        connection.execute("TABLE private")
+
+
+def test_view_of_an_earlier_release_keeps_its_meaning(start_cluster, store):
+    source = Path(__file__).parent / "released_store_3760657"
+    for path in filter(Path.is_file, source.rglob("*")):
+        store.write_object(str(path.relative_to(source)), path.read_bytes())
+    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+        replacement = "CREATE OR REPLACE TABLE sales.sites AS SELECT {} FROM sales.sites"
+        cluster.execute(replacement.format("city, code"))
+        with raises_sqlstate("42703", "alias number"):
+            cluster.execute("TABLE sales.latest")
+        assert cluster.fetch_value("SELECT city FROM sales.revenue") == "Hamburg"
+        cluster.execute(replacement.format("code, city"))
+        assert cluster.fetch_value("SELECT number FROM sales.latest") == "ham"
+
+
+def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):
+    """Stores hold records like those of `view_bindings.json`, so never regenerate that file."""
+    records = json.loads((Path(__file__).parent / "view_bindings.json").read_text())
+    config, names = ClusterConfig(worker_count=1), [f"v{index}" for index in range(len(records))]
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(TABLES)
+        cluster.execute("; ".join(map("CREATE VIEW {} AS {}".format, names, records)))
+        expected = [cluster.fetch_rows(f"TABLE {name}") for name in names]
+    (tmp_path / "store/checkpoint").unlink(missing_ok=True)
+    [path] = [path for path in (tmp_path / "store/catalog").iterdir() if b"bindings" in path.read_bytes()]
+    transaction = decode_document(path.read_bytes())
+    for change, bindings in zip(transaction["changes"], records.values(), strict=True):
+        change["relation"]["definition"]["bindings"] = [binding.split(" => ") for binding in bindings]
+    path.write_bytes(encode_document("catalog", transaction, 2))
+    with Cluster(config, tmp_path) as cluster:
+        assert [cluster.fetch_rows(f"TABLE {name}") for name in names] == expected
+        cluster.execute(REORDERING)
+        with raises_sqlstate("42703", "positional key"):
+            cluster.execute("TABLE v0")
