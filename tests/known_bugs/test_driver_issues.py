@@ -82,13 +82,6 @@ def test_upload_decodes_as_postgres_does(connection, postgres, encoding, content
 
 
 @deterministic_issue
-def test_read_only_default_overrides_the_start_up_option(cluster):
-    with cluster.connect(options="-ctransaction_read_only=off") as connection:
-        connection.execute("SET default_transaction_read_only = on")
-        check_equal(fetch_rows_or_sqlstate(connection, "INSERT INTO parcels VALUES (1)"), "25006")
-
-
-@deterministic_issue
 def test_flight_sends_the_end_of_a_day_as_a_valid_time(cluster):
     with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
         with suppress(flight.FlightError, pa.ArrowInvalid):
