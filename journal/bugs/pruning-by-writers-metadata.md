@@ -16,4 +16,7 @@
 **Cost.** An Iceberg partition column is read from its files. More footers are read: for string filters on Iceberg files of several row groups, and for `IS NULL` on Delta columns without bounds,
 such as Spark's booleans. None was timed.
 
+**Public tables.** Of 334 tables from delta-kernel-rs, delta-rs and duckdb-iceberg, every one that 0.5.0 read has the same rows, but for the nested partition source above. `WHERE` differs from `FILTER` in two,
+whose logs contradict their files: `parsed-stats` has bounds for a column that no file stores, and `issue_1374` has a minimum above a stored value. No rule on the log alone detects that.
+
 **Tests.** `tests/lake/test_logged_values.py`. `tests/lake/test_filter_agreement.py` compares `WHERE` with `FILTER` on the tables of five writing methods; all ten cases fail on 0.5.0.
