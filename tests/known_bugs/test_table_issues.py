@@ -1,7 +1,6 @@
 """Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
@@ -77,9 +76,3 @@ def test_complete_log_needs_no_checkpoint(location, query_table):
     DeltaTable(location).create_checkpoint()
     next(location.glob("_delta_log/*.checkpoint.parquet")).unlink()
     check_equal(query_table(), [(1,)])
-
-
-def test_missing_partition_column_is_refused(connection, location):
-    pq.write_table(pa.table({"id": [1]}), location / "0.parquet")
-    sql = f"CREATE EXTERNAL TABLE partitioned PARTITIONED BY (missing) LOCATION '{location}'"
-    check_equal(isinstance(fetch_rows_or_sqlstate(connection, sql), str), True)

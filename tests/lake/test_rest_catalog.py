@@ -286,3 +286,12 @@ def test_default_value_and_dropped_partition_column(cluster, catalog, format_ver
 def test_empty_page_token_ends_a_listing(cluster, server):
     server.edit_response = lambda path, status, content: (status, content | {"next-page-token": ""})
     assert ("orders",) in cluster.fetch_rows("SELECT table_name FROM information_schema.tables")
+
+
+def test_view_does_not_read_a_schema_that_takes_the_name_of_its_namespace(cluster, catalog):
+    cluster.execute("CREATE VIEW total AS SELECT sum(id) FROM sales.orders")
+    catalog.drop_table("sales.orders")
+    catalog.drop_namespace("sales")
+    cluster.execute("CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 999 AS id")
+    with raises_sqlstate("42P01", "hides"):
+        cluster.execute("TABLE total")

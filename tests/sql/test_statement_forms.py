@@ -118,6 +118,11 @@ def test_absent_feature_is_refused(connection, sql, fragment):
         connection.execute(sql)
 
 
+def test_partition_column_must_exist(connection):
+    with raises_sqlstate("42703", "PARTITIONED BY"):
+        connection.execute("CREATE EXTERNAL TABLE t PARTITIONED BY (missing) LOCATION 'shipments.parquet'")
+
+
 def test_table_can_have_a_cast_to_many_digits(connection):
     connection.execute("CREATE TABLE wide AS SELECT 1::numeric(50,2) AS a, 1299::numeric(5,-2)::numeric AS b")
     assert run_statement(connection, "TABLE wide")[1] == [[b"1.00", b"1300"]]

@@ -60,6 +60,8 @@ pub enum Command {
         location: String,
         columns: Vec<(String, String)>,
         has_column_list: bool,
+        /// The columns that `PARTITIONED BY` names without a type.
+        untyped_names: Vec<String>,
     },
     CreateEmptyTable {
         target: NewRelation,

@@ -18,7 +18,7 @@ use crate::managed_table::{build_columns, find_column_type};
 use crate::namespace::{RelationName, quote_name};
 use crate::query::Execution;
 use crate::resolver::get_column_names;
-use crate::table_writes::WrittenFiles;
+use crate::table_writes::{WrittenFiles, find_name_index};
 use crate::view_bindings::{check_no_view_of_data_table, find_reassigned_name};
 use crate::{Identity, Response, pg_catalog};
 
@@ -126,14 +126,22 @@ impl Execution<'_> {
                 self.create_table(target, query, *has_data).await
             }
             Command::CreateView { target, query } => self.create_view(target, query).await,
-            Command::CreateExternalTable { target, location, columns, has_column_list } => {
+            Command::CreateExternalTable { target, location, columns, has_column_list, untyped_names } => {
                 if self.check_new_name(target, false).await? {
                     let locations = &self.session.service.locations;
                     let location =
                         locations.rebase_on_store(locations.resolve_readable(location).await?).await?;
-                    self.resolver
+                    let schema = self
+                        .resolver
                         .open_external_table(&location, columns, Some(*has_column_list), Default::default())
-                        .await?;
+                        .await?
+                        .schema();
+                    for name in untyped_names.iter().filter(|_| !has_column_list) {
+                        if find_name_index(schema.fields().iter().map(|field| field.name()), name)?.is_none()
+                        {
+                            bail!(UndefinedColumn, "column \"{name}\" of PARTITIONED BY does not exist");
+                        }
+                    }
                     let definition = Definition::External {
                         location,
                         columns: columns.clone(),

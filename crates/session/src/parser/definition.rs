@@ -150,7 +150,7 @@ fn parse_like_clause(tokens: &mut Tokens) -> Result<(RelationName, bool)> {
 
 fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {
     let (mut columns, mut location) = (tokens.parse_list(parse_external_column)?, None);
-    let has_column_list = !columns.is_empty();
+    let (has_column_list, mut untyped_names) = (!columns.is_empty(), Vec::new());
     while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
         match clause {
             "location" => check_not_repeated(clause, location.replace(tokens.parse_string()?))?,
@@ -159,13 +159,19 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
                 format => bail!(Unsupported, "tables stored as {format} are not supported; use Parquet"),
             },
             // A partition column without a type is either declared already, or inferred.
-            _ => columns.extend(
-                tokens.parse_list(parse_external_column)?.into_iter().filter(|column| !column.1.is_empty()),
-            ),
+            _ => {
+                for (name, sql_type) in tokens.parse_list(parse_external_column)? {
+                    if sql_type.is_empty() {
+                        untyped_names.push(name)
+                    } else {
+                        columns.push((name, sql_type))
+                    }
+                }
+            }
         }
     }
     let location = location.ok_or_else(|| tokens.build_error("LOCATION"))?;
-    Ok(Command::CreateExternalTable { target, location, columns, has_column_list })
+    Ok(Command::CreateExternalTable { target, location, columns, has_column_list, untyped_names })
 }
 
 fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
