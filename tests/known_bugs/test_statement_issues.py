@@ -70,3 +70,8 @@ def test_as_in_postgres(client, postgres, name):
 def test_extension(client, name):
     sql, expected = EXTENSION_CASES[name]
     check_equal(fetch_rows_or_sqlstate(client, sql), expected)
+
+
+def test_system_table_can_be_described(client):
+    outcome = fetch_rows_or_sqlstate(client, "DESCRIBE system.users")
+    check_equal(outcome if isinstance(outcome, str) else outcome[0][0], "user_name")
