@@ -6,7 +6,8 @@
 - **Cause.** `object_store` repeats neither a conditional create nor a bulk deletion after a reset, and only some callers read the key back. The retry of a completion finds no upload.
   A write makes about twenty requests in sequence, and each lost reply cost 10 s, or 30 s for an export's completion.
 - **Fix.** The HTTP client marks every interrupted write as repeatable, which covers all callers of `put_new` and all deletions. An upload whose completion fails looks for its
-  object, and an export looks for it every 3 s while it waits. Small reads and conditional creates are hedged after 2 s (`storage/src/hedging.rs`).
-- **Not hedged:** overwrites and deletions, since a late copy could undo a later request. Each of their lost replies still costs 10 s, so a stall is unlikely but has no bound while the store answers others.
-- **Cost.** Up to two more copies of a small request, when a server that was fast stops answering.
+  object, and an export looks for it every 3 s while it waits. So do, every 2 s, commits and the writes of `catalog_head` and of checksums. Reads of metadata are hedged after 2 s (`storage/src/hedging.rs`).
+- **A first attempt** also hedged conditional creates. The tester of the fix (a model) showed that their copies conflict, and overload a store whose writes are slow.
+- **Open.** A lost reply to any other write, or to a read of rows, still costs 10 s. So a stall is less likely, but has no bound while the store answers other requests.
+- **Cost.** Up to two more copies of a read, when a server that was fast stops answering.
 - **Tests.** The three tests of lost replies in `tests/faults/test_store_outages.py`.

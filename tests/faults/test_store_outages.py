@@ -207,3 +207,17 @@ def test_wait_for_a_throttled_bucket_fails_no_commit(bucket, data, tmp_path):
         connections = [stack.enter_context(cluster.connect(f"user{index}")) for index in range(session_count)]
         end_time, bucket.intercept_request = time.monotonic() + 75, limit_rate
         assert set(executor.map(fetch_total, connections)) == {3}
+
+
+def test_bucket_that_refuses_only_writes_fails_a_commit_within_a_minute(bucket, data, tmp_path):
+    config = ClusterConfig(data, 1, store=STORE_URL, environment=bucket.client_environment)
+    statements = [
+        "CREATE VIEW one AS SELECT 1",
+        "CREATE TABLE fees (id int)",
+        "SELECT max(value) FROM numbers",
+    ]
+    with ThreadPoolExecutor(len(statements)) as executor, Cluster(config, tmp_path) as cluster:
+        bucket.intercept_request = lambda method, *_: (503, "SlowDown") if method in ("PUT", "POST") else None
+        futures = [executor.submit(cluster.execute, sql) for sql in statements]
+        assert not wait(futures, PROMISED_SECONDS).not_done
+        assert {future.exception().sqlstate for future in futures} <= STORE_SQLSTATES

@@ -14,7 +14,7 @@ from known_issues import check_equal, check_within, fetch_rows_or_sqlstate, inte
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import find_free_port, run_command
-from harness.proxy import Proxy, add_proxied_worker, add_worker_with_s3_proxy
+from harness.proxy import Proxy, add_proxied_worker
 from harness.session import run_in_background
 
 CLONE_NEWNET = 0x40000000
@@ -49,17 +49,6 @@ def test_peer_cut_is_noticed_during_a_scan(config, minio, tmp_path):
             proxy.cut()
         sql = f"SELECT attempt_count > 1 FROM system.queries WHERE query_id = '{query_id}'"
         check_within(lambda: future.done() or cluster.fetch_value(sql), "the query restarts or ends", 60)
-
-
-@intermittent_issue
-def test_slow_scan_survives_two_workers_without_s3(config, minio, tmp_path):
-    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection, ExitStack() as stack:
-        for index in range(8):
-            proxy = stack.enter_context(add_worker_with_s3_proxy(cluster, minio.port))
-            proxy.reply_rate = FILE_ROW_COUNT * 8 // 25
-            if index < 2:
-                proxy.cut()
-        check_equal(fetch_rows_or_sqlstate(connection, SUM_SQL), [(8 * FILE_ROW_COUNT, 0)])
 
 
 @pytest.fixture

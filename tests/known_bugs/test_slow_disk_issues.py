@@ -1,12 +1,11 @@
-"""Slow and hung disks of workers that break the promises of 30 and 60 seconds."""
+"""Slow disks of workers that break the promise of 60 seconds."""
 
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 
 import duckdb
 import pytest
-from known_issues import check_within, fetch_rows_or_sqlstate, intermittent_issue
+from known_issues import check_within, intermittent_issue
 
 from harness.cgroup import can_create_cgroups
 from harness.cluster import Cluster, ClusterConfig
@@ -54,18 +53,3 @@ def test_query_leaves_two_slow_disks(config, tmp_path):
         cluster.wait_for_workers([cluster.add_worker() for _ in range(2)])
         with cluster.connect() as connection:
             check_restart_with_slow_disks(cluster, connection, 2)
-
-
-@intermittent_issue
-def test_slow_cache_disk_delays_no_release(config, tmp_path):
-    def run_query(user, timeout="15s"):
-        options = f"-cpartition_cache=force -csharing=off -cstatement_timeout={timeout}"
-        with cluster.connect(user, options=options) as connection:
-            return fetch_rows_or_sqlstate(connection, SQL)
-
-    with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(8) as executor:
-        assert run_query("analyst", 0) == [(36_000_000, 36_000_000)]
-        with cluster.workers[0].cgroup.limit_disk(tmp_path, 300_000):
-            list(executor.map(run_query, [f"user_{index}" for index in range(8)]))
-            sql = "SELECT sum(reserved_bytes) = 0 FROM system.workers"
-            check_within(lambda: cluster.fetch_value(sql), "the reservations are released", 30)

@@ -110,6 +110,7 @@ fn main() -> Result<()> {
         page_cache_bytes: 0,
         catalog_bytes: 1 << 20,
         thread_count: 2,
+        check_cancellation: || Ok(()),
         before_io,
     })?;
     let [worker_quota_bytes, query_quota_bytes, max_extent_count] = [u64::MAX; 3];

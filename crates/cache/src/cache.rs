@@ -12,7 +12,7 @@ use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::cache::piece::{CacheStatus, EncodedManifest, SegmentId};
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::failure::Cause;
-use plimsoll_protocol::{Error, Result};
+use plimsoll_protocol::{Error, ErrorKind, Result};
 use plimsoll_spill::{Reclaimable, SpillDirectory, find_memory_file_system, measure_free_bytes};
 
 use crate::cache_error;
@@ -41,6 +41,8 @@ pub struct CacheConfig {
     pub thread_count: usize,
     /// Runs before each wait for the disk, so that the scheduler can give the CPU to another task.
     pub before_io: fn(),
+    /// Fails if the calling task is cancelled.
+    pub check_cancellation: fn() -> Result<()>,
 }
 
 pub struct PartitionCache {
@@ -56,7 +58,7 @@ impl PartitionCache {
     pub const MAX_ACCESS_BYTES: usize = MAX_STRIPE_BYTES;
 
     fn new(config: CacheConfig) -> Result<Arc<Self>> {
-        let disk = Disk::start_threads(config.thread_count, config.before_io)?;
+        let disk = Disk::start_threads(config.thread_count, config.before_io, config.check_cancellation)?;
         Ok(Arc::new(Self {
             directory: Directory::new(config.path, disk, config.page_cache_bytes),
             catalog: Mutex::default(),
@@ -75,6 +77,7 @@ impl PartitionCache {
             catalog_bytes: 0,
             thread_count: 0,
             before_io: || (),
+            check_cancellation: || Ok(()),
         };
         Self::new(config).expect("it starts no thread")
     }
@@ -198,7 +201,7 @@ impl PartitionCache {
 
     /// Drops `holding`, unless its disk was only slow.
     pub(crate) fn record_read_error(&self, holding: &StoredHolding, error: &Error) {
-        if !error.has_cause(Cause::Unresponsive) {
+        if !error.has_cause(Cause::Unresponsive) && error.kind != ErrorKind::Cancelled {
             tracing::warn!(%error, "dropping pieces that cannot be read");
             self.access_catalog(|catalog| catalog.remove_holding(holding));
         }

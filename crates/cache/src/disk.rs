@@ -39,11 +39,16 @@ pub struct Disk {
     threads: Arc<Threads>,
     pub timeout: Mutex<Duration>,
     before_wait: fn(),
+    check_cancellation: fn() -> Result<()>,
     failure_time: Mutex<Option<Instant>>,
 }
 
 impl Disk {
-    pub fn start_threads(thread_count: usize, before_wait: fn()) -> Result<Self> {
+    pub fn start_threads(
+        thread_count: usize,
+        before_wait: fn(),
+        check_cancellation: fn() -> Result<()>,
+    ) -> Result<Self> {
         let (jobs, receiver) = mpsc::channel::<QueuedJob>();
         let reservations = (0..thread_count).map(|_| Mutex::default()).collect();
         let threads = Arc::new(Threads { accesses: AccessTracker::default(), reservations });
@@ -68,6 +73,7 @@ impl Disk {
             threads,
             timeout: Mutex::new(DISK_OUTAGE_TIMEOUT),
             before_wait,
+            check_cancellation,
             failure_time: Mutex::default(),
         })
     }
@@ -131,12 +137,18 @@ impl Disk {
         self.start_access(None, access)?.wait_for_result(self)
     }
 
-    /// Waits until the sender of `completion` is dropped.
-    fn wait_for_completion(&self, completion: &mpsc::Receiver<()>) -> Result<()> {
+    /// Waits until the sender of `completion` is dropped. A cancelled task waits only if `job` has started, since the
+    /// queue of a slow disk may take minutes.
+    fn wait_for_completion(&self, job: &QueuedJob, completion: &mpsc::Receiver<()>) -> Result<()> {
         if completion.try_recv() == Err(mpsc::TryRecvError::Empty) {
             (self.before_wait)();
             while completion.recv_timeout(POLL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
                 self.check_response()?;
+                if let Err(error) = (self.check_cancellation)()
+                    && job.lock().take().is_some()
+                {
+                    return Err(error);
+                }
             }
         }
         Ok(())
@@ -173,7 +185,7 @@ pub struct PendingAccess<T> {
 
 impl<T> PendingAccess<T> {
     pub fn wait_for_result(self, disk: &Disk) -> Result<T> {
-        disk.wait_for_completion(&self.completion)?;
+        disk.wait_for_completion(&self.job, &self.completion)?;
         let result = self.result.lock().take();
         result.expect("a completed access has a result").map_err(|source| disk.record_error(source))
     }
@@ -182,5 +194,21 @@ impl<T> PendingAccess<T> {
 impl<T> Drop for PendingAccess<T> {
     fn drop(&mut self) {
         self.job.lock().take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use plimsoll_protocol::ErrorKind;
+
+    use super::*;
+
+    #[test]
+    fn a_cancelled_task_does_not_wait_behind_other_accesses() {
+        let disk =
+            Disk::start_threads(1, || (), || Err(error!(Cancelled, "the task was cancelled"))).unwrap();
+        let (_sender, receiver) = mpsc::channel::<()>();
+        disk.start_detached_access(Box::new(move || _ = receiver.recv())).unwrap();
+        assert_eq!(disk.run_access(|| Ok(())).unwrap_err().kind, ErrorKind::Cancelled);
     }
 }

@@ -131,6 +131,8 @@ pub struct WorkerStatus {
     pub is_draining: bool,
     /// The resources that do not answer, in ascending order.
     pub outages: Vec<Resource>,
+    /// The buckets from which its scans have received bytes in the last seconds.
+    pub delivering_resources: Vec<Resource>,
     /// Whether it has a quarantined query, or one of [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
 }

@@ -94,6 +94,17 @@ impl TableStorage {
         fetchers.entry((resource, self.table_name.clone())).or_insert_with(|| Fetcher::new(resource)).clone()
     }
 
+    /// Returns the buckets of tables that have just answered.
+    pub fn list_delivering_resources(&self) -> Vec<Resource> {
+        let mut resources = Vec::new();
+        for fetcher in self.fetchers.lock().values() {
+            if fetcher.health.has_recent_answer() && !resources.contains(&fetcher.resource) {
+                resources.push(fetcher.resource);
+            }
+        }
+        resources
+    }
+
     /// Returns the mounts and buckets of tables that do not answer.
     pub fn list_outages(&self) -> Vec<Resource> {
         let (mut outages, fetchers) = (self.read_threads.list_outages(), self.fetchers.lock());

@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::failure::Cause;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An outage also ends after this many probes, one in each [`TRIAL_TIMEOUT`], since the resource may be gone for good.
@@ -23,6 +24,7 @@ const QUEUE_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 #[derive(Debug, Default)]
 pub struct Health {
     answer_count: AtomicU64,
+    last_answer_time: Mutex<Option<Instant>>,
     has_outage: AtomicBool,
     /// Held by the one request to this resource that waits for a [`crate::throttle`], so that resources take turns there.
     pub(crate) throttle_turn: tokio::sync::Mutex<()>,
@@ -33,11 +35,17 @@ pub struct Health {
 impl Health {
     pub fn record_answer(&self) {
         self.answer_count.fetch_add(1, Relaxed);
+        *self.last_answer_time.lock() = Some(Instant::now());
         self.has_outage.store(false, Relaxed);
     }
 
     pub fn get_answer_count(&self) -> u64 {
         self.answer_count.load(Relaxed)
+    }
+
+    /// Whether a request that has waited since the last answer is still within its timeout.
+    pub fn has_recent_answer(&self) -> bool {
+        self.last_answer_time.lock().is_some_and(|time| time.elapsed() < crate::SILENCE_TIMEOUT)
     }
 
     pub fn has_outage(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Sends a small request again while its reply is overdue, and takes the first reply to any copy.
+//! Sends a read again while its reply is overdue, and takes the first reply to any copy.
 //!
 //! A statement makes about twenty requests in sequence, so a silence timeout for each lost reply would add up to minutes.
 
@@ -16,14 +16,10 @@ const MIN_DELAY: Duration = Duration::from_secs(2);
 /// The delay is at least this multiple of the latest latency, so that a slow server gets no copies.
 const LATENCY_FACTOR: u32 = 4;
 const MAX_COPY_COUNT: usize = 3;
-const MAX_BODY_BYTES: usize = 64 << 10;
 
-/// Whether `request` is small, and harmless if a copy takes effect late. A [`crate::Fetcher`] limits its own requests.
+/// The copies of a write could conflict, or take effect late. A [`crate::Fetcher`] limits its own requests.
 pub(crate) fn may_hedge(request: &HttpRequest) -> bool {
-    let is_creation = request.method() == "PUT" && request.headers().contains_key("if-none-match");
-    (request.method().is_safe() || is_creation)
-        && request.body().content_length() <= MAX_BODY_BYTES
-        && request.extensions().get::<Arc<Health>>().is_none()
+    request.method().is_safe() && request.extensions().get::<Arc<Health>>().is_none()
 }
 
 #[derive(Debug, Default)]

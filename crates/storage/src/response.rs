@@ -73,7 +73,7 @@ pub async fn send_request(
             || response.status() == TOO_MANY_REQUESTS
             || response.status() == SERVICE_UNAVAILABLE && request.method() == "HEAD";
         if !is_refusal {
-            throttle.inspect(|throttle| throttle.record_response());
+            throttle.inspect(|throttle| throttle.record_response(&request));
         } else if Throttle::record_refusal(&request, send_time) {
             continue;
         }

@@ -24,8 +24,8 @@ const INCREASE_PER_RESPONSE: f64 = 0.5;
 const EXPIRY_DURATION: Duration = Duration::from_secs(10);
 /// A refusal is an error once the bucket has refused every request for this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
-/// A bucket that has refused every request for a shorter time still counts as serving some.
-const MAX_REFUSAL_GAP: Duration = Duration::from_secs(5);
+/// A bucket that has refused this many reads, or writes, in a row does not count as serving them.
+const MAX_REFUSAL_RUN_LENGTH: u32 = 8;
 
 /// By host and first path segment, which together name a bucket in either addressing style.
 static THROTTLES: Mutex<BTreeMap<String, Arc<Throttle>>> = Mutex::new(BTreeMap::new());
@@ -41,6 +41,8 @@ struct State {
     last_decrease_time: Instant,
     /// The time of the first refusal since the last other response.
     refusing_since: Option<Instant>,
+    /// The consecutive refusals of writes, and of reads.
+    refusal_counts: [u32; 2],
 }
 
 fn get_key(request: &HttpRequest) -> String {
@@ -49,13 +51,13 @@ fn get_key(request: &HttpRequest) -> String {
     format!("{}/{}", host.unwrap_or_default(), segment.unwrap_or_default())
 }
 
-/// Whether requests of this process wait for their turn at `bucket`, which serves some of them.
+/// Whether requests of this process wait for their turn at `bucket`, which serves some of their reads and writes.
 pub fn is_bucket_throttled(bucket: &str) -> bool {
     THROTTLES.lock().iter().any(|(key, throttle)| {
         (key.rsplit('/').next() == Some(bucket)
             || key.strip_prefix(bucket).is_some_and(|host| host.starts_with('.')))
             && throttle.last_send_time.try_lock().is_err()
-            && throttle.state.lock().refusing_since.is_none_or(|time| time.elapsed() < MAX_REFUSAL_GAP)
+            && throttle.state.lock().refusal_counts.iter().all(|count| *count < MAX_REFUSAL_RUN_LENGTH)
     })
 }
 
@@ -85,15 +87,21 @@ impl Throttle {
         *last_send_time = send_time;
     }
 
-    pub fn record_response(&self) {
+    pub fn record_response(&self, request: &HttpRequest) {
         let mut state = self.state.lock();
+        state.refusal_counts[usize::from(request.method().is_safe())] = 0;
         (state.rate, state.refusing_since) = (state.rate + INCREASE_PER_RESPONSE, None);
     }
 
     /// Records the refusal of `request`, which was sent at `send_time`. Returns whether to send it again.
     pub fn record_refusal(request: &HttpRequest, send_time: Instant) -> bool {
         let create_throttle = || {
-            let state = State { rate: MAX_RATE, last_decrease_time: send_time, refusing_since: None };
+            let state = State {
+                rate: MAX_RATE,
+                last_decrease_time: send_time,
+                refusing_since: None,
+                refusal_counts: [0; 2],
+            };
             Arc::new(Self { state: state.into(), last_send_time: send_time.into() })
         };
         let mut throttles = THROTTLES.lock();
@@ -103,6 +111,7 @@ impl Throttle {
             state.rate = (state.rate * DECREASE_FACTOR).max(MIN_RATE);
             state.last_decrease_time = Instant::now();
         }
+        state.refusal_counts[usize::from(request.method().is_safe())] += 1;
         state.refusing_since.get_or_insert_with(Instant::now).elapsed() < REFUSAL_TIMEOUT
     }
 }

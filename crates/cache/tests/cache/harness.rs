@@ -188,6 +188,7 @@ impl TestWorker {
             page_cache_bytes: 100_000,
             catalog_bytes,
             thread_count: 2,
+            check_cancellation: || Ok(()),
             before_io: || (),
         };
         (self.cache, self.holdings) = (PartitionCache::open(config).unwrap(), Arc::default());

@@ -257,7 +257,8 @@ impl Execution {
             is_shared: self.unit.is_shared(),
             member_count,
             worker_count: self.connections.len(),
-            is_narrowed: self.requirements.halving_count > 0,
+            is_narrowed: self.requirements.halving_count > 0
+                || !self.requirements.failed_worker_ids.is_empty(),
             is_quarantined: self.is_quarantined(),
             cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),
             duration: self.run.as_ref().map_or(Duration::ZERO, |run| run.get_duration(now)),

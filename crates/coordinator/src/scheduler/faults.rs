@@ -133,6 +133,11 @@ impl FaultLog {
         });
     }
 
+    pub fn has_active_fault(&self, worker_id: WorkerId) -> bool {
+        let faults = self.faults.range((worker_id, Component::Process)..);
+        faults.take_while(|((other_id, _), _)| *other_id == worker_id).any(|(_, fault)| fault.is_active)
+    }
+
     /// Returns at most `max_count` healthy workers, and if possible enough that no active fault lies within the rest.
     /// The newest fault goes first, and slowness last.
     pub fn list_excluded(

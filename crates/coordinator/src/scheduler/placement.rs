@@ -70,7 +70,7 @@ pub struct Requirements {
     /// The query is likely to have a storage error on each again, so it avoids them after their exclusion too, unless no
     /// other is usable.
     pub failed_worker_ids: BTreeSet<WorkerId>,
-    /// Each was denied an access of the query, which waits for any other healthy worker rather than use one of them.
+    /// Each was denied an access of the query, which waits for any other healthy worker while their faults are active.
     pub denied_worker_ids: BTreeSet<WorkerId>,
     /// How often the candidates are *narrowed* to the half that started last. A rolling restart reaches those last, and a
     /// crash that the query does not cause is less likely to hit it.
@@ -122,7 +122,10 @@ pub struct Candidates {
 impl Candidates {
     /// Occupied workers are left out unless they are most, and so are those past any worker's limit on peers.
     fn select(membership: &Membership, health: &WorkerHealth, requirements: &Requirements) -> Self {
-        let is_permitted = |member: &Member| !requirements.denied_worker_ids.contains(&member.get_id());
+        let is_permitted = |member: &Member| {
+            !(requirements.denied_worker_ids.contains(&member.get_id())
+                && health.faults.has_active_fault(member.get_id()))
+        };
         let has_permitted_worker = membership.iterate_members().any(|(_, member)| {
             is_permitted(member)
                 && member.is_healthy()

@@ -482,7 +482,9 @@ impl Scheduler {
         for query_id in Vec::from_iter(self.workload.queries.keys().copied()) {
             let query = &self.workload.queries[&query_id];
             if let Some((run, _)) = self.workload.find_run(query) {
-                if let Some(error) = find_outage_error(query.get_history(), run, now) {
+                if let Some(error) = find_outage_error(query.get_history(), run, now)
+                    .filter(|_| !self.is_receiving_input(query))
+                {
                     self.end_query(query_id, Err(error), now);
                     continue;
                 }
@@ -503,6 +505,17 @@ impl Scheduler {
                 self.workload.get_query_mut(query_id).restart = Some(restart);
             }
         }
+    }
+
+    /// Whether a worker of the running `query` receives bytes from a storage on which the query has had an error.
+    fn is_receiving_input(&self, query: &Query) -> bool {
+        let Phase::Assigned { execution_id, .. } = query.phase else { return false };
+        let connections = &self.workload.executions[&execution_id].connections;
+        let members =
+            self.membership.iterate_members().filter(|(connection, _)| connections.contains(connection));
+        members
+            .flat_map(|(_, member)| &member.registration.status.delivering_resources)
+            .any(|resource| query.get_requirements().resources.contains(resource))
     }
 
     /// A preemption, or any other interruption that only requeues a query, may end an attempt that an unnoticed fault

@@ -122,6 +122,38 @@ fn a_fault_during_a_fill_restarts_its_waiter_in_time() {
 }
 
 #[test]
+fn a_waiter_that_a_fault_interrupts_goes_before_queued_queries() {
+    let mut world = start_world(&[]);
+    let long =
+        Statement { computing_duration: Duration::from_secs(100), estimated_cpu_ms: 10_000_000, ..STATEMENT };
+    let query_id = world.submit_query(0, "ann", long).unwrap();
+    world.run_for(Duration::from_secs(5));
+    for index in 0..12 {
+        let other = Statement { table: None, minimum_bytes: 40 << 20, estimated_cpu_ms: 100_000, ..long };
+        world.submit_query(0, &format!("user{index}"), other).unwrap();
+    }
+    world.run_for(Duration::from_secs(5));
+    assert!(world.records[&query_id].starts.is_empty());
+    world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!((&world.records[&query_id].response, world.records[&query_id].starts.len()), (&None, 1));
+}
+
+#[test]
+fn a_query_that_has_waited_long_for_fills_awaits_no_further_ones() {
+    let mut world = start_world(&[]);
+    let statement = Statement { computing_duration: Duration::from_secs(100), ..STATEMENT };
+    let query_id = world.submit_query(0, "ann", statement).unwrap();
+    world.run_for(Duration::from_secs(40));
+    assert!(world.records[&query_id].starts.is_empty());
+    // The segments of three workers would need new fills.
+    world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(list_fills(&world).len(), SEGMENT_COUNT);
+    world.check_final_state();
+}
+
+#[test]
 fn a_cheap_waiter_raises_the_priority_of_its_fills() {
     let mut world = start_world(&[]);
     let large = Statement { estimated_memory_bytes: 1 << 30, ..STATEMENT };

@@ -324,7 +324,10 @@ impl Store {
 
     async fn write_head(&self, catalog: &Catalog) {
         let head = Head { version: catalog.version, nonce: catalog.nonce };
-        if let Err(error) = self.overwrite_document(HEAD_KEY, &head).await {
+        let is_recorded = || async { Ok(self.read_head().await?.version >= head.version) };
+        if let Err(error) =
+            self.await_reply_or_effect(self.overwrite_document(HEAD_KEY, &head), is_recorded).await
+        {
             tracing::warn!("cannot record the catalog's head: {error}");
         }
     }

@@ -219,8 +219,9 @@ impl Store {
         let attempts = Arc::<WriteAttempts>::default();
         let create = || async {
             let write = || self.create_object(key, content.clone(), attempts.clone());
-            let is_created = self.write_with_reserve(reserve_user, write).await?;
-            confirm_store().await.map(|()| is_created)
+            let creation = self.write_with_reserve(reserve_user, write);
+            let is_created = self.await_reply_or_effect(creation, || self.has_object(key)).await?;
+            confirm_store().await.map(|()| is_created == Some(true))
         };
         let denial = async {
             sleep_while_running(DENIAL_TIMEOUT).await;

@@ -17,37 +17,67 @@ use crate::Store;
 pub const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(50);
 /// A step that starts after [`STORE_OUTAGE_TIMEOUT`] gets this long, since the outage may have ended.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most by which throttling extends a timeout. A bucket may refuse one prefix and serve the others.
+const MAX_THROTTLING_EXTENSION: Duration = Duration::from_secs(90);
+/// How often a write without a reply is read back.
+const READ_BACK_INTERVAL: Duration = Duration::from_secs(2);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer interval between two ticks is a pause of this process, or a time without requests.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(1);
+/// A silence of this length is more than one lost reply. Two of them are one outage if at most [`MAX_GAP`] lies between
+/// them, since a statement that the first has held up may not finish meanwhile.
+const MIN_JOINED_SILENCE: Duration = Duration::from_secs(12);
+const MAX_GAP: Duration = Duration::from_secs(10);
 
 /// The requests that wait for an answer advance it, and any answer resets it.
 pub(crate) struct OutageClock(Mutex<ClockState>);
 
 struct ClockState {
-    duration: Duration,
+    silence_duration: Duration,
     last_tick_time: Instant,
+    /// The duration and the end of the last outage of at least [`MIN_JOINED_SILENCE`].
+    previous_outage: Option<(Duration, Instant)>,
+}
+
+impl ClockState {
+    fn new(now: Instant) -> Self {
+        Self { silence_duration: Duration::ZERO, last_tick_time: now, previous_outage: None }
+    }
+
+    fn advance_tick(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.last_tick_time, now);
+        self.silence_duration += elapsed.min(MAX_TICK_DURATION);
+    }
+
+    fn record_answer(&mut self, now: Instant) {
+        if self.silence_duration >= MIN_JOINED_SILENCE {
+            self.previous_outage = Some((self.get_duration(), now));
+        }
+        (self.silence_duration, self.last_tick_time) = (Duration::ZERO, now);
+    }
+
+    fn get_duration(&self) -> Duration {
+        match self.previous_outage.map(|(duration, end_time)| (duration, self.last_tick_time - end_time)) {
+            Some((duration, elapsed))
+                if self.silence_duration >= MIN_JOINED_SILENCE
+                    && elapsed <= self.silence_duration + MAX_GAP =>
+            {
+                duration + elapsed
+            }
+            _ => self.silence_duration,
+        }
+    }
 }
 
 impl Default for OutageClock {
     fn default() -> Self {
-        Self(Mutex::new(ClockState { duration: Duration::ZERO, last_tick_time: Instant::now() }))
+        Self(Mutex::new(ClockState::new(Instant::now())))
     }
 }
 
 impl OutageClock {
-    fn advance_tick(&self) {
-        let (mut state, now) = (self.0.lock(), Instant::now());
-        let elapsed = now - std::mem::replace(&mut state.last_tick_time, now);
-        state.duration += elapsed.min(MAX_TICK_DURATION);
-    }
-
-    fn record_answer(&self) {
-        *self.0.lock() = ClockState { duration: Duration::ZERO, last_tick_time: Instant::now() };
-    }
-
     fn get_duration(&self) -> Duration {
-        self.0.lock().duration
+        self.0.lock().get_duration()
     }
 
     /// Awaits `request`. Its wait does not count while `is_delay_expected`.
@@ -61,11 +91,11 @@ impl OutageClock {
             match timeout(TICK_INTERVAL, &mut request).await {
                 Ok(outcome) => break outcome,
                 Err(_) if is_delay_expected() => {}
-                Err(_) => self.advance_tick(),
+                Err(_) => self.0.lock().advance_tick(Instant::now()),
             }
         };
         if !outcome.as_ref().is_err_and(|error| error.has_cause(Cause::Unresponsive)) {
-            self.record_answer();
+            self.0.lock().record_answer(Instant::now());
         }
         outcome
     }
@@ -120,19 +150,88 @@ impl Store {
         }
     }
 
-    /// Like [`sleep_while_running`], but the time in which this process queues its requests for the bucket does not count.
+    /// Like [`sleep_while_running`], but extended by the time in which this process queues its requests for the bucket.
     pub(crate) async fn sleep_while_unthrottled(&self, duration: Duration) {
-        let mut remaining = duration;
+        let (mut remaining, extension_end_time) = (duration, Instant::now() + MAX_THROTTLING_EXTENSION);
         while !remaining.is_zero() {
             let start_time = Instant::now();
             sleep(remaining.min(TICK_INTERVAL)).await;
-            if duration <= TICK_INTERVAL || !self.is_throttled() {
+            if duration <= TICK_INTERVAL || start_time >= extension_end_time || !self.is_throttled() {
                 remaining = remaining.saturating_sub(start_time.elapsed().min(MAX_TICK_DURATION));
             }
         }
     }
 
+    /// Awaits `write`, but returns `None` once `has_effect`. A write to a bucket whose reply is lost then costs no timeout.
+    pub(crate) async fn await_reply_or_effect<T, Check: Future<Output = Result<bool>>>(
+        &self,
+        write: impl Future<Output = Result<T>>,
+        has_effect: impl Fn() -> Check,
+    ) -> Result<Option<T>> {
+        let effect = async {
+            loop {
+                sleep(READ_BACK_INTERVAL).await;
+                if !self.is_throttled() && has_effect().await == Ok(true) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = write => outcome.map(Some),
+            () = effect, if self.directory.is_none() => Ok(None),
+        }
+    }
+
+    /// Returns whether `key` exists.
+    pub(crate) async fn has_object(&self, key: &str) -> Result<bool> {
+        Ok(self.read_metadata(key).await?.is_some())
+    }
+
     fn is_throttled(&self) -> bool {
         split_bucket(&self.url).is_some_and(|(bucket, _)| is_bucket_throttled(bucket))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `periods` are the seconds of alternating silences and times with answers.
+    fn measure_outage(periods: &[u32]) -> u64 {
+        let mut now = Instant::now();
+        let mut state = ClockState::new(now);
+        for (index, seconds) in periods.iter().enumerate() {
+            for _ in 0..*seconds {
+                now += Duration::from_secs(1);
+                state.advance_tick(now);
+                if index % 2 == 1 {
+                    state.record_answer(now);
+                }
+            }
+        }
+        state.get_duration().as_secs()
+    }
+
+    #[test]
+    fn long_silences_with_a_short_gap_are_one_outage() {
+        for (periods, expected_seconds) in [
+            (&[30][..], 30),
+            (&[30, 1], 0),
+            (&[30, 1, 11], 11),
+            (&[30, 1, 12], 43),
+            (&[15, 5, 15, 5, 15], 55),
+            (&[30, 12, 20], 20),
+            (&[10, 1, 10, 1, 20], 20),
+        ] {
+            assert_eq!(measure_outage(periods), expected_seconds, "after {periods:?}");
+        }
+    }
+
+    #[test]
+    fn a_pause_of_the_process_is_no_outage() {
+        let mut state = ClockState::new(Instant::now());
+        state.advance_tick(Instant::now() + 2 * STORE_OUTAGE_TIMEOUT);
+        assert_eq!(state.get_duration(), MAX_TICK_DURATION);
     }
 }

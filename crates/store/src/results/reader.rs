@@ -277,9 +277,9 @@ impl Store {
         let (digest, checksums) = self.digest_file(&key, file_bytes).await?;
         check_part(part, &key, digest.get_amount(), digest.finalize())?;
         let key = get_checksum_path(&key);
-        self.run_write(&key, self.objects.put(&Path::from(key.as_str()), encode_checksums(&checksums).into()))
-            .await
-            .map(drop)
+        let path = Path::from(key.as_str());
+        let write = self.run_write(&key, self.objects.put(&path, encode_checksums(&checksums).into()));
+        self.await_reply_or_effect(write, || self.has_object(&key)).await.map(drop)
     }
 
     /// Returns the digest of a table's file, and the checksums of its blocks.

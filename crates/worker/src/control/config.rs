@@ -151,6 +151,7 @@ impl WorkerConfig {
             path,
             size_bytes: self.partition_cache_size.map(|size| size.as_u64()),
             page_cache_bytes: budget.pool_bytes as u64 / 2,
+            check_cancellation: crate::scheduler::check_task_cancellation,
             catalog_bytes: budget.unreserved_bytes / CACHE_CATALOG_DIVISOR,
             thread_count: max_thread_count.min(2 * self.get_thread_count()),
             before_io: crate::release_cpu,

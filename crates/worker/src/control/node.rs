@@ -6,12 +6,13 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::bucket_map::{NodeClaim, NodeId};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 
 use super::WorkerConfig;
 
@@ -26,16 +27,26 @@ pub struct NodeIdentity {
 }
 
 impl NodeIdentity {
-    /// No query needs the id to persist, so only an explicit `--cache-dir` that is unusable, and not just full, is an error.
+    /// No query needs the id to persist, so only an explicit `--cache-dir` that is unusable, and not just full or hung, is an error.
     pub fn open(config: &WorkerConfig) -> Result<Self> {
         let directory = config.get_cache_directory();
-        let opened = lock_id_file(&directory)
-            .and_then(|(file, directory)| Ok((load_node_id(&file)?, Some(Arc::new(file)), Some(directory))));
+        let ((sender, receiver), thread_directory) = (mpsc::sync_channel(1), directory.clone());
+        let open_file = move || {
+            let (file, directory) = lock_id_file(&thread_directory)?;
+            Ok((load_node_id(&file)?, Some(Arc::new(file)), Some(directory)))
+        };
+        // The disk may hang.
+        let opened = std::thread::Builder::new().spawn(move || _ = sender.send(open_file())).and_then(|_| {
+            receiver.recv_timeout(DISK_OUTAGE_TIMEOUT).unwrap_or(Err(ErrorKind::TimedOut.into()))
+        });
         let (node_id, file, directory) = match opened {
             Ok(opened) => opened,
             Err(source)
                 if config.cache_dir.is_none()
-                    || matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+                    || matches!(
+                        source.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::TimedOut
+                    ) =>
             {
                 tracing::warn!(directory = %directory.display(), %source, "cannot save the node id");
                 (NodeId(rand::random()), None, None)

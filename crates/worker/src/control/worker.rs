@@ -209,6 +209,10 @@ impl Worker {
             cache: self.partition_cache.get_status(),
             is_draining: self.draining.is_cancelled(),
             outages: self.list_outages(),
+            delivering_resources: self
+                .executor
+                .get()
+                .map_or(Vec::new(), |(_, executor)| executor.list_delivering_resources()),
             is_occupied: false,
         }
     }

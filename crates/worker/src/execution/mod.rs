@@ -92,6 +92,10 @@ impl Executor {
         self.scheduler.get_cpu_counters()
     }
 
+    pub fn list_delivering_resources(&self) -> Vec<Resource> {
+        self.config.storage.list_delivering_resources()
+    }
+
     /// Returns the resources that do not answer its scans or its writes of results.
     pub fn list_outages(&self) -> Vec<Resource> {
         let ExecutorConfig { storage, store, .. } = &*self.config;

@@ -7,7 +7,7 @@ mod restart;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ const MAX_FAULT_COUNT: usize = 16;
 const MAX_SHORTAGE_COUNT: usize = 64;
 /// The most retries on a new snapshot, and the most with more scratch.
 const MAX_REVISION_COUNT: usize = 8;
+/// The reports of a changed file at which a query avoids a worker. One that lacks the table's mount makes one on each snapshot.
+const MAX_CHANGE_REPORT_COUNT: usize = 3;
 /// The unit of the delays before a retry.
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -332,21 +334,26 @@ impl History {
         requirements
     }
 
-    /// Returns the workers with an error of their own spill disk, or two of shared storage. Reports of a changed file count
-    /// across snapshots, because a worker that lacks the table's mount makes one in each.
+    /// Returns the workers with a denial, an error of their own spill disk, two errors of shared storage on this snapshot, or
+    /// [`MAX_CHANGE_REPORT_COUNT`] reports of a changed file. The errors before a shortage on the other workers do not count.
     fn list_failed_workers(&self) -> BTreeSet<WorkerId> {
-        let (earlier, current) =
-            self.interruptions.split_at(self.snapshot_offsets.last().copied().unwrap_or(0));
-        let mut seen_ids = BTreeSet::new();
-        let entries = earlier.iter().filter(|entry| entry.error.has_cause(Cause::Changed)).chain(current);
-        entries
-            .filter_map(|entry| {
-                let is_spill_error = entry.symptom.get_resource() == Some(Resource::SpillDisk);
-                entry
-                    .get_storage_reporter()
-                    .filter(|worker_id| !seen_ids.insert(*worker_id) || is_spill_error)
-            })
-            .collect()
+        let snapshot_offset = self.snapshot_offsets.last().copied().unwrap_or(0);
+        let first_index = self.interruptions.iter().rposition(Interruption::needs_all_workers).unwrap_or(0);
+        let (mut failed_ids, mut seen_ids, mut change_counts) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        for (index, entry) in self.interruptions.iter().enumerate().skip(first_index) {
+            let Some(worker_id) = entry.get_storage_reporter() else { continue };
+            let change_count = change_counts.entry(worker_id).or_insert(0);
+            *change_count += usize::from(entry.error.has_cause(Cause::Changed));
+            let is_own_error = entry.symptom.get_resource() == Some(Resource::SpillDisk)
+                || entry.error.has_cause(Cause::Denied);
+            if index >= snapshot_offset && (!seen_ids.insert(worker_id) || is_own_error)
+                || *change_count >= MAX_CHANGE_REPORT_COUNT
+            {
+                failed_ids.insert(worker_id);
+            }
+        }
+        failed_ids
     }
 
     /// Whether the query's next crash fails it.

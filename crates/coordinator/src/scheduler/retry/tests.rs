@@ -173,10 +173,12 @@ fn derives_the_avoided_workers_from_the_history() {
         ("store1 hang2", vec![], vec![]),
         ("store1 store1", vec![1], vec![]),
         ("spill1 spill2", vec![1, 2], vec![]),
-        ("denied1 hang2", vec![], vec![1]),
+        ("denied1 hang2", vec![1], vec![1]),
+        ("spill1 memory/narrowed spill2", vec![2], vec![]),
         ("denied1/shared", vec![], vec![]),
         ("changed1 changed2 changed3", vec![], vec![]),
-        ("changed1 changed2 changed1 changed2 preemption", vec![1, 2], vec![]),
+        ("changed1 changed2 changed1 changed2 preemption", vec![], vec![]),
+        ("changed1 changed2 changed1 changed2 changed1 changed2 preemption", vec![1, 2], vec![]),
     ] {
         let requirements = parse_history(history).derive_requirements();
         assert_eq!(
