@@ -61,7 +61,7 @@ SET DateStyle = 'ISO, DMY'
 CREATE TABLE tours (
     a timestamptz[] DEFAULT ARRAY['2026-06-01 10:00']::timestamptz[], b date[] DEFAULT '{03/04/2026}',
     c timestamptz[] DEFAULT '{2026-06-01 10:00}'::timestamptz[],
-    d timestamptz DEFAULT '2026-06-01 10:00'::pg_catalog.timestamptz)
+    d timestamptz DEFAULT '2026-06-01 10:00'::pg_catalog.timestamptz, e text DEFAULT 'a'::char(3)::text)
 CREATE VIEW schedules AS SELECT a FROM tours UNION SELECT '{2026-06-01 10:00}'
 SET TimeZone = 'UTC'
 SET DateStyle = 'ISO, MDY'

@@ -52,8 +52,12 @@ impl Resolver<'_> {
             ControlFlow::<()>::Continue(())
         });
         for CastLiteral { literal, sql_type, may_be_invalid } in casts {
-            let field = self.build_field("", &sql_type.to_string()).await?;
-            literals.push((literal, field.data_type().clone(), may_be_invalid));
+            match self.build_field("", &sql_type.to_string()).await {
+                Ok(field) => literals.push((literal, field.data_type().clone(), may_be_invalid)),
+                // A type such as `char(n)` or `regclass` exists only within an expression, and is not temporal.
+                Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::UndefinedTable) => {}
+                Err(error) => return Err(error),
+            }
         }
         literals.retain(|(_, data_type, _)| SqlType::has_temporal_part(data_type));
         literals.sort_by_key(|(literal, ..)| Reverse(literal.span.start));
