@@ -16,3 +16,5 @@
 
 **Tests.** `tests/sql/test_logical_types.py`, `test_nested_values.py` and `test_equal_values.py`; the `regtype` cases of `tests/clients/test_clients.py`.
 `test_choice_among_equal_values_ignores_row_order_and_plan` now makes its unordered input by a cross join, because `UNION ALL` keeps its operands' order.
+
+**Regressions,** which the tester of these fixes (a model) found. A view of 0.5.0 with one subscript of a matrix returned NULL instead of the inner array; views now refuse too few subscripts. `character_maximum_length` was -5 for a `varchar` without a length. `to_regtype` ignored quotes. `BETWEEN SYMMETRIC` refused a `char(n)` and a `text` bound. Two parameter cases failed until `defer_choice_type` was restored too.

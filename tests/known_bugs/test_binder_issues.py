@@ -30,17 +30,6 @@ def compare_results(empty_cluster, postgres):
         yield compare
 
 
-@pytest.mark.parametrize("output", ["sum(CASE WHEN id = 1 THEN x END)", "sum(x) FILTER (WHERE id = 1)"])
-def test_guard_prevents_overflow_in_subquery_output(compare_results, output):
-    compare_results(f"SELECT {output} FROM (SELECT id, id * 2000000000 AS x FROM items) AS q")
-
-
-def test_guard_protects_output_of_lateral_values(compare_results):
-    compare_results(
-        "SELECT sum(CASE WHEN divisor > 0 THEN x END) FROM items, LATERAL (VALUES (10 / divisor)) AS v (x)"
-    )
-
-
 def test_in_subquery_filters_rows_before_left_join_condition(compare_results):
     compare_results(
         """SELECT l.id FROM items AS l LEFT JOIN items AS r ON l.id = r.id AND 10 / l.divisor > r.divisor
@@ -63,14 +52,6 @@ def test_in_list_stops_at_first_match(compare_results):
 
 def test_internal_char_casts_to_its_character_code(compare_results):
     compare_results("""SELECT '1'::"char"::int, 65::"char" """)
-
-
-def test_boolean_aggregate_accepts_quoted_literal(compare_results):
-    compare_results("SELECT bool_and('t')")
-
-
-def test_union_converts_quoted_literal_in_operand_with_limit(compare_results):
-    compare_results("(SELECT '01' LIMIT 1) UNION SELECT 1")
 
 
 def test_group_by_accepts_distinct(compare_results):

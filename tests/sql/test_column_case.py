@@ -36,6 +36,7 @@ QUERIES = [
     "SELECT * FROM current UNION ALL BY NAME SELECT * FROM archived UNION ALL BY NAME SELECT * FROM imported",
     "SELECT * FROM imported UNION ALL BY NAME SELECT * FROM archived ORDER BY weight LIMIT 2",
     "SELECT * FROM archived UNION BY NAME SELECT weight, depot, parcel_id FROM archived",
+    "SELECT * EXCLUDE (weight) FROM archived a JOIN archived b USING (parcel_id)",
     "SELECT * FROM archived PIVOT (sum(weight) FOR depot IN ('ber', 'ham'))",
     "SELECT * FROM volumes UNPIVOT (piece_count FOR month_name IN (Jan, feb))",
     "SELECT * FROM volumes UNPIVOT (piece_count FOR month_name IN (Jan AS January, Feb))",

@@ -59,6 +59,7 @@ CONDITIONS = [
     "x BETWEEN 'a'::char(2) AND 'a'::char(3)",
     "x BETWEEN 'a'::char(2) AND 'a'::text",
     "x NOT BETWEEN 'a '::text AND 'a'::char(2)",
+    "x BETWEEN SYMMETRIC 'a'::text AND 'a'::char(1)",
     "x IN ('a'::char(3), 'z')",
     "x IN ('a'::char(3))",
     "(x, 1) = ('a'::char, 1)",
@@ -177,6 +178,8 @@ def test_using_column_and_its_varchar_input_are_separate_sort_keys(connection):
         ("SELECT $1 NOT BETWEEN 1 AND 2.5", ["1.5"]),
         ("SELECT 1 = $1, $2 = $1, $2::text", ["1", "01"]),
         ("SELECT 1.5 = $1, $2 = coalesce($1, NULL)", ["1.5", "1.50"]),
+        ("SELECT sum(CASE WHEN 10 > $1 THEN $1 END)", ["09"]),
+        ("SELECT 10 > $1, coalesce($1, '3') < 10, greatest(nullif($1, '0'), '3') < $2", ["9", "10"]),
         ("SELECT coalesce(nullif($1, ''), $2) || $2, nullif($2, '')::int", ["", "01"]),
         ("SELECT $1::regtype, $1", ["int4"]),
         ("SELECT $1::regclass, $1", ["public.a"]),
@@ -194,3 +197,16 @@ def test_untyped_value_gets_the_type_of_its_first_use(connection, postgres, sql,
     assert fetch_text_or_sqlstate(connection, sql, parameters) == fetch_text_or_sqlstate(
         postgres, sql, parameters
     )
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT table_name, character_maximum_length FROM information_schema.columns
+            WHERE table_name IN ('a', 'c') AND column_name = 'x' ORDER BY 1""",
+        """SELECT to_regtype('"INT4"'), to_regtype('"int"'), to_regtype('"int4"[]'), to_regtype('"_int4"'),
+            to_regtype('"pg_catalog".INT4'), coalesce(to_regtype('"char"') = 1042, false)""",
+    ],
+)
+def test_catalog_describes_types_as_postgres_does(connection, postgres, sql):
+    assert fetch_text_or_sqlstate(connection, sql) == fetch_text_or_sqlstate(postgres, sql)

@@ -18,6 +18,8 @@ PAIRED_LISTS = """SELECT d, c FROM (
         FROM stops WHERE day = 1 WINDOW w AS ({})
     ) AS lists, unnest(string_to_array(depots, ','), string_to_array(carriers, ',')) AS pairs (d, c)"""
 WHOLE_PARTITION = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+PRODUCTS = "(SELECT day, day * 2000000000 AS x FROM stops) AS q"
+SUMS = "(SELECT day, day + coalesce(weight, 0) AS x FROM stops) AS q"
 POSTGRES_QUERIES = [
     "SELECT generate_series(1, 3), unnest(ARRAY['a', 'b'])",
     "SELECT generate_series(1, 3), generate_series(1, 2), count(*)",
@@ -55,6 +57,26 @@ POSTGRES_QUERIES = [
     "SELECT relkind = 'r ', relkind IN ('rr', 'v') FROM pg_class WHERE relname = 'stops'",
     "SELECT '-1'::oid, 4294967295::oid, (-2147483648)::oid",
     "SELECT to_timestamp('2026-01-05 10:00 30', 'YYYY-MM-DD HH24:MI TZM') AT TIME ZONE 'UTC'",
+    *(
+        f"SELECT to_timestamp('{text}', '{template}') AT TIME ZONE 'UTC'"
+        for text in ["2000-10", "2000 -10", "2000  -10", "2000 +10"]
+        for template in ["YYYYTZH", "YYYY TZH", "YYYY  TZH", "YYYY-TZH"]
+    ),
+    """SELECT (moment + minutes * interval '1 minute') AT TIME ZONE 'MSK' AT TIME ZONE 'UTC'
+        FROM unnest(ARRAY[timestamp '2011-03-27', '2014-10-26']) moment, generate_series(0, 240, 30) minutes""",
+    "SELECT (regexp_match('ab', '(a)(b)'))[weight - 1] FROM stops",
+    "SELECT count(*), bool_and('t'), bool_or(NULL), every('f') FROM stops JOIN tariffs ON 't'",
+    "(SELECT '01' LIMIT 1) UNION SELECT 1",
+    "SELECT cube, rollup FROM (SELECT day AS cube, weight AS rollup FROM stops) s GROUP BY cube, rollup",
+    "SELECT view.price FROM tariffs view, tariffs set, tariffs sort, tariffs partition",
+    f"SELECT sum(CASE WHEN day = 1 THEN x END), sum(x) FILTER (WHERE day = 1) FROM {PRODUCTS}",
+    f"SELECT coalesce(nullif(day, 1), x) FROM (SELECT * FROM {PRODUCTS}) AS r",
+    f"SELECT array_agg(x) FILTER (WHERE day = 1) FROM {PRODUCTS}",
+    f"SELECT CASE WHEN count(*) > 0 THEN x END FROM {SUMS} GROUP BY x",
+    f"SELECT CASE WHEN x > 0 THEN x END FROM (SELECT DISTINCT x FROM {SUMS}) AS r",
+    f"SELECT CASE WHEN s.day > 0 THEN x END FROM stops s LEFT JOIN {SUMS} ON s.weight = q.day",
+    f"SELECT CASE WHEN day > 0 THEN (SELECT max(CASE WHEN day > 1 THEN x END) FROM stops) END FROM {SUMS}",
+    "SELECT sum(CASE WHEN weight > 0 THEN x END) FROM stops, LATERAL (VALUES (10 / weight)) AS v (x)",
     "SELECT '2026-01-05 10:00 -1:30'::timestamp, 'Jan-05-2026'::date, '10:00-01'::time",
 ]
 DUCKDB_QUERIES = [
@@ -198,3 +220,9 @@ def test_functions_with_ignore_nulls_share_the_order_of_ties(cluster, partition)
     with cluster.connect() as connection:
         connection.execute("SET force_distribution = hash")
         assert connection.execute(sql).fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("output", ["(ARRAY[[day]])[1]", "(array_agg(ARRAY[day]))[1]"])
+def test_view_refuses_too_few_subscripts(connection, output):
+    with raises_sqlstate("0A000", "element_at"):
+        connection.execute(f"CREATE VIEW inner_arrays AS SELECT {output} FROM stops")

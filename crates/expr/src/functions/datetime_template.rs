@@ -447,8 +447,11 @@ impl ParsedFields {
                 }
                 // A separator skips at most one separator, and any other character skips any character.
                 Token::Literal(literal) => {
+                    // A sign belongs to TZH only if the template has no separator for it.
+                    let separator_count = text.chars().take_while(|found| !found.is_alphanumeric()).count();
+                    let is_before_zone =
+                        strip_keyword(template, "TZH").is_some() && separator_count > literal.chars().count();
                     for expected in literal.chars() {
-                        let is_before_zone = strip_keyword(template, "TZH").is_some();
                         let is_skipped = |found: char| {
                             expected.is_alphanumeric()
                                 || !(found.is_alphanumeric() || is_before_zone && "+-".contains(found))

@@ -172,6 +172,10 @@ impl Zone {
         let before = self.get_offset_microseconds(local - MICROSECONDS_PER_DAY);
         let after = self.get_offset_microseconds(local + MICROSECONDS_PER_DAY);
         let is_after = before == after || self.get_offset_microseconds(local - after) == after;
+        // An abbreviation has the offset that it had at the resulting instant, which is after the transition.
+        let is_after = is_after
+            || matches!(self, Self::MoscowStandard(_))
+                && self.get_offset_microseconds(local - before) != before;
         check_timestamp((local - if is_after { after } else { before }).into())
     }
 }

@@ -48,13 +48,10 @@ impl Binder<'_> {
                 inputs.push(Bound::new(relation, row_columns));
             }
         }
-        let literals = Bound::new(Relation::build_values(columns.clone(), literal_rows), columns);
-        let mut bound = if inputs.is_empty() {
-            literals
-        } else {
-            inputs.push(literals);
-            self.build_union(inputs)
-        };
+        if inputs.is_empty() || !literal_rows.is_empty() {
+            inputs.push(Bound::new(Relation::build_values(columns.clone(), literal_rows), columns));
+        }
+        let mut bound = if inputs.len() == 1 { inputs.remove(0) } else { self.build_union(inputs) };
         if let Some(column) = bound.columns.pop_if(|_| is_numbered) {
             bound.source_order.push(SortKey { column, is_descending: false, nulls_first: false });
         }

@@ -114,10 +114,12 @@ impl Binder<'_> {
                 let has_subquery =
                     |argument: &PositionalExpr| !subqueries.is_empty() && reads_any(argument, subqueries);
                 let last_guarded_index = arguments.iter().rposition(has_subquery).unwrap_or(0);
-                let guard_length = self.guard.len();
+                let (guard_length, was_conditional) = (self.guard.len(), self.is_conditional);
                 let argument_count = arguments.len();
                 let mut bound_arguments = Vec::with_capacity(argument_count);
                 for (index, argument) in arguments.into_iter().enumerate() {
+                    self.is_conditional = was_conditional
+                        || index > 0 && matches!(function, Function::Case | Function::Coalesce);
                     let is_body = function == Function::Let && index + 1 == argument_count;
                     let variables = if is_body { &bound_arguments[..] } else { variables };
                     bound_arguments
@@ -134,6 +136,7 @@ impl Binder<'_> {
                     }
                 }
                 self.guard.truncate(guard_length);
+                self.is_conditional = was_conditional;
                 Ok(Expr::build_call(function, bound_arguments, data_type))
             }
         }
@@ -191,9 +194,9 @@ impl Binder<'_> {
                 return self.bind_id_conversion(operand, body, scope, inputs);
             }
             _ => {
-                let guard = self.guard.clone();
+                let enclosing = (self.guard.clone(), std::mem::take(&mut self.is_conditional));
                 let value = self.bind_subquery_value(expr, scope, inputs)?;
-                self.guard = guard;
+                (self.guard, self.is_conditional) = enclosing;
                 return Ok(build_cast(value, &target, &self.types));
             }
         };

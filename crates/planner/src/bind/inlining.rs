@@ -1,5 +1,6 @@
 //! A partial expression that a view, CTE or subquery in FROM outputs is bound where its column is read, as in
-//! PostgreSQL. Every guard of the reader then protects it, as if it were written there.
+//! PostgreSQL. Every guard of the reader then protects it, as if it were written there. One that can only overflow
+//! is bound there as long as every reader is inside CASE, COALESCE or FILTER.
 //!
 //! The algebra has no projection, so the reader sees the expression's own inputs. The column's `Map` stays in the
 //! relation until pruning finds that nothing reads it.
@@ -9,7 +10,7 @@ use std::collections::HashMap;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::ToDFSchema;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::{evaluate_constant, is_deterministic};
+use plimsoll_expr::{evaluate_constant, is_deterministic, is_infallible};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
@@ -24,10 +25,13 @@ use crate::sql::CONVERSION_OPERAND;
 
 /// The limit on all copies of one definition. Without it, nested views could grow an expression exponentially.
 const MAX_INLINED_NODES: usize = 4096;
+/// The same limit for a definition that can only overflow.
+const MAX_OVERFLOWING_NODES: usize = 128;
 
 pub(super) struct InlinedColumn {
     definition: Expr,
     remaining_copy_count: usize,
+    is_partial: bool,
 }
 
 /// PostgreSQL computes the outputs of such a query for all its rows.
@@ -76,13 +80,25 @@ impl Binder<'_> {
         let mut definitions = self.collect_partial_definitions(&item.relation, outputs);
         for &column in &item.columns {
             if let Some(definition) = definitions.remove(&column) {
-                let remaining_copy_count = MAX_INLINED_NODES / count_nodes(&definition);
-                self.inlined_columns.insert(column, InlinedColumn { definition, remaining_copy_count });
+                let is_partial = is_partial(&definition, &self.types);
+                let remaining_copy_count = self.get_node_limit(&definition) / count_nodes(&definition);
+                self.inlined_columns
+                    .insert(column, InlinedColumn { definition, remaining_copy_count, is_partial });
             }
         }
     }
 
-    /// Returns the definitions of the partial ones among `columns`, over the other columns that `relation` emits.
+    fn get_node_limit(&self, definition: &Expr) -> usize {
+        if is_partial(definition, &self.types) {
+            MAX_INLINED_NODES
+        } else if is_infallible(definition, &self.types) {
+            0
+        } else {
+            MAX_OVERFLOWING_NODES
+        }
+    }
+
+    /// Returns the definitions of the fallible ones among `columns`, over the other columns that `relation` emits.
     fn collect_partial_definitions(
         &self,
         relation: &Relation,
@@ -99,7 +115,7 @@ impl Binder<'_> {
                 for (column, expr) in requested {
                     let definition = expr
                         .replace_columns(&|input| found.get(&input).cloned().unwrap_or(Expr::Column(input)));
-                    if count_nodes(&definition) <= MAX_INLINED_NODES && is_partial(&definition, &self.types) {
+                    if count_nodes(&definition) <= self.get_node_limit(&definition) {
                         found.insert(*column, definition);
                     }
                 }
@@ -121,6 +137,10 @@ impl Binder<'_> {
     /// Returns the expression for one reference to `column`.
     pub(super) fn read_column(&mut self, column: ColumnId) -> Expr {
         let Some(inlined) = self.inlined_columns.get_mut(&column) else { return Expr::Column(column) };
+        if !inlined.is_partial && !self.is_conditional && self.guard.is_empty() {
+            self.inlined_columns.remove(&column);
+            return Expr::Column(column);
+        }
         let definition = inlined.definition.clone();
         inlined.remaining_copy_count -= 1;
         if inlined.remaining_copy_count == 0 {
@@ -147,7 +167,8 @@ impl Binder<'_> {
         }
         let data_type = definition.get_type(&self.types);
         let column = self.types.add_column(data_type.clone());
-        self.inlined_columns.insert(column, InlinedColumn { definition, remaining_copy_count: usize::MAX });
+        self.inlined_columns
+            .insert(column, InlinedColumn { definition, remaining_copy_count: usize::MAX, is_partial: true });
         let schema = Schema::new(vec![Field::new(CONVERSION_OPERAND, data_type, true)]);
         self.outer_scopes
             .push(Scope { schema: schema.to_dfschema_ref().map_err(convert_error)?, columns: vec![column] });

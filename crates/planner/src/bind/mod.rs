@@ -60,6 +60,7 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         operand_counts: HashMap::new(),
         needs_both_inputs: false,
         is_in_subquery: false,
+        is_conditional: false,
         partial_shared_indexes: HashSet::new(),
         inlined_shared_indexes: HashSet::new(),
         copied_operator_count: 0,
@@ -133,6 +134,8 @@ struct Binder<'a> {
     needs_both_inputs: bool,
     /// Whether the plan being bound is part of an expression.
     is_in_subquery: bool,
+    /// Whether the operand being bound follows the first one of a CASE or COALESCE.
+    is_conditional: bool,
     /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
     named_subqueries: HashMap<PlanIdentity, Bound>,
     /// The marks of the views that enclose the plan being bound.

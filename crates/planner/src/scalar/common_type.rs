@@ -29,6 +29,7 @@ pub(super) fn describe_expr<'a>(expr: &'a Expr, schema: &DFSchema) -> Result<Can
 pub(super) fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_> {
     let literal = match plan {
         LogicalPlan::SubqueryAlias(alias) => return describe_column(&alias.input, index),
+        LogicalPlan::Limit(limit) => return describe_column(&limit.input, index),
         LogicalPlan::Projection(projection) => match &projection.expr[index] {
             Expr::Alias(alias) => alias.expr.as_literal(),
             expr => expr.as_literal(),

@@ -245,7 +245,9 @@ impl Dialect for SqlDialect {
         use Keyword::*;
         match keyword {
             // sqlparser reserves these words for clauses of other dialects.
-            FORMAT | OPEN | OUTPUT | SAMPLE | SETTINGS | START => true,
+            FORMAT | OPEN | OUTPUT | SAMPLE | SET | SETTINGS | START | VIEW => true,
+            CLUSTER | DISTRIBUTE | SORT => peek_keyword(parser, 0) != BY,
+            PARTITION => parser.peek_token_ref().token != Token::LParen,
             // PostgreSQL reserves these, and as aliases they would hide a modifier, as in `t ANY JOIN u`.
             ALL | AND | ANY | ASC | BOTH | CASE | COLLATE | DESC | DISTINCT | ELSE | FALSE | IN | INTO
             | IS | NOT | NULL | ONLY | OR | SOME | THEN | TO | TRUE | UNIQUE | WHEN => false,

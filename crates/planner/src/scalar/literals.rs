@@ -142,6 +142,12 @@ pub(super) fn type_aggregate_literals(name: &str, function: &mut Function) {
     {
         type_integer(value);
     }
+    if let ("bool_and" | "bool_or" | "every", [FunctionArg::Unnamed(FunctionArgExpr::Expr(value))]) =
+        (name, &mut list.args[..])
+        && matches!(remove_parentheses(value), Expr::Value(literal) if !matches!(literal.value, Value::Number(..)))
+    {
+        *value = build_named_cast(value.clone(), "Boolean");
+    }
     for clause in &mut list.clauses {
         if let FunctionArgumentClause::OrderBy(keys) = clause {
             keys.iter_mut().for_each(|key| type_integer(&mut key.expr));

@@ -51,7 +51,7 @@ pub use parameters::{
     contains_parameter, defer_choice_type, get_placeholder, infer_parameter_types, prepend_ctes,
 };
 pub use plimsoll_expr::get_engine_type;
-pub use resolve::{SessionTimes, get_time_zone, resolve_calls, resolve_types};
+pub use resolve::{SessionTimes, check_view_subscripts, get_time_zone, resolve_calls, resolve_types};
 pub use row_comparison::{bind_shared_operands, share_volatile_operand};
 pub use series::scan_table_function;
 pub use sql_types::resolve_entry_cast;

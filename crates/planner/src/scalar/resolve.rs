@@ -4,6 +4,7 @@
 //! scalar operator has become a call, and the inputs of each set operation and subquery comparison
 //! have PostgreSQL's common type, so that it finds nothing to convert in them.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -16,12 +17,15 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, Subquery, lit};
 use plimsoll_expr::{DateInput, FieldOrder, LiteralSource, Zone};
+use plimsoll_protocol::error;
+use plimsoll_protocol::expr::Expr as EngineExpr;
 
 use super::common_type::{
     convert_columns, convert_expr, describe_column, describe_expr, find_comparison_type,
 };
 use super::function::SqlFunction;
 use super::operators::convert_operator;
+use super::wrap_error;
 use crate::projection::recompute_schema;
 use crate::sql::VIEW_MARK;
 
@@ -53,6 +57,34 @@ pub fn resolve_calls(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
         _ => Ok(Transformed::no(node)),
     };
     resolver.resolve_plan(plan.transform_down_with_subqueries(resolve_nested_view).data()?)
+}
+
+/// Refuses `view` if an array in it lacks a subscript for some dimension. That gives NULL, but gave the inner array
+/// in 0.5.0, and a stored view must not change its meaning.
+pub fn check_view_subscripts(view: &LogicalPlan) -> Result<()> {
+    let check_node = |node: &LogicalPlan| {
+        let schema = LazyCell::new(|| merge_schema(&node.inputs()));
+        let mut check_expr = |expr: &Expr| {
+            plimsoll_budget::check_budget();
+            if let Expr::ScalarFunction(ScalarFunction { func, args }) = expr
+                && let Some(function) = func.inner().downcast_ref::<SqlFunction>()
+                && function.name == "subscript of"
+            {
+                let types =
+                    args.iter().map(|argument| argument.get_type(&*schema)).collect::<Result<Vec<_>>>()?;
+                let literals = Vec::from_iter(args.iter().map(Expr::as_literal));
+                if let Ok(EngineExpr::Literal(..)) = function.bind_for_types(&literals, &types) {
+                    return Err(wrap_error(error!(
+                        Unsupported,
+                        "an array in a view needs one subscript for each dimension; use element_at for an inner array"
+                    )));
+                }
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        node.apply_expressions(|expr| expr.apply(&mut check_expr))
+    };
+    view.apply_with_subqueries(check_node).map(drop)
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.

@@ -504,7 +504,8 @@ fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Result<Expr> 
         && flags.len() <= 1
     {
         let flags = flags.first().cloned().unwrap_or(build_text(""));
-        let group = build_call("nullif", [index.clone(), build_number(0)]);
+        let group =
+            build_call("nullif", [build_call("greatest", [index.clone(), build_number(0)]), build_number(0)]);
         return Ok(build_call(
             "regexp_substr",
             [text.clone(), pattern.clone(), build_number(1), build_number(1), flags, group],

@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use datafusion::common::{DFSchema, JoinType, NullEquality, TableReference};
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, JoinType, NullEquality, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder};
@@ -120,7 +121,8 @@ impl Planner<'_> {
             if is_as_of_condition(&condition) && !matches!(join_type, JoinType::Inner | JoinType::Left) {
                 bail!(Unsupported, "ASOF JOIN is supported only as an INNER or LEFT join");
             }
-            Some(condition)
+            let is_quoted = matches!(condition, Expr::Literal(ScalarValue::Utf8(_), _));
+            Some(if is_quoted { build_logical_cast(condition, &DataType::Boolean) } else { condition })
         } else {
             conjunction(equalities).map(|condition| self.attach_expr(condition, &inputs)).transpose()?
         };

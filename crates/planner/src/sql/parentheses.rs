@@ -105,6 +105,10 @@ impl Rewriter<'_> {
             {
                 self.edits[position].replacement = Some(Some(Token::make_word("global", Some('"'))));
             }
+            keyword @ (CUBE | ROLLUP) if self.tokens.get(position + 1) != Some(&&Token::LParen) => {
+                let name = if keyword == CUBE { "cube" } else { "rollup" };
+                self.edits[position].replacement = Some(Some(Token::make_word(name, Some('"'))));
+            }
             NATURAL | CROSS => group.is_join_unconditional = true,
             JOIN => {
                 group.last_join_end = position + 1;

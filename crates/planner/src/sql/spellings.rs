@@ -75,7 +75,7 @@ impl Spellings {
     }
 
     /// Returns those of `columns` that have exactly `name`, or else those that have it in another case, with their indexes.
-    fn list_matches<'a>(
+    pub fn list_matches<'a>(
         &self,
         columns: impl IntoIterator<Item = &'a NamedValue> + Clone,
         name: &str,

@@ -80,11 +80,10 @@ impl Planner<'_> {
         option: &str,
     ) -> Result<String> {
         let name = normalize_name(identifier);
-        if columns.iter().any(|column| column.name == name) {
-            return Ok(name);
-        }
-        match self.spellings.find_column(columns, &name)? {
-            Some(column) => Ok(column.name.clone()),
+        let mut matches = self.spellings.list_matches(columns, &name).map(|(_, column)| &column.name);
+        match matches.next() {
+            Some(first) if matches.all(|other| other == first) => Ok(first.clone()),
+            Some(_) => bail!(AmbiguousColumn, "column \"{name}\" of {option} is ambiguous"),
             None => bail!(
                 UndefinedColumn,
                 "column \"{name}\" of {option} does not exist{}",

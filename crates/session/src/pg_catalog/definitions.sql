@@ -147,7 +147,7 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name 
     c.name AS column_name, ordinal_position, default_expression AS column_default,
     CASE WHEN is_not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
     CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(type_id, -1) END AS data_type,
-    CASE typname WHEN 'varchar' THEN type_modifier - 4 END AS character_maximum_length,
+    CASE typname WHEN 'varchar' THEN nullif(type_modifier, -1) - 4 END AS character_maximum_length,
     NULL::int AS character_octet_length,
     CASE typname WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
@@ -273,6 +273,9 @@ CREATE FUNCTION "$find_type" RETURN (
     ) AS "$t" ("$id", "$is_array", "$base_id", "$name")
     WHERE "$parse_type"($1) IN ("$name", format_type("$base_id", -1), "$base_id"::text)
         AND "$is_array" = ($1::text ~* '(\]|\sarray)\s*$')
+        -- A quoted name is exact, and no keyword.
+        AND ($1::text !~ '"[^.]*$' OR strpos($1::text, '"' || "$name" || '"') > 0
+            AND "$name" NOT IN ('int', 'decimal', 'dec', 'float', 'char', 'char varying'))
 );
 CREATE FUNCTION regnamespaceout RETURN (
     SELECT max("$name") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")

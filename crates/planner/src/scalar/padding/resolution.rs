@@ -47,13 +47,8 @@ pub fn is_char_cast(expr: &Expr) -> bool {
 pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
     match &mut expr {
         Expr::Between(Between { expr: value, negated, low, high }) => {
-            let value_type = find_type(value)?;
-            // Only the comparison with the `char(n)` ignores trailing spaces.
-            if needs_trim(value_type, find_type(low)?) != needs_trim(value_type, find_type(high)?) {
-                let compare = |operator, bound: &Expr| {
-                    resolve_char_operands(build_call(operator, vec![(**value).clone(), bound.clone()]))
-                };
-                let test = compare(">=", low)?.and(compare("<=", high)?);
+            if has_mixed_bounds(value, [low, high])? {
+                let test = build_range_test(value, [low, high])?;
                 return Ok(if *negated { !test } else { test });
             }
             resolve_pairs(value, vec![low, high])?
@@ -71,6 +66,13 @@ pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
                 let column = build_call("rtrim", vec![Expr::Column(subquery.schema().columns().remove(0))]);
                 *subquery = Arc::new(build_projection(vec![column.alias("trimmed")], subquery.clone())?);
             }
+        }
+        Expr::ScalarFunction(call)
+            if let ("between symmetric", [value, first, second]) = (call.name(), &call.args[..])
+                && has_mixed_bounds(value, [first, second])? =>
+        {
+            let tests = [[first, second], [second, first]].map(|bounds| build_range_test(value, bounds));
+            return Ok(build_call("or", tests.into_iter().collect::<Result<_>>()?));
         }
         Expr::ScalarFunction(call) => {
             check_string_types(&list_types(list_choices(call.name(), &call.args))?)?;
@@ -124,6 +126,19 @@ pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// Returns whether the trailing spaces of `value` count beside only one of the `bounds` of BETWEEN.
+fn has_mixed_bounds(value: &Expr, [low, high]: [&Expr; 2]) -> Result<bool> {
+    let value_type = find_type(value)?;
+    Ok(needs_trim(value_type, find_type(low)?) != needs_trim(value_type, find_type(high)?))
+}
+
+fn build_range_test(value: &Expr, [low, high]: [&Expr; 2]) -> Result<Expr> {
+    let compare = |operator, bound: &Expr| {
+        resolve_char_operands(build_call(operator, vec![value.clone(), bound.clone()]))
+    };
+    Ok(compare(">=", low)?.and(compare("<=", high)?))
 }
 
 /// Returns the first byte of the UTF-8 encoding of `text`, as a signed integer.
