@@ -12,24 +12,16 @@ TABLES = """CREATE TABLE items (id int, label varchar(5), tags text[]);
 
 # The last statement of a case is compared. The others must succeed.
 POSTGRES_CASES = {
-    "zone_hours_after_two_spaces": "SELECT to_timestamp('2000 -10', 'YYYY  TZH')",
-    "skipped_hour_of_msk": "SELECT '2011-03-27 02:30 MSK'::timestamptz",
     "matrix_literal_for_array_column": "INSERT INTO items (tags) VALUES ('{{a},{b}}')",
     "long_series_is_inserted": "INSERT INTO items (id) SELECT * FROM generate_series(1, 300000)",
-    "quoted_join_condition": "SELECT count(*) FROM items a JOIN items b ON 't'",
-    "negative_subscript_of_match": "SELECT (regexp_match('ab', '(a)(b)'))[-1]",
     "named_argument": "SELECT make_interval(days := 2)",
     "fraction_field_with_more_digits": "SELECT to_timestamp('01.123456', 'SS.FF3')",
-    "keyword_as_grouping_column": "SELECT cube FROM (SELECT id AS cube FROM items) q GROUP BY cube ORDER BY 1",
-    "keyword_as_table_alias": "SELECT view.id FROM items view ORDER BY 1",
     "create_table_with_data": "CREATE TABLE t AS SELECT 1 WITH DATA",
     "commit_and_chain": "COMMIT AND CHAIN",
     "current_schemas_of_empty_path": "SET search_path = missing; SELECT current_schemas(false)",
     "surrogate_pair_escape": r"SELECT E'\ud83d\ude00'",
     "move_zero": "DECLARE c CURSOR FOR SELECT id FROM items; FETCH 1 FROM c; MOVE 0 IN c",
     "time_compared_with_interval": "SELECT time '01:00' < interval '2 hours'",
-    "setting_is_text": "SELECT ARRAY['a'] || current_setting('DateStyle')",
-    "backend_pid_as_sort_key": "SELECT 1 ORDER BY pg_backend_pid()",
     "read_only_insert_into_temporary_table": """CREATE TEMP TABLE t (a int); SET TRANSACTION READ ONLY;
         INSERT INTO t VALUES (1)""",
     "table_of_an_empty_row": "CREATE TABLE t AS SELECT row()",

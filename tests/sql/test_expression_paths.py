@@ -83,3 +83,26 @@ def test_expression_has_the_value_of_postgres_on_every_path(connection, postgres
         check_query("SELECT result FROM results")
     check_saved_result("SELECT result FROM results", "result")
     check_saved_result("SELECT operand FROM operands", of_column)
+
+
+@pytest.mark.parametrize("type_name", ["text", "varchar"])
+@pytest.mark.parametrize(
+    ("expression", "text"),
+    [
+        ("ARRAY['a'] || $1", "{b,c}"),
+        ("$1 || ARRAY['a']", "fragile"),
+        ("'{}'::jsonb || $1", "{}"),
+        ("'a'::bytea || $1", "b"),
+        ("'a'::char(3) = $1", "a "),
+        ("1 = $1", "1"),
+        ("$1::date - 1, $1::varchar(4)", "2026-03-01"),
+        ("ARRAY[$1] || current_setting('standard_conforming_strings')", "a"),
+        ("cardinality(ARRAY[$1] || current_user::text || version()) ORDER BY pg_backend_pid()", "a"),
+    ],
+)
+def test_string_parameter_has_its_declared_type(connection, postgres, expression, text, type_name):
+    expected, actual = (
+        fetch_text_or_sqlstate(server, f"SELECT {expression}", [(type_name, text)])
+        for server in (postgres, connection)
+    )
+    assert actual == expected

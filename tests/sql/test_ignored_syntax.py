@@ -108,3 +108,9 @@ def test_refusal_names_the_syntax(connection, sql, sqlstate, fragment):
 )
 def test_accepted_syntax_matches_postgres(connection, postgres, sql):
     assert fetch_text_or_sqlstate(connection, sql) == fetch_text_or_sqlstate(postgres, sql)
+
+
+def test_array_keyword_declares_an_array_column(connection):
+    connection.execute("CREATE TABLE routes (stops BIGINT ARRAY, depots text ARRAY[2] NOT NULL)")
+    connection.execute("INSERT INTO routes VALUES ('{1,2}', '{BER}')")
+    assert connection.execute("SELECT * FROM routes").fetchall() == [([1, 2], ["BER"])]

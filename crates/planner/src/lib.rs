@@ -51,8 +51,8 @@ use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
 pub use scalar::{
-    SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
-    parse_array_keyword, resolve_calls, type_null_columns,
+    SessionTimes, SqlDialect, build_call, check_view_subscripts, get_time_zone, infer_parameter_types,
+    list_arguments, parse_array_keyword, resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{BindingRecorder, NameBindings, check_nesting, has_set_call, lower_inserted_value};

@@ -337,12 +337,12 @@ impl VisitorMut for Binder<'_> {
         convert_to_flow(bind_result_call(factor).and_then(|()| bind_table_version(factor)))
     }
 
-    /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
+    /// An array parameter or the operand of a cast is bound before its placeholder is reached, and everything else afterwards.
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         check_budget();
         restore_qualified_column(expr);
         self.id_relations.extend(pg_catalog::find_id_relation(expr));
-        convert_to_flow(self.bind_array_comparison(expr))
+        convert_to_flow(self.bind_array_comparison(expr).and_then(|()| self.bind_cast_operand(expr)))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
@@ -371,10 +371,29 @@ impl<'a> Binder<'a> {
     fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
         if let Some(parameter) = self.find_parameter(expr)? {
             if !self.context.is_placeholder_kept(parameter) {
-                *expr = self.build_literal(parameter)?;
+                *expr = match (self.build_literal(parameter)?, &parameter.value_type) {
+                    (text @ Expr::Value(_), &Type::TEXT | &Type::NAME) => build_cast(text, DataType::Text),
+                    (text @ Expr::Value(_), &Type::VARCHAR) => build_cast(text, DataType::Varchar(None)),
+                    (literal, _) => literal,
+                };
             }
         } else if let Some((_, value)) = self.context.evaluate_function(expr)? {
-            *expr = Expr::value(value);
+            *expr = match value {
+                Value::Boolean(_) => Expr::value(value),
+                Value::Number(..) => build_cast(Expr::value(value), DataType::Integer(None)),
+                _ => build_cast(Expr::value(value), DataType::Text),
+            };
+        }
+        Ok(())
+    }
+
+    /// A string parameter that is cast stays a quoted literal, which has the same value and can be cast to more types.
+    fn bind_cast_operand(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Cast { expr: operand, .. } = expr
+            && let Some(parameter) = self.find_parameter(operand)?
+            && !self.context.is_placeholder_kept(parameter)
+        {
+            **operand = self.build_literal(parameter)?;
         }
         Ok(())
     }

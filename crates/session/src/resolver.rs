@@ -202,6 +202,7 @@ impl<'a> Resolver<'a> {
         let column_names = column_names.to_vec();
         run_planning_task(&state, move |state, _| {
             let names = get_column_names(&*compute_result_schema(state, &plan)?, &column_names)?;
+            plimsoll_planner::check_view_subscripts(&plan).map_err(convert_error)?;
             if has_own_state {
                 plan = Arc::new(resolve_calls(state, Arc::unwrap_or_clone(plan)).map_err(convert_error)?);
             }

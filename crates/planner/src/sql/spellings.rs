@@ -57,9 +57,7 @@ impl Spellings {
     fn add_fields(&mut self, sql_type: &SqlType) {
         plimsoll_budget::check_budget();
         if let SqlType::Struct(fields) = sql_type {
-            fields
-                .iter()
-                .for_each(|(name, _)| self.add_names(name, [name.to_ascii_lowercase(), name.to_lowercase()]));
+            fields.iter().for_each(|(name, _)| self.add_names(name, list_sql_names(name)));
         }
         sql_type.list_parts().into_iter().for_each(|part| self.add_fields(part));
     }

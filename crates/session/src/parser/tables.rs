@@ -185,6 +185,7 @@ pub fn parse_external_column(tokens: &mut Tokens) -> Result<(String, String)> {
 pub fn parse_type(text: &str) -> Result<DataType, ParserError> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?;
     let data_type = parser.parse_data_type()?;
+    let data_type = plimsoll_planner::parse_array_keyword(&mut parser, data_type)?;
     parser.expect_token(&Token::EOF).map(|_| data_type)
 }
 
