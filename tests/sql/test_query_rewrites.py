@@ -63,7 +63,8 @@ POSTGRES_QUERIES = [
         for template in ["YYYYTZH", "YYYY TZH", "YYYY  TZH", "YYYY-TZH"]
     ),
     """SELECT (moment + minutes * interval '1 minute') AT TIME ZONE 'MSK' AT TIME ZONE 'UTC'
-        FROM unnest(ARRAY[timestamp '2011-03-27', '2014-10-26']) moment, generate_series(0, 240, 30) minutes""",
+        FROM unnest(ARRAY[timestamp '2011-03-27', '2014-10-26']) moment,
+            generate_series(0, 240, 30) minutes""",
     "SELECT (regexp_match('ab', '(a)(b)'))[weight - 1] FROM stops",
     "SELECT count(*), bool_and('t'), bool_or(NULL), every('f') FROM stops JOIN tariffs ON 't'",
     "(SELECT '01' LIMIT 1) UNION SELECT 1",
