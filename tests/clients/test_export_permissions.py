@@ -5,6 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace
 from harness.session import raises_sqlstate
 
 TABLE_NAMES = ["fees", "aliased", "rates", "linked"]
@@ -71,3 +72,24 @@ def test_export_elsewhere_or_into_an_own_table_succeeds(cluster, writer):
     writer.execute("COPY (SELECT 2 AS amount) TO 'own/1.parquet'")
     cluster.execute("COPY (SELECT 4 AS amount) TO 'own/2.parquet'")
     assert cluster.fetch_value("SELECT sum(amount) FROM own") == 7
+
+
+def test_hung_table_stops_no_export_and_lifts_no_protection(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    for name in ["mount/archive", "store/exports/fees"]:
+        (tmp_path / name).mkdir(parents=True)
+        pq.write_table(pa.table({"amount": [30]}), tmp_path / name / "0.parquet")
+    arguments = [f"--external-location={tmp_path}/mount"]
+    config = ClusterConfig(worker_count=1, admin_password="admin-password", coordinator_arguments=arguments)
+    with Cluster(config, tmp_path) as cluster:
+        restart_in_namespace(cluster, coordinator := cluster.coordinators[0])
+        cluster.execute(f"""CREATE USER loader PASSWORD 'loader-password' ROLE writer;
+            CREATE EXTERNAL TABLE archive LOCATION '{tmp_path}/mount/archive';
+            CREATE EXTERNAL TABLE fees LOCATION '{tmp_path}/store/exports/fees'""")
+        with (
+            hang_directory(coordinator, tmp_path / "mount"),
+            cluster.connect("loader", password="loader-password") as writer,
+        ):
+            writer.execute("COPY (SELECT 1 AS amount) TO 'own.parquet'")
+            with raises_sqlstate("42501", "would change table"):
+                writer.execute("COPY (SELECT 1 AS amount) TO 'fees/1.parquet'")

@@ -1,10 +1,7 @@
 """Known issues of options, and of what releases before 0.4.0 left in a store."""
 
 import shutil
-import time
-from contextlib import closing, suppress
 
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from known_issues import (
@@ -12,13 +9,11 @@ from known_issues import (
     check_within,
     deterministic_issue,
     fetch_rows_or_sqlstate,
-    intermittent_issue,
 )
 
-from harness.cluster import Cluster, ClusterConfig, SupervisedCluster
+from harness.cluster import Cluster, ClusterConfig
 from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace
-from harness.process import REPOSITORY_ROOT, find_free_port, wait_until
-from harness.session import Store
+from harness.process import REPOSITORY_ROOT
 from harness.store_documents import encode_document
 
 RELEASED_STORE = REPOSITORY_ROOT / "tests/store/released_store_73f8706"
@@ -34,10 +29,6 @@ def write_format_1_log(store, definitions):
         changes = [{"change": "set_relation", "name": name, "relation": relation}]
         content = encode_document("catalog", {"nonce": version, "changes": changes})
         (store / f"catalog/{version:020}").write_bytes(content)
-
-
-def list_log_lines(process, text):
-    return [line for line in process.read_log().splitlines() if text in line]
 
 
 def fetch_from_store(state_directory, sql):
@@ -70,41 +61,6 @@ def test_damage_before_checksums_is_noticed(tmp_path):
     path.write_bytes(path.read_bytes()[:100] + b"\x7f" + path.read_bytes()[101:])
     if (outcome := fetch_from_store(tmp_path, "SELECT sum(n) FROM series")) != "XX001":
         check_equal(outcome, [(5050,)])
-
-
-@deterministic_issue
-def test_cluster_command_accepts_a_health_port(tmp_path):
-    config = ClusterConfig(coordinator_arguments=[f"--health-port={find_free_port()}"])
-    with closing(SupervisedCluster(config, tmp_path)) as cluster:
-
-        def has_started_or_exited():
-            with suppress(psycopg.OperationalError):
-                return not cluster.is_running() or len(cluster.list_worker_pids()) == 2
-
-        wait_until(has_started_or_exited, "the cluster starts or exits")
-        check_equal(list_log_lines(cluster, "already in use"), [])
-
-
-@intermittent_issue
-def test_huge_file_retention_causes_no_panic(tmp_path):
-    config = ClusterConfig(
-        worker_count=1, coordinator_arguments=["--merged-file-retention=500000000000years"]
-    )
-    with Cluster(config, tmp_path) as cluster:
-        [coordinator] = cluster.coordinators
-        cluster.execute("CREATE TABLE items (id int)")
-        for _ in range(40):
-            cluster.execute("INSERT INTO items VALUES (1)")
-        store = Store.create(tmp_path / "store", None)
-        version_count = len(store.list_keys("catalog"))
-        wait_until(
-            lambda: (
-                list_log_lines(coordinator, "panicked") or len(store.list_keys("catalog")) > version_count
-            ),
-            "a merge commits or panics",
-        )
-        time.sleep(3)
-        check_equal(list_log_lines(coordinator, "panicked"), [])
 
 
 @deterministic_issue

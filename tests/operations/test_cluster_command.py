@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from harness.cluster import ClusterConfig, SupervisedCluster
-from harness.process import is_process_alive, run_plimsoll, wait_until
+from harness.process import is_listening, is_process_alive, run_plimsoll, wait_until
 
 
 def test_clusters_run_side_by_side_with_all_workers_registered(freight, tmp_path):
@@ -59,3 +59,14 @@ def test_demo_spills_and_cleans_up(tmp_path):
     assert len(figures) == 2
     assert all(float(peak) <= float(cap) for peak, cap in figures)
     assert not list(tmp_path.iterdir())
+
+
+def test_each_worker_has_its_own_health_port(tmp_path):
+    # Neither the harness nor, by default, the kernel assigns ports above 61,000.
+    first_port = next(
+        port for port in range(62_000, 63_000, 2) if not is_listening(port) and not is_listening(port + 1)
+    )
+    config = ClusterConfig(coordinator_arguments=[f"--health-port={first_port}"])
+    with SupervisedCluster(config, tmp_path) as cluster:
+        assert len(cluster.list_worker_pids()) == 2
+        assert is_listening(first_port) and is_listening(first_port + 1)

@@ -87,3 +87,14 @@ def test_merge_of_removed_files_reports_no_corruption(start_cluster, store):
         first.resume()
         wait_until(lambda: "cannot merge" in first.read_log(), "the merge fails", 60)
         assert "is corrupted" not in first.read_log()
+
+
+def test_files_are_merged_with_a_retention_beyond_the_range_of_the_clock(tmp_path):
+    config = ClusterConfig(
+        worker_count=1, coordinator_arguments=["--merged-file-retention=500000000000years"]
+    )
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(TABLE_SQL)
+        insert_rows(cluster, range(2 * MIN_FILE_COUNT))
+        wait_for_merge(cluster)
+        assert cluster.fetch_value("SELECT count(*) FROM events") == 2 * MIN_FILE_COUNT

@@ -18,6 +18,8 @@ use crate::resolver::{Purpose, Resolver};
 use crate::table_writes::get_writable_columns;
 use crate::{Identity, Service, Session, Settings};
 
+/// 1,000 years. The end of a much longer `--merged-file-retention` would overflow the clock.
+const MAX_RETENTION: Duration = Duration::from_secs(1000 * 365 * 86_400);
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
 /// A file of this size is never merged again.
 const LARGE_FILE_BYTES: u64 = 16 << 20;
@@ -167,8 +169,9 @@ impl Execution<'_> {
                 .collect(),
         );
         let keys = BTreeSet::from_iter(files.iter().map(|file| file.key.clone()));
-        let retained_until =
-            Some(service.store.estimate_time().await? + *service.config.merged_file_retention);
+        let retained_until = Some(
+            service.store.estimate_time().await? + MAX_RETENTION.min(*service.config.merged_file_retention),
+        );
         let plan_changes = |catalog: &Catalog| {
             if catalog.get_files(relation_id).iter().filter(|file| keys.contains(&file.key)).count()
                 < keys.len()

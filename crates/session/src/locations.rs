@@ -1,24 +1,17 @@
 //! The locations that SQL may reach: those that the operator configured and what is under them, except the store.
 
-use std::ffi::OsStr;
+mod export_guard;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::{is_local, normalize_url};
-use plimsoll_store::{Boundary, Definition, EXPORT_PREFIX, Overlap, Role, Store};
-use tokio::time::timeout;
+use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
-use crate::namespace::Namespace;
-use crate::{ServiceConfig, Session};
-
-/// An export's own path has answered, so a location that takes longer is on another, hung mount.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
-const RESOLUTION_CONCURRENCY: usize = 64;
+use crate::ServiceConfig;
 
 /// All are normalized URLs.
 pub struct Locations {
@@ -161,109 +154,4 @@ fn check_overlap(location: &str, overlap: Overlap) -> Result<()> {
         bail!(PermissionDenied, "location \"{location}\" overlaps --store");
     }
     Ok(())
-}
-
-/// Returns the directory that a file at `path` would mark as the root of a table, which affects every table below it.
-fn find_marked_directory(path: &Path) -> Option<&Path> {
-    let is_marker = |marker: &&Path| {
-        let name =
-            path.strip_prefix(marker).ok().and_then(|rest| rest.iter().next()?.to_str()).unwrap_or_default();
-        match marker.file_name().and_then(OsStr::to_str) {
-            Some("metadata") => {
-                [".metadata.json", ".avro", "version-hint.text"].iter().any(|part| name.contains(part))
-            }
-            Some(kind @ ("schema" | "snapshot")) => name
-                .strip_prefix(&format!("{kind}-"))
-                .is_some_and(|rest| rest.bytes().all(|byte| byte.is_ascii_digit())),
-            other => matches!(other, Some("_delta_log" | "_spark_metadata" | ".hoodie")),
-        }
-    };
-    path.ancestors().filter(is_marker).last()?.parent()
-}
-
-impl Session {
-    /// Returns the URL of `location`. Fails if a file there would change a table that the user does not own.
-    pub(crate) async fn resolve_export(&self, location: &str) -> Result<String> {
-        let url = self.service.locations.resolve_writable(location).await?;
-        if self.identity.role == Role::Administrator {
-            return Ok(url);
-        }
-        let spellings = self.list_spellings(&url).await;
-        let namespace = self.read_namespace().await?;
-        let mut tables = self.list_protected_data_tables(&namespace, &spellings).await?;
-        for (key, relation) in namespace.catalog.list_relations() {
-            if let Definition::External { location, .. } = &relation.definition
-                && !self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner))
-            {
-                tables.push((key.name, location.clone()));
-            }
-        }
-        let resolutions = Vec::from_iter(
-            tables
-                .into_iter()
-                .map(|(name, table_url)| async move { (name, self.list_spellings(&table_url).await) }),
-        );
-        let mut resolutions = stream::iter(resolutions).buffer_unordered(RESOLUTION_CONCURRENCY);
-        while let Some((name, table_paths)) = resolutions.next().await {
-            let is_affected = |table_path: &PathBuf| {
-                spellings.iter().any(|path| {
-                    path.starts_with(table_path)
-                        || table_path.starts_with(find_marked_directory(path).unwrap_or(path))
-                })
-            };
-            if table_paths.iter().any(is_affected) {
-                bail!(
-                    PermissionDenied,
-                    "a file at \"{location}\" would change table \"{name}\": must be its owner, or an administrator"
-                );
-            }
-        }
-        Ok(url)
-    }
-
-    /// Returns `url`, and its form without symbolic links.
-    async fn list_spellings(&self, url: &str) -> Vec<PathBuf> {
-        let resolution =
-            timeout(RESOLUTION_TIMEOUT, self.service.locations.store_boundary.canonicalize_location(url))
-                .await;
-        resolution.into_iter().flatten().chain([url.into()]).collect()
-    }
-
-    /// Returns the names and URLs of the tables of `--data`, except those that contain an export location. A new file with a
-    /// table's name counts as that table, since it would make the name ambiguous.
-    async fn list_protected_data_tables(
-        &self,
-        namespace: &Namespace,
-        export_paths: &[PathBuf],
-    ) -> Result<Vec<(String, String)>> {
-        let locations = &self.service.locations;
-        let Some(data_url) = &locations.data else { return Ok(Vec::new()) };
-        let data_paths = self.list_spellings(data_url).await;
-        let entry_name = export_paths.iter().find_map(|path| {
-            data_paths.iter().find_map(|data_path| path.strip_prefix(data_path).ok()?.iter().next()?.to_str())
-        });
-        let listing = namespace.list_data_tables(None);
-        let tables = match entry_name {
-            Some(_) => listing.await?,
-            // Only a symbolic link can then lead to the export.
-            None => {
-                timeout(2 * RESOLUTION_TIMEOUT, listing).await.ok().and_then(Result::ok).unwrap_or_default()
-            }
-        };
-        let root_paths =
-            join_all(locations.writable.iter().map(|root| self.list_spellings(root))).await.concat();
-        let mut protected = Vec::new();
-        for (name, mut urls) in tables {
-            let is_name = |entry: &&str| {
-                [Some(entry.as_ref()), Path::new(entry).file_stem()]
-                    .into_iter()
-                    .flatten()
-                    .any(|stem| stem.eq_ignore_ascii_case(&name))
-            };
-            urls.extend(entry_name.filter(is_name).map(|entry| format!("{data_url}/{entry}")));
-            urls.retain(|url| root_paths.iter().all(|root| !root.starts_with(url)));
-            protected.extend(urls.into_iter().map(|url| (name.clone(), url)));
-        }
-        Ok(protected)
-    }
 }

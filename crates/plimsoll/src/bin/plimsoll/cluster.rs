@@ -86,12 +86,18 @@ impl LocalCluster {
                 spill_directory = DISK_TEMP_DIRECTORY.into();
             }
             let cache_directory = state_dir.join(format!("cache/worker-{index}"));
-            create_worker_command(
+            let mut command = create_worker_command(
                 matches,
                 coordinator.get_control_address(),
                 spill_directory,
                 cache_directory,
-            )
+            )?;
+            if let Some(&first_port) = matches.get_one::<u16>("health_port").filter(|&&port| port > 0) {
+                let port =
+                    first_port.checked_add(index).context("--health-port leaves no port for each worker")?;
+                command.arg(format!("--health-port={port}"));
+            }
+            Ok(command)
         });
         Ok(Self { workers: workers.collect::<Result<_>>()?, coordinator })
     }
