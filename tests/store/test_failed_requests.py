@@ -177,3 +177,12 @@ def test_denied_read_of_a_table_does_not_complete_the_migration(bucket, tmp_path
     with Cluster(build_config(bucket), tmp_path) as cluster, cluster.connect("admin") as connection:
         connection.execute("INSERT INTO series VALUES (1000)")
         assert cluster.fetch_value("SELECT sum(n) FROM series") == 6050
+
+
+def test_table_of_one_file_is_not_empty_after_a_missing_bucket(bucket, tmp_path):
+    with Cluster(build_config(bucket), tmp_path) as cluster:
+        cluster.execute("""COPY (SELECT 1::bigint AS amount) TO 'one.parquet';
+            CREATE EXTERNAL TABLE one (amount bigint) LOCATION 's3://bucket/store/exports/one.parquet'""")
+        request, indexes = ("HEAD", "store/exports/one.parquet"), count()
+        with fail_requests(bucket, lambda *other: other == request and next(indexes) == 0, FAILURES[0]):
+            assert try_fetch_value(cluster, "SELECT count(*) FROM one") in {1, None}

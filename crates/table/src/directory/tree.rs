@@ -250,6 +250,8 @@ pub async fn find_root<T>(
     url: &str,
     listing: impl Future<Output = Result<Option<T>>>,
 ) -> Result<Root<T>> {
+    let build_file_root =
+        |entry| Root::File { parent_url: url.rsplit_once('/').unwrap_or_default().0.into(), entry };
     // A bucket may have both an object and a prefix of this name, and may permit only one of the two requests.
     match tokio::join!(storage.describe_file(url), listing) {
         // The listed directory may be under the mount point of a detached file system.
@@ -259,12 +261,14 @@ pub async fn find_root<T>(
             Ok(Root::Directory(listed))
         }
         (Ok(Some(FileEntry { bytes: 0, .. })), Err(error)) => Err(error),
-        (Ok(Some(entry)), _) => {
-            Ok(Root::File { parent_url: url.rsplit_once('/').unwrap_or_default().0.into(), entry })
-        }
+        (Ok(Some(entry)), _) => Ok(build_file_root(entry)),
         (Err(error), _) | (_, Err(error)) => Err(error),
         // A missing mount must not pass for an empty table.
         (Ok(None), Ok(None)) if is_local(url) => bail!(UndefinedTable, "{url} does not exist"),
-        (Ok(None), Ok(None)) => Ok(Root::Directory(None)),
+        // The first request also finds no object while the bucket is missing, and the listing may have succeeded later.
+        (Ok(None), Ok(None)) => match storage.describe_file(url).await? {
+            Some(entry) if entry.bytes > 0 => Ok(build_file_root(entry)),
+            _ => Ok(Root::Directory(None)),
+        },
     }
 }
