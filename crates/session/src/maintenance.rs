@@ -106,6 +106,22 @@ impl Service {
         }
     }
 
+    /// Waits until the stored activity claims every temporary table, so that a pause right after a commit loses none.
+    pub(crate) async fn save_temporary_claims(&self) {
+        let query_ids = self.store.list_claims().temporary_query_ids;
+        let update = async {
+            let mut written = self.activity.lock().await;
+            match query_ids.is_subset(&written.claims.temporary_query_ids) {
+                true => Ok(()),
+                false => self.write_activity(&mut written, false).await,
+            }
+        };
+        if !query_ids.is_empty() {
+            // The periodic flushes repeat it, and report their errors.
+            _ = timeout(END_RECORD_TIMEOUT, update).await;
+        }
+    }
+
     /// Ensures that a finished query whose first delivery has just begun does not stay finished if this process is lost.
     pub(crate) async fn withdraw_record(&self, query_id: QueryId) {
         let id_text = query_id.to_string();

@@ -206,6 +206,7 @@ impl Session {
         let (temporary_relations, appended_tables) = planned.into_inner();
         self.service.appended_tables.lock().extend(appended_tables);
         self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
+        self.service.save_temporary_claims().await;
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
         Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))
