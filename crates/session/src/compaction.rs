@@ -72,7 +72,8 @@ fn choose_files(files: &[Arc<DataFile>]) -> Option<DataFiles> {
     }
     // Rows that were added at about the same time stay together, so that statistics still prune by time.
     let indexes = BTreeSet::from_iter(chosen.iter().flat_map(|unit| &unit.file_indexes));
-    (chosen.len() >= MIN_FILE_COUNT)
+    // On many workers, `MIN_FILE_COUNT` units may exceed `MAX_FILE_COUNT` files.
+    (chosen.len() >= MIN_FILE_COUNT || chosen.len() > 1 && indexes.len() > MAX_FILE_COUNT / 2)
         .then(|| Arc::new(indexes.into_iter().map(|index| files[*index].clone()).collect()))
 }
 
@@ -213,6 +214,11 @@ mod tests {
         let merged = || build_files("merge", 12, 4 << 20, true);
         assert_eq!(count_chosen(&[build_files("insert", 12, 4 << 20, false)]), Some(12));
         assert_eq!(count_chosen(&[merged()]), None);
+        assert_eq!(count_chosen(&[build_files("merge", 600, 100, true)]), None);
+        assert_eq!(
+            count_chosen(&["a", "b", "c", "d"].map(|name| build_files(name, 300, 1000, true))),
+            Some(900)
+        );
         assert_eq!(count_chosen(&[build_files("merge", 12, 100, true)]), None);
         assert_eq!(count_chosen(&[merged(), build_files("insert", 8, 4 << 20, false)]), Some(8));
         assert_eq!(count_chosen(&[merged(), build_files("insert", 12, 4 << 20, false)]), Some(24));
