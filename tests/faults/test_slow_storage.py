@@ -6,6 +6,7 @@ import time
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket
+from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace
 from harness.parquet_bytes import encode_parquet
 from harness.process import wait_until
 from harness.proxy import Proxy
@@ -34,3 +35,16 @@ def test_slow_scan_outlasts_the_deadline_of_an_outage_on_other_workers(tmp_path)
                     proxy.reply_rate = int(len(content) / remaining_seconds)
                     cluster.add_worker(environment={"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"})
                     assert future.result(120).fetchall() == [(sum(values),)]
+
+
+def test_worker_starts_although_its_cache_disk_hangs(data, tmp_path):
+    require_mount_namespace("/dev/fuse")
+    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster:
+        [coordinator], [worker] = cluster.coordinators, cluster.workers
+        restart_in_namespace(cluster, coordinator)
+        worker.kill()
+        with hang_directory(coordinator, tmp_path / "cache/worker-0"):
+            worker.command[:0] = ["nsenter", f"--target={coordinator.pid}", "--mount"]
+            worker.start()
+            wait_until(lambda: worker.pid in cluster.list_worker_pids(), "the worker registers", 40)
+            assert cluster.fetch_value("SELECT max(value) FROM numbers") == 299_999

@@ -6,13 +6,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from known_issues import (
     check_equal,
-    check_within,
     deterministic_issue,
     fetch_rows_or_sqlstate,
 )
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace
 from harness.process import REPOSITORY_ROOT
 from harness.store_documents import encode_document
 
@@ -71,17 +69,3 @@ def test_removed_spill_directory_is_created_again(data, tmp_path):
         shutil.rmtree(tmp_path / "spill")
         sql = "SELECT count(*) FROM (SELECT DISTINCT repeat(value::text, 100) FROM numbers) q"
         check_equal(fetch_rows_or_sqlstate(connection, sql), [(300_000,)])
-
-
-@deterministic_issue
-def test_worker_starts_with_a_hung_cache_disk(tmp_path):
-    require_mount_namespace("/dev/fuse")
-    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
-        [coordinator], [worker] = cluster.coordinators, cluster.workers
-        restart_in_namespace(cluster, coordinator)
-        worker.kill()
-        with hang_directory(coordinator, tmp_path / "cache/worker-0"):
-            worker.command[:0] = ["nsenter", f"--target={coordinator.pid}", "--mount"]
-            worker.start()
-            check_within(lambda: worker.pid in cluster.list_worker_pids(), "the worker registers", 40)
-            worker.require_running()

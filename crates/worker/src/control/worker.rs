@@ -128,8 +128,11 @@ impl Worker {
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
             let boundary = store.resolve_boundary().await?;
+            // A directory that the worker does not use may hang.
+            let cache_directory =
+                self.node.directory.as_ref().map(|_| ("--cache-dir", self.config.get_cache_directory()));
             for (option, directory) in
-                [("--spill-dir", &self.config.spill_dir), ("--cache-dir", &self.config.get_cache_directory())]
+                [("--spill-dir", self.config.spill_dir.clone())].into_iter().chain(cache_directory)
             {
                 boundary.check_option(option, &directory.to_string_lossy(), &[Overlap::Reserved]).await?;
             }
