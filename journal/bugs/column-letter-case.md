@@ -9,3 +9,5 @@
 **Fix.** The exact lookups are deleted, and every clause uses `Spellings`, which also has the fields of each table's columns. In `ORDER BY`, an input that has exactly the name still comes before an output in another letter case, as in PostgreSQL.
 
 **Tests.** `tests/sql/test_column_case.py`, which also runs the SQL test files on tables whose columns have capitals. 16 of its 35 tests fail on 3760657.
+
+**Regression,** which the tester of this fix (a model) found. A view of 0.5.0 that compared a label with `'weight'` silently lost its rows. A view of an earlier release whose label would change now fails until it is redefined (`tests/store/test_earlier_unpivot_views.py`).

@@ -58,8 +58,8 @@ pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{BindingRecorder, NameBindings, check_nesting, has_set_call, lower_inserted_value};
 pub use sql::{
     CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
-    RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan, derive_name,
-    derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
+    RESPELLED_LABEL, RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan,
+    derive_name, derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
 };
 pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
 use tokio::runtime::Handle;

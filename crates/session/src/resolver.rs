@@ -42,7 +42,7 @@ use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
 };
-use crate::view_bindings::{check_bindings, locate_dependencies};
+use crate::view_bindings::{check_bindings, check_earlier_labels, locate_dependencies};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -271,12 +271,17 @@ impl<'a> Resolver<'a> {
                 let files = self.get_namespace().await?.catalog.get_files(relation.id);
                 service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
             }
-            Definition::View { bindings, .. } => {
-                let recorded = bindings.as_ref().filter(|recorded| !recorded.is_empty());
-                let recorder = recorded.map(|_| Arc::<BindingRecorder>::default());
+            Definition::View { sql, bindings, .. } => {
+                let needs_check = match bindings {
+                    Some(recorded) => !recorded.is_empty(),
+                    None => sql.to_ascii_lowercase().contains("unpivot"),
+                };
+                let recorder = needs_check.then(Arc::<BindingRecorder>::default);
                 let view = self.open_stored_view(key, &relation.definition, depth, recorder.clone()).await?;
-                if let Some((recorded, recorder)) = recorded.zip(recorder) {
-                    check_bindings(name, recorded, &recorder.take_bindings())?;
+                match (bindings, recorder.map(|recorder| recorder.take_bindings())) {
+                    (Some(recorded), Some(current)) => check_bindings(name, recorded, &current)?,
+                    (None, Some(current)) => check_earlier_labels(name, &current)?,
+                    (_, None) => {}
                 }
                 Ok(view)
             }

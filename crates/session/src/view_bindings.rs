@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plimsoll_planner::{BindingRecorder, NameBindings};
+use plimsoll_planner::{BindingRecorder, NameBindings, RESPELLED_LABEL};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Dependency, Relation, RelationKey, SchemaId};
 
@@ -20,6 +20,17 @@ pub fn check_bindings(view_name: &str, recorded: &NameBindings, current: &NameBi
         Some((part, _)) => bail!(
             UndefinedColumn,
             "the relations of view \"{view_name}\" have changed, and {part} would read another column; redefine the view"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Fails if a view of an earlier release, whose bindings are now `current`, had other labels in UNPIVOT.
+pub fn check_earlier_labels(view_name: &str, current: &NameBindings) -> Result<()> {
+    match current.iter().find(|(part, _)| part.starts_with(RESPELLED_LABEL)) {
+        Some((_, label)) => bail!(
+            Unsupported,
+            "the UNPIVOT label '{label}' of view \"{view_name}\" now keeps its letter case; redefine the view"
         ),
         None => Ok(()),
     }
@@ -136,8 +147,11 @@ impl Session {
             let (resolver, recorder) =
                 (Resolver::new(self, Purpose::Describe)?, Arc::<BindingRecorder>::default());
             let opening = resolver.open_stored_view(&view_key, &view.definition, 0, Some(recorder.clone()));
-            if Box::pin(opening).await.is_ok() {
-                *bindings = Some(recorder.take_bindings());
+            if Box::pin(opening).await.is_ok()
+                && let current = recorder.take_bindings()
+                && check_earlier_labels(&view_key.name, &current).is_ok()
+            {
+                *bindings = Some(current);
                 upgrades.push((view_key, view.clone(), upgraded.into()));
             }
         }

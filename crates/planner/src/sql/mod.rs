@@ -50,6 +50,7 @@ pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile, is_volatile_plan};
 pub use set_functions::SERIES_NAME;
 pub use syntax::{build_number, convert_to_flow, normalize_name, visit_own_exprs};
+pub use table_modifiers::RESPELLED_LABEL;
 use tokio::runtime::Handle;
 pub use unnest::is_table_function;
 

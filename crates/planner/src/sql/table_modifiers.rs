@@ -16,8 +16,10 @@ use crate::scalar::{build_call, list_arguments};
 
 /// In a SELECT list, this function stands for the columns of `*` that its arguments do not read.
 pub const UNREAD_COLUMNS: &str = "unread columns";
-/// Stands for the name of its argument, as the relation spells it.
+/// Stands for the name of its first argument as the relation spells it, or for its second one, which is an alias.
 const COLUMN_LABEL: &str = "column label";
+/// Starts the part of a name binding for a label that 0.5.0 spelled in another letter case.
+pub const RESPELLED_LABEL: &str = "respelled label";
 
 impl Planner<'_> {
     /// Returns the outputs of a call of [`UNREAD_COLUMNS`], which is the first item of its SELECT list.
@@ -41,23 +43,32 @@ impl Planner<'_> {
     pub fn convert_column_label(&mut self, expr: &mut Expr) -> Result<()> {
         if let Expr::Function(call) = expr
             && call.name == vec![quote_name(COLUMN_LABEL)].into()
-            && let Some([column]) = list_arguments(call).as_deref()
-            && let Some(name) = get_column_name(column)
+            && let Some([column, aliases @ ..]) = list_arguments(call).as_deref()
+            && let Some(name) = get_column_name(aliases.first().unwrap_or(column))
         {
-            let value = self.plan_expr(column.clone())?;
-            let scopes = &self.levels[self.get_depth()].scopes;
-            let relations = scopes.iter().flat_map(|scope| &scope.relations).flat_map(|(_, columns)| columns);
-            let columns = scopes.iter().flat_map(|scope| &scope.columns).chain(relations);
-            let mut candidates =
-                Vec::from_iter(columns.filter(|column| column.value == value).take(1).cloned());
-            if let (logical::Expr::ScalarFunction(access), []) = (&value, &candidates[..]) {
-                candidates = access.args.first().and_then(list_fields).unwrap_or_default();
+            let label = match aliases {
+                [Expr::Identifier(alias)] => alias.value.clone(),
+                _ => self.find_spelling(column, &name)?,
+            };
+            if label != name {
+                self.record_column_list(RESPELLED_LABEL, &[name]);
             }
-            let label =
-                self.spellings.find_column(&candidates, &name)?.map_or(name, |found| found.name.clone());
             *expr = Expr::value(Value::SingleQuotedString(label));
         }
         Ok(())
+    }
+
+    /// Returns `name`, which is that of `column` in SQL, as its relation or struct spells it.
+    fn find_spelling(&mut self, column: &Expr, name: &str) -> Result<String> {
+        let value = self.plan_expr(column.clone())?;
+        let scopes = &self.levels[self.get_depth()].scopes;
+        let relations = scopes.iter().flat_map(|scope| &scope.relations).flat_map(|(_, columns)| columns);
+        let columns = scopes.iter().flat_map(|scope| &scope.columns).chain(relations);
+        let mut candidates = Vec::from_iter(columns.filter(|column| column.value == value).take(1).cloned());
+        if let (logical::Expr::ScalarFunction(access), []) = (&value, &candidates[..]) {
+            candidates = access.args.first().and_then(list_fields).unwrap_or_default();
+        }
+        Ok(self.spellings.find_column(&candidates, name)?.map_or(name, |found| &found.name).into())
     }
 }
 
@@ -182,10 +193,8 @@ fn build_unpivot(
         if get_column_name(expr).is_none() {
             bail!(Unsupported, "{expr} is not supported in UNPIVOT: name a column");
         }
-        let label = match alias {
-            Some(alias) => Expr::value(Value::SingleQuotedString(alias.value.clone())),
-            None => build_call(COLUMN_LABEL, [expr.clone()]),
-        };
+        let label =
+            build_call(COLUMN_LABEL, [expr.clone()].into_iter().chain(alias.clone().map(Expr::Identifier)));
         arguments.extend([label, expr.clone()]);
     }
     let operands = columns.iter().map(|column| column.expr.clone());
