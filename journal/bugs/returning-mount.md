@@ -6,6 +6,7 @@
 - **Cause.** Either store is consistent in itself, and nothing outside it recorded what had been confirmed.
 - **Fix.** A new or restored store gets a random id in `lineage`. A coordinator records that id, the newest version and the superseded ids in its state directory
   (`catalog/store_record.rs`). It refuses a superseded store, and one that lacks the recorded version.
+  A store of an earlier release gets its id in the first pass of a collector. At first it had a common default, so a second upgrade after a rollback was refused (found by the tester of the fixes, a model).
 - **No fix is possible** for the loss itself: a server that acknowledges a write before it is durable looks like any other. The loss goes unnoticed on a coordinator that keeps no
   state directory, and if `catalog_head` and `checkpoint` are both absent, which is how an operator accepts a loss.
 - **Cost.** A commit also synchronizes a local file, beside the write of the head and for at most a second. A snapshot that is restored with its `probe` is refused until that is deleted.

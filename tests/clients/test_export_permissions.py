@@ -93,3 +93,17 @@ def test_hung_table_stops_no_export_and_lifts_no_protection(tmp_path):
             writer.execute("COPY (SELECT 1 AS amount) TO 'own.parquet'")
             with raises_sqlstate("42501", "would change table"):
                 writer.execute("COPY (SELECT 1 AS amount) TO 'fees/1.parquet'")
+
+
+def test_writers_table_over_an_export_location_stops_no_other_writer(tmp_path):
+    with Cluster(ClusterConfig(worker_count=1, admin_password="admin-password"), tmp_path) as cluster:
+        statements = {
+            "ann": f"CREATE EXTERNAL TABLE everything LOCATION '{tmp_path}/store/exports'",
+            "bob": "COPY (SELECT 2 AS amount) TO 'second.parquet'",
+        }
+        cluster.execute("COPY (SELECT 1 AS amount) TO 'first.parquet'")
+        for name, sql in statements.items():
+            cluster.execute(f"CREATE USER {name} PASSWORD 'long-password' ROLE writer")
+            with cluster.connect(name, password="long-password") as connection:
+                connection.execute(sql)
+        assert (tmp_path / "store/exports/second.parquet").exists()

@@ -1,7 +1,9 @@
 """A restore gives the state of the backup, whatever its destination held. A loss of commits is refused."""
 
 import os
+import shutil
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -60,18 +62,33 @@ def test_backup_over_a_tested_one_has_nothing_of_the_test(
         assert run_statements(restored, tmp_path) == ["kept", *new_views]
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_restore_over_the_store_undoes_later_commits(store, create_store, tmp_path, has_checkpoint):
+def test_restore_over_the_store_undoes_later_commits(store, create_store, tmp_path):
     run_statements(store, tmp_path, "CREATE VIEW kept AS SELECT 1")
-    copy_store(
-        store,
-        backup := create_store(),
-        [name for name in BACKUP_NAMES if has_checkpoint or name != "checkpoint"],
-    )
+    copy_store(store, backup := create_store())
     run_statements(store, tmp_path, "DROP VIEW kept", "CREATE VIEW later AS SELECT 1")
     copy_store(backup, store)
+    for key in set(store.list_keys("")) - set(backup.list_keys("")):
+        store.filesystem.delete_file(key)
     assert run_statements(store, tmp_path, "CREATE VIEW new AS SELECT 1") == ["kept", "new"]
     assert run_statements(store, tmp_path) == ["kept", "new"]
+
+
+def test_snapshot_whose_head_lags_keeps_every_commit(store, tmp_path):
+    run_statements(store, tmp_path, "CREATE VIEW first AS SELECT 1")
+    old_head = store.read_object("catalog_head")
+    run_statements(store, tmp_path, "CREATE VIEW second AS SELECT 1")
+    store.write_object("catalog_head", old_head)
+    store.filesystem.delete_file("probe")
+    assert run_statements(store, tmp_path) == ["first", "second"]
+
+
+def test_store_is_upgraded_again_after_a_rollback(tmp_path):
+    for _ in range(2):
+        shutil.copytree(Path(__file__).with_name("released_store_edab888"), tmp_path / "store")
+        with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
+            wait_until((tmp_path / "store/lineage").exists, "the store has a lineage id", 20)
+            cluster.execute("CREATE VIEW trial AS SELECT 1")
+        shutil.rmtree(tmp_path / "store")
 
 
 def test_overtaken_head_is_written_again(store, tmp_path):

@@ -47,11 +47,17 @@ impl Session {
         }
         let paths = [locations.store_boundary.canonicalize_location(&url).await?, url.as_str().into()];
         let (export, namespace) = (Export { locations, url: &url, paths }, self.read_namespace().await?);
-        let mut tables = export.list_protected_data_tables(&namespace).await?;
+        let root_paths =
+            try_join_all(locations.writable.iter().map(|root| export.list_spellings(root))).await?.concat();
+        let mut tables = export.list_protected_data_tables(&namespace, &root_paths).await?;
         for (key, relation) in namespace.catalog.list_relations() {
-            if let Definition::External { location, .. } = &relation.definition
-                && !self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner))
-            {
+            let Definition::External { location, .. } = &relation.definition else { continue };
+            let owner_name = namespace.catalog.get_owner_name(&relation.owner);
+            // Otherwise one writer's table over a whole export location would stop the exports of all others.
+            let is_shared =
+                namespace.catalog.users.get(owner_name).is_some_and(|owner| owner.role < Role::Administrator)
+                    && root_paths.iter().any(|root| root.starts_with(location));
+            if !is_shared && !self.identity.may_access(owner_name) {
                 tables.push((key.name, location.clone()));
             }
         }
@@ -116,7 +122,11 @@ impl Export<'_> {
 
     /// Returns the names and URLs of the tables of `--data`, except those that contain an export location. A new file with a
     /// table's name counts as that table, since it would make the name ambiguous.
-    async fn list_protected_data_tables(&self, namespace: &Namespace) -> Result<Vec<(String, String)>> {
+    async fn list_protected_data_tables(
+        &self,
+        namespace: &Namespace,
+        root_paths: &[PathBuf],
+    ) -> Result<Vec<(String, String)>> {
         let Some(data_url) = &self.locations.data else { return Ok(Vec::new()) };
         let data_paths = self.list_spellings(data_url).await?;
         let entry_name = self.paths.iter().find_map(|path| {
@@ -131,9 +141,6 @@ impl Export<'_> {
             }
             None => Default::default(),
         };
-        let root_paths = try_join_all(self.locations.writable.iter().map(|root| self.list_spellings(root)))
-            .await?
-            .concat();
         let mut protected = Vec::new();
         for (name, mut urls) in tables {
             let is_name = |entry: &&str| {

@@ -10,7 +10,7 @@ use plimsoll_protocol::Result;
 use crate::catalog::log::{Head, Transaction, get_version_key};
 use crate::collection::reserve::ReserveUser;
 use crate::objects::document::Document;
-use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY, RESERVE_PREFIX};
+use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
 use crate::{Catalog, Store};
 
 impl Store {
@@ -29,13 +29,12 @@ impl Store {
 
     /// Discards what a backup's destination had committed after the backup's head, and the checkpoint of that.
     ///
-    /// Those versions continue the log, as do those that the source committed during the copy. But either they name another
-    /// location than the head does, or they name this one, and a collector has run here. The log starts after `start_version`.
+    /// Those versions continue the log, as do those that the source committed during the copy, but they name another location
+    /// than the head does. The head may lag, so one that names the same may be confirmed. The log starts after `start_version`.
     pub(crate) async fn discard_overwritten_log(&self, start_version: u64) -> Result<()> {
         if !self.is_unused_backup().await? {
             return Ok(());
         }
-        let was_used = !self.list_objects(RESERVE_PREFIX).await?.is_empty();
         let (mut end, checkpoint) = (self.read_head().await?, self.read_checkpoint_head().await?);
         let mut versions = self.list_versions_after(end.version).await?;
         let head_transaction = self.read_transaction(end.version).await?;
@@ -52,10 +51,9 @@ impl Store {
             && let Some(next) = self.read_transaction(end.version + 1).await?
             && next.parent_nonce == end.nonce
         {
-            let is_local = was_used && next.store_url.as_deref() == Some(&self.url);
-            let is_moved =
-                head_transaction.store_url.is_some() && next.store_url != head_transaction.store_url;
-            is_overwritten = !next.changes.is_empty() && (is_local || is_moved);
+            is_overwritten = !next.changes.is_empty()
+                && head_transaction.store_url.is_some()
+                && next.store_url != head_transaction.store_url;
             if !is_overwritten {
                 end = Head { version: end.version + 1, nonce: next.nonce };
             }

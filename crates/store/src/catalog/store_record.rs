@@ -22,7 +22,7 @@ use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, LINEAGE_KEY, PROBE_KEY};
 /// A commit waits this long for the state directory.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A store of an earlier release has the default.
+/// A store of an earlier release has the default, which identifies nothing and is never recorded.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     id: u64,
@@ -91,6 +91,9 @@ impl Store {
                 outcome => lineage = outcome.map(|()| new_lineage)?,
             }
         }
+        if lineage == Lineage::default() {
+            return Ok(());
+        }
         if lineage != record.lineage {
             record.superseded.retain(|&other| other != lineage);
             record.superseded.extend(previous.map(|previous| previous.lineage));
@@ -98,6 +101,15 @@ impl Store {
         }
         *self.store_record.lock() = Some((path, record));
         Ok(())
+    }
+
+    /// Gives a store of an earlier release its lineage id, once the start and any migration have succeeded.
+    pub(crate) async fn ensure_lineage(&self) -> Result<()> {
+        if self.store_record.lock().is_some() || find_store_record_path(&self.url).is_none() {
+            return Ok(());
+        }
+        self.put_new(LINEAGE_KEY, Lineage { id: rand::random() }.encode()?).await?;
+        self.load_store_record().await
     }
 
     /// Fails if the loaded catalog lacks the recorded version.

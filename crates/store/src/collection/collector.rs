@@ -168,6 +168,9 @@ impl Collector {
             }
             Err(error) => tracing::warn!("cannot read the history: {error}"),
         }
+        if is_expiry_due && let Err(error) = self.store.ensure_lineage().await {
+            tracing::warn!("cannot record the store's lineage: {error}");
+        }
         self.store.save_store_record().await;
         if let Err(error) = self.store.repair_head().await {
             tracing::warn!("cannot read the catalog's head: {error}");
