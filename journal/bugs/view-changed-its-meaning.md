@@ -9,6 +9,7 @@
   A view of an earlier release gets its record in the transaction that first replaces or alters what it reads.
   A relation keeps the id of the first one that it replaces, by which a temporary view finds it and a new view is validated at its commit.
   A view of an Iceberg catalog's table fails if a schema hides the namespace, and no relation can take the name of an absent `--data` table that a view reads.
+  The tester of the SQL fixes (a model) found that the first record missed `ORDER BY ALL`, the sides of `USING`, and a new column of another letter case.
 - **Cost.** The catalog has two new optional fields, `bindings` and `original_id`. 0.5.0 refuses a catalog that has either, so it cannot share a store with a newer coordinator that has created a view or replaced a relation.
   A view of an earlier release is not checked against new files until it has its record.
 - **Tests.** `tests/store/test_view_bindings.py` and `tests/store/test_random_interleavings.py`.

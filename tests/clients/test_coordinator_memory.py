@@ -226,3 +226,30 @@ def test_open_transaction_is_charged(cluster, template):
         for index in range(150):
             connection.execute(template.format(text="x" * 1_000_000, index=index))
     check_budget_and_other_sessions(cluster)
+
+
+def test_transaction_is_not_charged_for_the_text_of_its_inserts(cluster):
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE lines (line text)")
+        for _ in range(150):
+            connection.execute(f"INSERT INTO lines VALUES (/* {'x' * 1_000_000} */ 'a') RETURNING line")
+        connection.execute("COMMIT")
+    assert cluster.fetch_value("SELECT count(*) FROM lines") == 150
+
+
+@pytest.mark.parametrize(
+    "template", ['SAVEPOINT "{}"', "ALTER USER reader PASSWORD '{}'"], ids=["savepoint", "password"]
+)
+def test_open_transactions_of_a_reader_stay_within_the_budget(tmp_path, template):
+    password, arguments = "a-long-password", ["--memory-budget=640MiB"]
+    config = ClusterConfig(worker_count=1, admin_password=password, coordinator_arguments=arguments)
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        cluster.execute(f"CREATE USER reader PASSWORD '{password}'")
+        for _ in range(2):
+            client = cluster.connect("reader", password=password, prepare_threshold=None)
+            stack.enter_context(closing(client)).execute("BEGIN")
+            with raises_sqlstate("53200"):
+                for _ in range(520):
+                    client.execute(template.format("a" * 1_000_000))
+        # The margin is for the program and its buffers.
+        assert read_peak_rss_bytes(cluster.coordinators[0].pid) <= (640 + 256) << 20

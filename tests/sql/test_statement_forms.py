@@ -17,6 +17,8 @@ CREATE INDEX ON ONLY public.fees USING btree (lower(note) text_pattern_ops DESC 
 CREATE INDEX CONCURRENTLY IF NOT EXISTS j ON fees (note COLLATE "C" ASC) INCLUDE (amount) NULLS NOT DISTINCT
     WITH (fillfactor = 70, deduplicate_items) TABLESPACE pg_default
     WHERE amount IS NOT NULL AND note IN ('a', 'b')
+CREATE TABLE documents (body jsonb)
+CREATE INDEX ON documents ((body ? 'a')) WHERE body ?| ARRAY['a'] AND body ?& ARRAY['b']
 VACUUM (nonsense) fees
 VACUUM (analyze, skip_locked true) fees
 CREATE TABLE copied AS TABLE fees COMMIT
@@ -116,6 +118,12 @@ def test_absent_feature_is_refused(connection, sql, fragment):
     connection.execute("CREATE TABLE IF NOT EXISTS quotes (rate int)")
     with raises_sqlstate("0A000", fragment):
         connection.execute(sql)
+
+
+@pytest.mark.parametrize("value", ["ARRAY[['a', 'b'], ['c', 'd']]", "'{{a,b},{c,d}}'"])
+def test_default_with_further_dimensions_is_refused(connection, value):
+    with raises_sqlstate("42804", "dimensions"):
+        connection.execute(f"CREATE TABLE refused (tags text[] DEFAULT {value})")
 
 
 def test_partition_column_must_exist(connection):

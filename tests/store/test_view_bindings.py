@@ -63,6 +63,11 @@ REORDERING = replace_table("10 AS net, 1 AS id")
         ("SELECT * FROM (SELECT *, net * 2 FROM t) p (a, b, c)", ADDITION),
         ("SELECT * FROM (t CROSS JOIN u) j (a, b, c, d)", ADDITION),
         ("SELECT * FROM t p (a, b)", REORDERING),
+        ("SELECT id FROM (TABLE t ORDER BY ALL LIMIT 1) p", REORDERING),
+        (
+            "SELECT count(*) FROM t CROSS JOIN u JOIN (SELECT 10 AS net) n USING (net)",
+            f"{replace_table('1 AS id')}; {replace_table('0 AS net', 'u')}",
+        ),
         ("SELECT max(id) FROM (TABLE t ORDER BY 1 LIMIT 1) p ORDER BY 1", REORDERING),
         ("SELECT id, gross FROM u UNION ALL TABLE t", REORDERING),
         ("SELECT count(*) FROM u WHERE (id, gross - 2) IN (SELECT * FROM t)", REORDERING),
@@ -119,6 +124,15 @@ def test_new_view_does_not_move_to_another_table(other, connection, removal, end
     other.execute(f"{removal}; CREATE TABLE t AS SELECT 99 AS net")
     with raises_sqlstate("40001"):
         connection.execute(ending)
+
+
+def test_column_of_another_letter_case_does_not_take_a_name(other):
+    other.execute(replace_table('22 AS "Weight"'))
+    other.execute('CREATE VIEW plain AS SELECT weight FROM t; CREATE VIEW quoted AS SELECT "Weight" FROM t')
+    other.execute(replace_table("*, weight * 1000 AS weight FROM t"))
+    assert other.execute("TABLE quoted").fetchall() == [(22,)]
+    with raises_sqlstate("42703", "redefine"):
+        other.execute("TABLE plain")
 
 
 def test_new_file_does_not_shift_a_position(connection, directory):

@@ -127,7 +127,7 @@ pub struct Session {
     interrupt: Interrupt,
     /// When the latest statement began to execute.
     statement_start: SystemTime,
-    /// The length of its text.
+    /// The length of its text, if its step retains more of that than its changes do.
     statement_bytes: usize,
     /// The files that `COPY` has written so far.
     export_count: u64,
@@ -203,7 +203,10 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Response> {
         (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
-        self.statement_bytes = statement.sql.len();
+        self.statement_bytes = match statement.command {
+            Command::User(_) | Command::Alter(_) | Command::DropSchemas { .. } => statement.sql.len(),
+            _ => 0,
+        };
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;

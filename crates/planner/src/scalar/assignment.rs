@@ -8,6 +8,7 @@ use datafusion::common::{DFSchema, TableReference};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
 use plimsoll_expr::SqlType;
+use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Result, bail};
 
 use super::common_type::convert_columns;
@@ -34,6 +35,17 @@ pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
         | (Timestamp | TimestampTz | Interval, Time)
         | (Time, Interval)
         | (Json | Jsonb, Json | Jsonb) => Ok(()),
+        (source @ Array(_), target @ Array(_))
+            if source.split_dimensions().1 != target.split_dimensions().1 =>
+        {
+            bail!(
+                TypeMismatch,
+                "column \"{}\" has arrays of {} dimensions, but its value has {}",
+                field.name(),
+                target.split_dimensions().1,
+                source.split_dimensions().1
+            )
+        }
         (source, target) if source == target || is_number(&source) && is_number(&target) => Ok(()),
         (ref source, ref target) if let Some(mut pairs) = source.pair_parts(target) => {
             pairs.try_for_each(|(source, target)| {
@@ -56,7 +68,13 @@ pub fn check_assignment(data_type: &DataType, field: &Field) -> Result<()> {
 /// The columns of `value` are references that carry their types.
 pub fn assign_value(value: Expr, field: &Field) -> Result<Expr> {
     check_assignment(&value.get_type(&DFSchema::empty()).map_err(convert_error)?, field)?;
-    Ok(build_cast(value, field.data_type()))
+    let is_literal = value.as_literal().is_some();
+    let converted = build_cast(value, field.data_type());
+    // A quoted array keeps the dimensions of its text.
+    if is_literal && is_nested_type(field.data_type()) {
+        check_assignment(&converted.get_type(&DFSchema::empty()).map_err(convert_error)?, field)?;
+    }
+    Ok(converted)
 }
 
 /// `fields` has one entry for each column of `plan`.

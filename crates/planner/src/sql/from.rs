@@ -100,6 +100,9 @@ impl Planner<'_> {
             let sorted_names = BTreeSet::from_iter(merged_names.iter().map(|name| name.to_lowercase()));
             self.record_column_list("NATURAL JOIN", &Vec::from_iter(sorted_names));
         }
+        if matches!(constraint, JoinConstraint::Natural | JoinConstraint::Using(_)) {
+            self.record_merged_columns(&merged_names, [left.plan.schema(), right.plan.schema()]);
+        }
         for name in merged_names {
             let right_value = take_column(&mut right.scope, &name, &self.spellings)?.value;
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use datafusion::common::DFSchema;
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, Spanned};
 use datafusion::sql::sqlparser::tokenizer::Span;
@@ -46,8 +47,12 @@ impl Recording {
 
     /// The letter case of a table's column depends on its files.
     fn add_binding(&mut self, part: &str, column: &str) {
+        self.add_exact_binding(part, column.to_lowercase());
+    }
+
+    fn add_exact_binding(&mut self, part: &str, column: String) {
         plimsoll_budget::check_budget();
-        self.bindings.insert((part.into(), column.to_lowercase()));
+        self.bindings.insert((part.into(), column));
     }
 }
 
@@ -79,8 +84,15 @@ impl Planner<'_> {
             let (inputs, distance) = (&self.levels[depth].inputs, self.get_depth() - depth);
             let Some(input) = inputs.iter().find(|input| input.value == *reference) else { continue };
             let namesakes = inputs.iter().filter(|other| other.name.eq_ignore_ascii_case(&input.name));
-            sources.extend(namesakes.filter_map(|other| {
-                Some(format!("{distance}.{}.{}", get_relation_number(&other.value)?, other.name))
+            let get_number = |input: &'_ NamedValue| get_relation_number(&input.value).map(String::from);
+            let (own, others): (Vec<_>, Vec<_>) =
+                namesakes.partition(|other| get_number(other) == get_number(input));
+            let Some(number) = get_number(input) else { continue };
+            sources.push(format!("{distance}.{number}.\"{}\"", input.name));
+            // If its relation has the name in several letter cases, only the exact one identifies the column.
+            let unique = own.iter().all(|other| other.name == input.name).then_some(input);
+            sources.extend(others.into_iter().chain(unique).filter_map(|other| {
+                Some(format!("{distance}.{}.{}", get_number(other)?, other.name.to_lowercase()))
             }));
         }
         if sources.is_empty() { vec!["computed".into()] } else { sources }
@@ -90,7 +102,9 @@ impl Planner<'_> {
     pub fn record_name(&self, name: &ast::Expr, value: &Expr) {
         self.record(|recording| {
             let part = format_part(name, name.span());
-            self.list_sources(value).iter().for_each(|source| recording.add_binding(&part, source));
+            self.list_sources(value)
+                .into_iter()
+                .for_each(|source| recording.add_exact_binding(&part, source));
         });
     }
 
@@ -98,8 +112,39 @@ impl Planner<'_> {
     pub fn record_position(&self, output: &NamedValue) {
         self.record(|recording| {
             let part = recording.number_construct("positional key");
-            for source in self.list_sources(&output.value) {
-                recording.add_binding(&part, &format!("{} from {source}", output.name));
+            self.add_output(recording, &part, output);
+        });
+    }
+
+    /// `ORDER BY ALL` sorts by the outputs in their order.
+    pub fn record_output_order(&self) {
+        self.record(|recording| {
+            let construct = recording.number_construct("ORDER BY ALL");
+            for (output, position) in self.levels[self.get_depth()].outputs.iter().zip(1..) {
+                self.add_output(recording, &format!("key {position} of {construct}"), output);
+            }
+        });
+    }
+
+    fn add_output(&self, recording: &mut Recording, part: &str, output: &NamedValue) {
+        for source in self.list_sources(&output.value) {
+            recording.add_exact_binding(part, format!("{} from {source}", output.name.to_lowercase()));
+        }
+    }
+
+    /// Records the relations that have the merged columns `names`, in each of the `sides` of a USING or NATURAL join.
+    pub fn record_merged_columns(&self, names: &[String], sides: [&DFSchema; 2]) {
+        self.record(|recording| {
+            let construct = recording.number_construct("merging join");
+            for input in &self.levels[self.get_depth()].inputs {
+                if let Expr::OuterReferenceColumn(_, column) = &input.value
+                    && names.iter().any(|name| name.eq_ignore_ascii_case(&input.name))
+                    && let Some(side) = sides.iter().position(|side| side.has_column(column))
+                    && let Some(number) = get_relation_number(&input.value)
+                {
+                    let part = format!("{} in side {} of {construct}", input.name.to_lowercase(), side + 1);
+                    recording.add_binding(&part, number);
+                }
             }
         });
     }
@@ -129,8 +174,8 @@ impl Planner<'_> {
             for column in columns {
                 let part = format_part(format!("{} of *", column.name.to_lowercase()), span);
                 self.list_sources(&column.value)
-                    .iter()
-                    .for_each(|source| recording.add_binding(&part, source));
+                    .into_iter()
+                    .for_each(|source| recording.add_exact_binding(&part, source));
             }
         });
     }

@@ -118,6 +118,7 @@ impl Planner<'_> {
                 ast::Expr::Identifier(name)
                     if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("all") =>
                 {
+                    self.record_output_order();
                     0..output_count
                 }
                 _ => self.resolve_key(expr, "ORDER BY", &mut values).map(|index| index..index + 1)?,

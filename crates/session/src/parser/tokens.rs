@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
 use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect, check_nesting};
 use plimsoll_protocol::{Error, Result, bail, error};
 
@@ -153,7 +153,17 @@ impl<'a> Tokens<'a> {
         let is_constraint =
             |&index: &usize| self.has_words_at(index, "not null") && !self.has_words_at(index - 1, "is");
         let length = (start..self.index).find(is_constraint).unwrap_or(self.index) - start;
-        let mut parser = Parser::new(&dialect).with_tokens(tokens.take(length).collect());
+        let mut tokens = Vec::from_iter(tokens.take(length));
+        // The tokenizer takes the `?` of jsonb's operators for a parameter. Only the expression's end matters here.
+        for index in 0..length {
+            if matches!(&tokens[index], Token::Placeholder(text) if text == "?") {
+                tokens[index] = Token::Question;
+                if let Some(next @ (Token::Pipe | Token::Ampersand)) = tokens.get_mut(index + 1) {
+                    *next = Token::Whitespace(Whitespace::Space);
+                }
+            }
+        }
+        let mut parser = Parser::new(&dialect).with_tokens(tokens);
         parser.parse_expr().map_err(|source| error!(Syntax, "syntax error: {source}"))?;
         self.index = start + parser.index().min(length);
         Ok(self.get_text(start..self.index))
