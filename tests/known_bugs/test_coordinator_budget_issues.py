@@ -1,7 +1,9 @@
 """Requests that take a coordinator past its `--memory-budget`. They may be refused, but only within it."""
 
+import gzip
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import dbapi as flight_sql
 from known_issues import check_at_most, deterministic_issue, fetch_rows_or_sqlstate, intermittent_issue
+from pyiceberg.catalog.sql import SqlCatalog
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import DeltaLog
@@ -107,3 +110,17 @@ def test_queued_splits_are_budgeted(cluster, connection, tables):
             time.sleep(0.1)
             # The caches of footers, samples and deleted positions are outside the budget.
             check_peak_rss(cluster, cache_mebibytes=256 + 32 + 256)
+
+
+@deterministic_issue
+def test_gzipped_iceberg_metadata_is_budgeted(cluster, connection, tables, tmp_path):
+    catalog = SqlCatalog("test", uri=f"sqlite:///{tmp_path}/catalog.db")
+    catalog.create_namespace("test")
+    table = catalog.create_table(
+        "test.items", pa.schema({"id": pa.int64()}), location=f"file://{tables}/items"
+    )
+    path = Path(table.metadata_location.removeprefix("file://"))
+    padding = b'{"padding":[' + b'{"":0},' * 1_800_000 + b"0],"
+    path.write_bytes(gzip.compress(padding + path.read_bytes()[1:]))
+    fetch_rows_or_sqlstate(connection, "TABLE items")
+    check_peak_rss(cluster)

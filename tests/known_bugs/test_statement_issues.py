@@ -27,11 +27,13 @@ POSTGRES_CASES = {
     "table_of_an_empty_row": "CREATE TABLE t AS SELECT row()",
     "distinct_negative_zero": "SELECT sum(DISTINCT x) FROM (VALUES ('-0'::float8)) v (x)",
     "array_type_name_as_regtype": "SELECT '_int4'::regtype",
+    "cast_of_nested_array_with_a_length": "SELECT ARRAY[tags]::varchar(1)[] FROM items WHERE id = 1",
     "toast_namespace": "SELECT 'pg_toast'::regnamespace",
 }
 
 # PostgreSQL lacks these forms, so each has its expected rows or SQLSTATE.
 EXTENSION_CASES = {
+    "try_cast_of_a_missing_relation": ("SELECT try_cast('missing' AS regclass)", [(None,)]),
     "listagg_has_a_comma": ("SELECT listagg('a') FROM items", [("a,a",)]),
     "hour_of_date": ("SELECT hour(date '2024-01-01')::int", [(0,)]),
     "date_add_of_quoted_number": ("SELECT date_add(date '2024-01-01', '3')::date::text", [("2024-01-04",)]),

@@ -1,6 +1,7 @@
 """Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
@@ -76,3 +77,21 @@ def test_complete_log_needs_no_checkpoint(location, query_table):
     DeltaTable(location).create_checkpoint()
     next(location.glob("_delta_log/*.checkpoint.parquet")).unlink()
     check_equal(query_table(), [(1,)])
+
+
+def test_very_large_delta_version_is_refused(location, tmp_path):
+    write_deltalake(location / "t", pa.table({"id": [1]}))
+    # The coordinator may go on computing after the timeout, so the test has its own.
+    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("TABLE t; SET statement_timeout = '8s'")
+        check_equal(
+            fetch_rows_or_sqlstate(connection, "SELECT id FROM t VERSION AS OF 1772344800000"), "42704"
+        )
+
+
+def test_null_test_of_another_column_permits_a_struct_field(location, query_table):
+    for index in range(600):
+        value = {"a": 1, "b": 2} if index == 301 else {"a": 1}
+        pq.write_table(pa.table({"id": [index], "s": [value]}), location / f"{index:04}.parquet")
+    assert query_table("SELECT sum((s).a) FROM t") == [(600,)]
+    check_equal(query_table("SELECT sum((s).a) FROM t WHERE id IS NOT NULL"), [(600,)])
