@@ -181,7 +181,7 @@ def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):
     with Cluster(config, tmp_path) as cluster:
         cluster.execute(TABLES)
         cluster.execute("; ".join(map("CREATE VIEW {} AS {}".format, names, records)))
-        expected = [sorted(cluster.fetch_rows(f"TABLE {name}")) for name in names]
+        expected = [sorted(cluster.fetch_rows(f"TABLE {name}"), key=repr) for name in names]
     (tmp_path / "store/checkpoint").unlink(missing_ok=True)
     [path] = [path for path in (tmp_path / "store/catalog").iterdir() if b"bindings" in path.read_bytes()]
     transaction = decode_document(path.read_bytes())
@@ -189,7 +189,7 @@ def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):
         change["relation"]["definition"]["bindings"] = [binding.split(" => ") for binding in bindings]
     path.write_bytes(encode_document("catalog", transaction, 2))
     with Cluster(config, tmp_path) as cluster:
-        assert [sorted(cluster.fetch_rows(f"TABLE {name}")) for name in names] == expected
+        assert [sorted(cluster.fetch_rows(f"TABLE {name}"), key=repr) for name in names] == expected
         cluster.execute(REORDERING)
         with raises_sqlstate("42703", "positional key"):
             cluster.execute("TABLE v0")
