@@ -28,6 +28,8 @@ class CatalogHandler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
+        if self.headers["Content-Type"] != "application/x-www-form-urlencoded":
+            return self.send_json(415, {})
         if form["client_secret"] != [self.server.secret]:
             return self.send_json(401, {})
         self.send_json(200, {"access_token": self.server.token, "token_type": "bearer"})
@@ -80,7 +82,9 @@ def orders(catalog):
 
 @pytest.fixture
 def cluster(server, orders, tmp_path):
-    (tmp_path / "properties").write_text("# OAuth\ncredential = plimsoll:hunter2\n\nwarehouse=main\n")
+    (tmp_path / "properties").write_text(
+        "# OAuth\ncredential = plimsoll:hunter2\n\nwarehouse=main\nheader.Content-Type=application/json\n"
+    )
     arguments = [
         f"--iceberg-catalog=http://service:hunter2@127.0.0.1:{server.server_port}",
         f"--iceberg-properties-file={tmp_path}/properties",
@@ -126,6 +130,16 @@ def test_clients_can_browse_and_search_the_schemas(cluster, connection):
     assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(3,)]
     with raises_sqlstate("42501", "read-only"):
         connection.execute("DROP TABLE orders")
+
+
+@pytest.mark.parametrize("refusal_status", [400, 403])
+def test_unknown_namespace_in_the_search_path_may_be_refused(server, connection, refusal_status):
+    server.edit_response = lambda path, status, content: (
+        refusal_status if status == 404 else status,
+        content,
+    )
+    connection.execute('CREATE TABLE fees AS SELECT 1 AS id; SET search_path = "$user", public')
+    assert connection.execute("TABLE fees").fetchall() == [(1,)]
 
 
 def test_schemas_are_read_only(cluster):

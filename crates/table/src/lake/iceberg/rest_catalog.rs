@@ -54,20 +54,22 @@ fn format_tables_path(schema_name: &str) -> String {
     format!("namespaces/{}/tables", schema_name.replace('.', LEVEL_SEPARATOR))
 }
 
-fn build_not_found_error(subject: &str) -> Error {
-    error!(Io, "the response for {subject} has the status {}", StatusCode::NOT_FOUND)
+fn build_status_error(subject: &str, status: StatusCode) -> Error {
+    error!(Io, "the response for {subject} has the status {status}")
 }
 
 impl RestSession {
-    /// Returns `None` for the status 404.
-    async fn list_names(&self, path: &str, parent: Option<&str>) -> Result<Option<Vec<String>>> {
+    /// The inner error is a status with which catalogs answer for an unknown namespace.
+    async fn list_names(&self, path: &str, parent: Option<&str>) -> Result<Result<Vec<String>, StatusCode>> {
         let (mut names, mut page_token) = (Vec::new(), None::<String>);
         loop {
             let query = [("parent", parent), ("pageToken", page_token.as_deref())];
             let query = Vec::from_iter(query.into_iter().filter_map(|(name, value)| Some((name, value?))));
             let response = self.get_resource(path, &query).await?;
-            if response.status() == StatusCode::NOT_FOUND {
-                return Ok(None);
+            if let status @ (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) =
+                response.status()
+            {
+                return Ok(Err(status));
             }
             let page: ListingPage = parse_response(response, "a listing").await?;
             match (page.namespaces, page.identifiers) {
@@ -77,7 +79,7 @@ impl RestSession {
             }
             page_token = page.next_page_token.filter(|token| !token.is_empty());
             if page_token.is_none() {
-                return Ok(Some(names));
+                return Ok(Ok(names));
             }
         }
     }
@@ -85,14 +87,15 @@ impl RestSession {
     async fn list_namespaces(&self, parent_name: Option<&str>) -> Result<Vec<String>> {
         let parent = parent_name.map(|name| name.replace('.', LEVEL_SEPARATOR));
         let names = self.list_names("namespaces", parent.as_deref()).await?;
-        names.ok_or_else(|| build_not_found_error("the list of namespaces"))
+        names.map_err(|status| build_status_error("the list of namespaces", status))
     }
 
     /// Returns `None` if the namespace does not exist.
     async fn list_tables(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
-        if let Some(names) = self.list_names(&format_tables_path(schema_name), None).await? {
-            return Ok(Some(names));
-        }
+        let status = match self.list_names(&format_tables_path(schema_name), None).await? {
+            Ok(names) => return Ok(Some(names)),
+            Err(status) => status,
+        };
         let mut parent_name = None;
         for end in schema_name.match_indices('.').map(|(index, _)| index).chain([schema_name.len()]) {
             let (names, name) = (self.list_namespaces(parent_name).await?, &schema_name[..end]);
@@ -101,7 +104,7 @@ impl RestSession {
             }
             parent_name = Some(name);
         }
-        Err(build_not_found_error("the tables of a listed namespace"))
+        Err(build_status_error("the tables of a listed namespace", status))
     }
 
     /// Returns `None` if the table does not exist.
@@ -113,7 +116,7 @@ impl RestSession {
             }
             StatusCode::NOT_FOUND => match self.list_tables(schema_name).await? {
                 Some(names) if names.iter().any(|other| other == name) => {
-                    Err(build_not_found_error("a listed table"))
+                    Err(build_status_error("a listed table", StatusCode::NOT_FOUND))
                 }
                 _ => Ok(None),
             },

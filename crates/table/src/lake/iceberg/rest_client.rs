@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg_reqwest::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
+use iceberg_reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use iceberg_reqwest::{Client, RequestBuilder, Response, StatusCode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
@@ -187,7 +187,9 @@ impl RestClient {
         }
         let url = properties.get("oauth2-server-uri").cloned();
         let url = url.unwrap_or_else(|| format!("{}/v1/oauth/tokens", properties[URI_PROPERTY]));
-        let request = self.http_client.post(url).headers(build_headers(properties, None)?).form(&form);
+        let mut headers = build_headers(properties, None)?;
+        headers.remove(CONTENT_TYPE);
+        let request = self.http_client.post(url).headers(headers).form(&form);
         let response: TokenResponse = parse_response(send_request(request).await?, "an OAuth token").await?;
         Ok(Some(response.access_token))
     }
