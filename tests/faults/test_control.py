@@ -214,7 +214,8 @@ def test_coordinator_lost_during_publication_saves_nothing(config, tmp_path, fau
     with Cluster(config, tmp_path, coordinator_count=2) as cluster:
         survivor, victim = cluster.coordinators
         # A file in place of the directory makes the coordinator repeat its conditional create.
-        (obstacle := tmp_path / "store" / "manifests").touch()
+        (obstacle := tmp_path / "store" / "manifests").rmdir()
+        obstacle.touch()
         with victim.connect() as connection, run_in_background(connection, LARGE_SQL) as (query_id, future):
             wait_until(lambda: list_queries(victim, "1", LARGE_SQL, "progress = 1"), "the parts are written")
             getattr(victim, fault)()

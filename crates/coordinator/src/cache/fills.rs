@@ -136,6 +136,7 @@ impl State {
         let Some(error) = error.filter(|error| error.kind != ErrorKind::Cancelled) else { return };
         tracing::warn!(table_name = manifest.table_name, %error, "cannot fill the partition cache");
         self.cache.totals.failed_count += 1;
+        fill.requester_ids.iter().for_each(|requester_id| self.scheduler.forbid_fill_waits(*requester_id));
         // The next snapshot lacks a file that has changed, and can use the other fills.
         if !error.has_cause(Cause::Changed) {
             fill.backoff_ids.iter().for_each(|backoff_id| self.cache.policy.record_failure(*backoff_id, now));

@@ -216,6 +216,13 @@ impl Scheduler {
         self.end_query(fill_id, Err(plimsoll_protocol::error!(Cancelled, "the fill was cancelled")), now);
     }
 
+    /// Keeps the requester of a failed fill from starting it again, also if it is still planning and so is no waiter yet.
+    pub fn forbid_fill_waits(&mut self, query_id: QueryId) {
+        if let Some(query) = self.workload.queries.get_mut(&query_id) {
+            query.cache.replan_count = MAX_REPLAN_COUNT;
+        }
+    }
+
     /// Charges an ended fill to its waiters. If it `has_failed`, they go on without the cache.
     pub(super) fn release_waiters(
         &mut self,
