@@ -28,6 +28,9 @@ POSTGRES_CASES = {
     "distinct_negative_zero": "SELECT sum(DISTINCT x) FROM (VALUES ('-0'::float8)) v (x)",
     "array_type_name_as_regtype": "SELECT '_int4'::regtype",
     "cast_of_nested_array_with_a_length": "SELECT ARRAY[tags]::varchar(1)[] FROM items WHERE id = 1",
+    "lag_of_char_with_text_default": "SELECT lag('a'::char(1), 1, label::text) OVER (ORDER BY id) FROM items",
+    "values_as_scalar_subquery": "SELECT (VALUES (id)) FROM items ORDER BY 1",
+    "row_equals_any_subquery": "SELECT (1, 2) = ANY (SELECT id, id + 1 FROM items)",
     "toast_namespace": "SELECT 'pg_toast'::regnamespace",
 }
 

@@ -95,3 +95,32 @@ def test_null_test_of_another_column_permits_a_struct_field(location, query_tabl
         pq.write_table(pa.table({"id": [index], "s": [value]}), location / f"{index:04}.parquet")
     assert query_table("SELECT sum((s).a) FROM t") == [(600,)]
     check_equal(query_table("SELECT sum((s).a) FROM t WHERE id IS NOT NULL"), [(600,)])
+
+
+def test_empty_file_without_an_extension_is_not_skipped(location, query_table):
+    for index in (1, 2):
+        pq.write_table(pa.table({"id": [index]}), location / f"part_{index}")
+    assert query_table() == [(1,), (2,)]
+    # A writer that overwrites the file begins by truncating it.
+    (location / "part_2").write_bytes(b"")
+    check_rows_or_refusal(query_table(), [(1,), (2,)])
+
+
+def test_stored_table_hides_no_later_directory(location, tmp_path):
+    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE t AS SELECT 1 AS id")
+        pq.write_to_dataset(pa.table({"id": [2]}), location / "t")
+        check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])
+
+
+def test_export_through_a_link_changes_no_table(location, tmp_path):
+    pq.write_to_dataset(pa.table({"id": [1]}), tmp_path / "exports/archive")
+    (location / "t").mkdir()
+    (location / "t/year=2025").symlink_to(tmp_path / "exports/archive")
+    arguments = [f"--export-location={tmp_path}/exports"]
+    config = ClusterConfig(location, 1, admin_password="admin-password", coordinator_arguments=arguments)
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute("CREATE USER bob PASSWORD 'bob-password' ROLE writer")
+        with cluster.connect("bob", password="bob-password") as connection:
+            fetch_rows_or_sqlstate(connection, "COPY (SELECT 2::bigint AS id) TO 'archive/2.parquet'")
+        check_equal(cluster.fetch_rows("SELECT id FROM t ORDER BY 1"), [(1,)])
