@@ -73,9 +73,10 @@ def test_flight_list_parameter_is_budgeted(cluster):
     check_peak_rss(cluster)
 
 
-@deterministic_issue
+# The peak of a result's encoding depends on the sizes of its batches.
+@intermittent_issue
 def test_nested_result_is_budgeted_as_arrow(cluster, tables):
-    ids = np.arange(280_000)
+    ids = np.arange(400_000)
     pq.write_table(pa.table({"id": ids, "route": ids % 10}), tables / "events.parquet")
     details = {f"f{index}": index for index in range(400)}
     pq.write_table(pa.table({"id": [1], "details": [details]}), tables / "claims.parquet")
@@ -85,7 +86,7 @@ def test_nested_result_is_budgeted_as_arrow(cluster, tables):
     check_peak_rss(cluster)
 
 
-@deterministic_issue
+@intermittent_issue
 def test_nested_result_is_budgeted_as_text(cluster, connection, tables):
     pq.write_table(pa.table({"note": ['5" pipe'] * 250}), tables / "events.parquet")
     # Each level doubles the quotes, so a row has 3 MB of text.

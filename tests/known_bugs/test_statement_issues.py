@@ -72,3 +72,12 @@ def test_extension(client, name):
 def test_system_table_can_be_described(client):
     outcome = fetch_rows_or_sqlstate(client, "DESCRIBE system.users")
     check_equal(outcome if isinstance(outcome, str) else outcome[0][0], "user_name")
+
+
+def test_view_survives_a_column_that_moves_within_exists(client):
+    client.execute("CREATE TABLE l AS SELECT 1 AS a, 2 AS b; CREATE TABLE r AS SELECT 3 AS c")
+    client.execute("CREATE VIEW has_rows AS SELECT EXISTS (SELECT * FROM l, r)")
+    client.execute(
+        "CREATE OR REPLACE TABLE l AS SELECT 1 AS a; CREATE OR REPLACE TABLE r AS SELECT 2 AS b, 3 AS c"
+    )
+    check_equal(fetch_rows_or_sqlstate(client, "TABLE has_rows"), [(True,)])

@@ -70,3 +70,18 @@ def test_lost_replies_stall_no_write(data, tmp_path):
                 query for query in queries if query["attempt_count"] == 1 and query["total_ms"] > 61_000
             ]
             check_equal(len(stalled), 0)
+
+
+@intermittent_issue
+def test_throttled_commit_ends_within_a_minute(tmp_path):
+    with MemoryBucket() as bucket, ThreadPoolExecutor() as executor:
+        config = ClusterConfig(
+            worker_count=1, store="s3://bucket/store", environment=bucket.client_environment
+        )
+        with Cluster(config, tmp_path) as cluster:
+            connection = cluster.connect()
+            bucket.intercept_request = lambda method, key, _: (
+                (503, "SlowDown") if method == "PUT" and key.startswith("store/catalog/") else None
+            )
+            future = executor.submit(connection.execute, "CREATE TABLE fees (id int)")
+            check_within(future.done, "the commit ends", 60)

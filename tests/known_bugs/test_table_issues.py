@@ -124,3 +124,16 @@ def test_export_through_a_link_changes_no_table(location, tmp_path):
         with cluster.connect("bob", password="bob-password") as connection:
             fetch_rows_or_sqlstate(connection, "COPY (SELECT 2::bigint AS id) TO 'archive/2.parquet'")
         check_equal(cluster.fetch_rows("SELECT id FROM t ORDER BY 1"), [(1,)])
+
+
+def test_query_with_as_of_can_be_explained(location, query_table):
+    write_deltalake(location, pa.table({"id": [1]}))
+    outcome = query_table("EXPLAIN SELECT id FROM t VERSION AS OF 0")
+    check_equal(outcome if isinstance(outcome, str) else None, None)
+
+
+def test_as_of_reads_no_table_that_a_cte_hides(location, query_table):
+    write_deltalake(location, pa.table({"id": [1]}))
+    check_rows_or_refusal(
+        query_table("WITH t AS (SELECT 99 AS id) SELECT id FROM t VERSION AS OF 0"), [(99,)]
+    )
