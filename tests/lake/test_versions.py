@@ -103,7 +103,7 @@ def test_earlier_versions_of_a_delta_table(table):
     table.cluster.execute(f"CREATE VIEW first_version AS SELECT sum(id) FROM {table.name} VERSION AS OF 0")
     assert table.fetch_rows("SELECT * FROM first_version") == [(3,)]
     assert table.fetch_rows("SELECT max(id) FROM @ TIMESTAMP AS OF '2999-01-01'") == [(3,)]
-    for clause in ["VERSION AS OF 2", "TIMESTAMP AS OF '1999-01-01'"]:
+    for clause in ["VERSION AS OF 2", "VERSION AS OF 1772344800000", "TIMESTAMP AS OF '1999-01-01'"]:
         with raises_sqlstate("42704", table.name):
             table.fetch_rows(f"SELECT * FROM @ {clause}")
 

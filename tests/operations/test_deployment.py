@@ -94,6 +94,8 @@ def test_image_answers_a_query_with_the_arguments_of_the_chart(tmp_path):
         require_program(program)
     run_command(REPOSITORY_ROOT / "scripts/build-image", tmp_path / "image")
     run_command("umoci", "unpack", "--image", f"{tmp_path}/image:latest", tmp_path / "bundle")
+    environment = json.loads((tmp_path / "bundle/config.json").read_text())["process"]["env"]
+    assert "STATE_DIRECTORY=/var/lib/plimsoll" in environment
     command = ["unshare", "--net", sys.executable, __file__, tmp_path]
     subprocess.run(command, env={**os.environ, "PYTHONPATH": str(REPOSITORY_ROOT / "tools")}, check=True)
 
@@ -122,11 +124,11 @@ def test_alert_rules_use_existing_metrics_and_notice_a_lost_worker(tmp_path):
             wait_until(lambda: "PlimsollNoWorkers" in str(fetch_data("alerts")), "the alert is pending")
 
 
-if __name__ == "__main__":
-    run_chart(Path(sys.argv[1]))
-
-
 @pytest.mark.parametrize("name", ["coordinator", "worker"])
 def test_systemd_never_stops_restarting_a_unit(name):
     (unit := configparser.ConfigParser()).read(DEPLOY_DIRECTORY / f"plimsoll-{name}.service")
     assert (unit["Service"]["Restart"], unit["Unit"]["StartLimitIntervalSec"]) == ("always", "0")
+
+
+if __name__ == "__main__":
+    run_chart(Path(sys.argv[1]))

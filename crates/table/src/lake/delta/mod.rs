@@ -14,7 +14,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
-use delta_kernel::{KernelResult, Snapshot, SnapshotRef};
+use delta_kernel::{Engine, KernelResult, Snapshot, SnapshotRef};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::FileEntry;
 use tokio::sync::Mutex;
@@ -148,6 +148,13 @@ impl DeltaVersion {
     }
 }
 
+/// Returns whether the log has a file of `version` or of a later one.
+fn has_log_file_from(engine: &LogEngine, version: i64) -> KernelResult<bool> {
+    let start_url = format!("{TABLE_ROOT}_delta_log/{version:020}").parse()?;
+    let first_file = engine.storage_handler().list_from(&start_url)?.next().transpose()?;
+    Ok(first_file.is_some_and(|file| file.location.path() < "/_delta_log/1"))
+}
+
 fn read_earlier_snapshot(engine: &LogEngine, revision: Revision) -> Result<SnapshotRef> {
     let url = engine.get_url();
     let convert_error = |source| {
@@ -164,7 +171,13 @@ fn read_earlier_snapshot(engine: &LogEngine, revision: Revision) -> Result<Snaps
                 .map_err(convert_error)?
                 .version
         }
-        Revision::Version(version @ 0..) => version as u64,
+        Revision::Version(version @ 0..) => {
+            // The kernel searches backwards from the version, for a time that grows with its number.
+            if !has_log_file_from(engine, version).map_err(|source| engine.convert_error(source))? {
+                bail!(UndefinedObject, "Delta table {url} does not have version {version}");
+            }
+            version as u64
+        }
         _ => bail!(UndefinedObject, "Delta table {url} has no negative version"),
     };
     Snapshot::builder_for(TABLE_ROOT).at_version(version).build(engine).map_err(convert_error)
