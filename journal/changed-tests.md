@@ -166,3 +166,24 @@ The checks tester (a model), who wrote none of these tests, wrote the first four
 | `test_burst_of_long_queries_leaves_another_user_half_of_the_cpu` | It read two CPU times in separate queries | One query |
 | `test_coordinator_that_restarts_before_its_store_is_mounted_refuses_to_start` | A background write recreated the removed mount point | The coordinator is killed first. The product's race has its own test |
 | The web page's tests | Chromium refuses port 10080 | Ports start at 10081 |
+
+## Tests that changed with the first fixes after 0.5.0
+
+The verdicts are by testers (models) who wrote neither the test nor the change, and come from reading the diffs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The races above | | As strict, or stricter |
+| `test_equal_values.py`; the `USING` case; a subscript of a matrix | A cross join gives the unordered input, since `UNION ALL` keeps its order. PostgreSQL 15's rows were wrong for the second. The third uses `element_at` | As strict. Two parameter cases that 82c8557f had dropped are restored |
+| The short query beside a quarantined one | A regular test, which bounds CPU time. Its `statement_timeout` went from 5 s to 120 s | **Looser in wall time** |
+| `sharing_fuzz/comparison.py` | A rerun without the cache is no forbidden retry, if its error is one that a pass may have | As strict |
+| `test_temporary_table_lasts_as_long_as_its_session` | It restarts its killed coordinator with a retention of 3 s | **Weaker by design**: those files stay for an hour, not 20 s |
+| The pause right after a commit; the budget of `ALTER USER` | A fixer weakened the first, which hid a loss, and removed the second | Both are restored |
+| `test_no_store_is_created_over_a_file_with_one_of_its_names` | It omits `manifests/truck#17` | **Slightly weaker** |
+| Three tests that plant files; two that replace a subdirectory by a file | The names are the store's own. The empty subdirectory is removed first | As strict |
+| `test_coordinator_lost_during_publication_saves_nothing` | It removes the empty `manifests/` first too | Not checked |
+| `tests/lake/conftest.py` | It allows the guess of an Iceberg version | As strict, but most lake tests now run with that option. `test_version_choice.py` has the default |
+| `test_failed_delivery_of_returned_rows_inserts_nothing` | Its U+0000 comes from a Parquet file | As strict |
+
+Two of the testers' scripts outside the repository were edited in place, although they are read-only. `lake/failed_iceberg_commit_is_read` accepts 0A000, as the decision on guessing requires; the repository's test was found as strict.
+`operator/copy_over_used_destination` copies by the new procedure, as its docstring requires. Nobody else has checked that edit. With 0.5.0's procedure, a restore over the store itself still keeps the later commits.
