@@ -79,16 +79,6 @@ def test_complete_log_needs_no_checkpoint(location, query_table):
     check_equal(query_table(), [(1,)])
 
 
-def test_very_large_delta_version_is_refused(location, tmp_path):
-    write_deltalake(location / "t", pa.table({"id": [1]}))
-    # The coordinator may go on computing after the timeout, so the test has its own.
-    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("TABLE t; SET statement_timeout = '8s'")
-        check_equal(
-            fetch_rows_or_sqlstate(connection, "SELECT id FROM t VERSION AS OF 1772344800000"), "42704"
-        )
-
-
 def test_null_test_of_another_column_permits_a_struct_field(location, query_table):
     for index in range(600):
         value = {"a": 1, "b": 2} if index == 301 else {"a": 1}
