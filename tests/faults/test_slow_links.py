@@ -7,9 +7,11 @@ second one. Joins before the fault give every worker a measured link speed.
 import os
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import duckdb
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
@@ -28,6 +30,23 @@ def list_excluded_hosts(cluster: Cluster) -> list[str]:
         for line in lines
         if "leaving out a slow worker" in line and "network link" in line
     ]
+
+
+def wait_for_exclusion(cluster: Cluster, connection: psycopg.Connection) -> None:
+    """Keep a join running until the slow worker is excluded for its link's speed.
+
+    The rate limit also drops packets, so one connection's retransmissions can outlast the peer timeout. The
+    join then finishes without that worker, and only a later one measures its link.
+    """
+    with ExitStack() as joins:
+        futures = []
+
+        def is_excluded() -> bool:
+            if all(future.done() and future.result() for future in futures):
+                futures.append(joins.enter_context(run_in_background(connection, JOIN_SQL))[1])
+            return SLOW_ADDRESS in list_excluded_hosts(cluster)
+
+        wait_until(is_excluded, "an exclusion")
 
 
 def run_case(directory: Path, namespace_pid: int, direction: str) -> None:
@@ -86,8 +105,7 @@ def run_case(directory: Path, namespace_pid: int, direction: str) -> None:
                 assert HOST_ADDRESS not in list_excluded_hosts(cluster)[excluded_count:]
             else:
                 run_command("tc", "qdisc", "add", "dev", "host0", *rate_limit)
-                with run_in_background(connection, JOIN_SQL):
-                    wait_until(lambda: SLOW_ADDRESS in list_excluded_hosts(cluster), "an exclusion")
+                wait_for_exclusion(cluster, connection)
 
 
 @pytest.mark.parametrize("direction", ["outgoing", "incoming"])
