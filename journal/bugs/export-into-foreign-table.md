@@ -5,8 +5,10 @@
 - **Cause.** An export was checked only against `--export-location`.
 - **Fix.** A writer's export fails with 42501 at or below the location of another owner's external table, or of a table of `--data`, with symbolic links resolved. So does a file
   that would mark a directory above such a table as a Delta, Iceberg or streaming table. The check is repeated before the file is written.
-- **Limits.** A table of `--data` that contains an export location is not protected, since the operator has granted that. Nor is a writer's external table over one, which would stop all other writers. Nor is the target of a link below a table's directory, which only an operator can create.
+- **Two twins,** found by the tester of the fix (a model). An export reached a table through a symbolic link below its directory, so the check now searches each local table for links, and their targets too.
+  A writer's table over a whole export location was exempt, since it would stop all other writers. A writer can no longer create one, and those that exist are protected like any other.
+- **Limits.** A table of `--data` that contains an export location is not protected, since the operator has granted that.
   A location that cannot be resolved refuses the export. Only one that stays silent while the export's own path answers six times in 3 s is compared as it is written, since a hung mount must not stop other statements.
 - **Cost.** A loader must own the table that it exports into, or be an administrator. A writer can reserve a directory by creating a table over it, until an administrator drops that.
-  Each export of a writer resolves the locations of those tables.
+  Each export of a writer resolves the locations of those tables, and one to a directory reads the names in all their directories, twice.
 - **Tests.** `tests/clients/test_export_permissions.py`.

@@ -9,6 +9,18 @@ from harness.mounts import hang_directory, require_mount_namespace, restart_in_n
 from harness.session import raises_sqlstate
 
 TABLE_NAMES = ["fees", "aliased", "rates", "linked"]
+LINK_TARGETS = {
+    "data/archived/year=2025": "exports/archive",
+    "data/archived/year=2024/month=1/0.parquet": "exports/expected.parquet",
+    "data/archived/year=2023": "elsewhere",
+    "elsewhere/month=1": "exports/chained",
+    "elsewhere/cycle": "data/archived",
+    "data/archived/_delta_log": "exports/log",
+    "data/archived/.skipped": "exports/own",
+    "data/archived/state": "",
+    "exports/target/.ignored/loop": "exports/target",
+    "exports/finance/fees/year=2026/late": "exports/late",
+}
 
 
 @pytest.fixture(scope="module")
@@ -17,9 +29,13 @@ def cluster(tmp_path_factory):
     for name in ["exports/finance/fees/year=2026", "exports/target", "exports/shared", "data/rates"]:
         (root / name).mkdir(parents=True)
         pq.write_table(pa.table({"amount": [30]}), root / name / "0.parquet")
+    (root / "exports/late").mkdir()
     (root / "exports/alias").symlink_to("target")
     (root / "exports/shortcut").symlink_to("finance")
     (root / "data/linked").symlink_to("../exports/shared")
+    for link, target in LINK_TARGETS.items():
+        (root / link).parent.mkdir(parents=True, exist_ok=True)
+        (root / link).symlink_to(root / target)
     arguments = [f"--export-location={root}/exports,{root}/data"]
     config = ClusterConfig(root / "data", 1, admin_password="admin-password", coordinator_arguments=arguments)
     with Cluster(config, root) as cluster:
@@ -48,6 +64,11 @@ def writer(cluster):
         "exports/shared/1.parquet",
         "data/rates/1.parquet",
         "data/Rates.parquet",
+        "exports/archive/2.parquet",
+        "exports/expected.parquet",
+        "exports/chained/day=1/0.parquet",
+        "exports/log/00000000000000000000.json",
+        "exports/late/1.parquet",
     ],
 )
 def test_export_into_another_users_table_is_refused(cluster, writer, location):
@@ -95,15 +116,42 @@ def test_hung_table_stops_no_export_and_lifts_no_protection(tmp_path):
                 writer.execute("COPY (SELECT 1 AS amount) TO 'fees/1.parquet'")
 
 
-def test_writers_table_over_an_export_location_stops_no_other_writer(tmp_path):
+@pytest.mark.parametrize("location", ["exports", "data", "exports/finance/.."])
+def test_writer_creates_no_table_over_an_export_location(cluster, writer, location):
+    with raises_sqlstate("42501", "all writers share"):
+        writer.execute(f"CREATE EXTERNAL TABLE everything LOCATION '{cluster.state_directory}/{location}'")
+    writer.execute(f"COPY (SELECT 2 AS amount) TO 'after_{location.count('/')}_{len(location)}.parquet'")
+
+
+def test_writers_earlier_table_over_an_export_location_is_protected(tmp_path):
     with Cluster(ClusterConfig(worker_count=1, admin_password="admin-password"), tmp_path) as cluster:
-        statements = {
-            "ann": f"CREATE EXTERNAL TABLE everything LOCATION '{tmp_path}/store/exports'",
-            "bob": "COPY (SELECT 2 AS amount) TO 'second.parquet'",
-        }
-        cluster.execute("COPY (SELECT 1 AS amount) TO 'first.parquet'")
-        for name, sql in statements.items():
-            cluster.execute(f"CREATE USER {name} PASSWORD 'long-password' ROLE writer")
-            with cluster.connect(name, password="long-password") as connection:
-                connection.execute(sql)
-        assert (tmp_path / "store/exports/second.parquet").exists()
+        cluster.execute("""COPY (SELECT 1 AS amount) TO 'first.parquet';
+            CREATE USER ann PASSWORD 'long-password' ROLE administrator;
+            CREATE USER bob PASSWORD 'long-password' ROLE writer""")
+        with cluster.connect("ann", password="long-password") as connection:
+            connection.execute(f"CREATE EXTERNAL TABLE everything LOCATION '{tmp_path}/store/exports'")
+        cluster.execute("ALTER USER ann ROLE writer")
+        with (
+            cluster.connect("bob", password="long-password") as connection,
+            raises_sqlstate("42501", "would change table"),
+        ):
+            connection.execute("COPY (SELECT 2 AS amount) TO 'second.parquet'")
+
+
+def test_hung_link_lifts_no_protection_of_the_other_links(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    for name in ["mount/0", "data/fees", "store/exports/archive"]:
+        (tmp_path / name).mkdir(parents=True)
+    for year in range(200):
+        (tmp_path / f"data/fees/year={year}").symlink_to(tmp_path / f"mount/{year}/rows")
+    (tmp_path / "data/fees/year=2025").symlink_to(tmp_path / "store/exports/archive")
+    with Cluster(ClusterConfig(tmp_path / "data", 1, admin_password="admin-password"), tmp_path) as cluster:
+        restart_in_namespace(cluster, coordinator := cluster.coordinators[0])
+        cluster.execute("CREATE USER loader PASSWORD 'loader-password' ROLE writer")
+        with (
+            hang_directory(coordinator, tmp_path / "mount"),
+            cluster.connect("loader", password="loader-password") as writer,
+        ):
+            writer.execute("COPY (SELECT 1 AS amount) TO 'own.parquet'")
+            with raises_sqlstate("42501", "would change table"):
+                writer.execute("COPY (SELECT 1 AS amount) TO 'archive/1.parquet'")

@@ -103,19 +103,6 @@ def test_stored_table_hides_no_later_directory(location, tmp_path):
         check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])
 
 
-def test_export_through_a_link_changes_no_table(location, tmp_path):
-    pq.write_to_dataset(pa.table({"id": [1]}), tmp_path / "exports/archive")
-    (location / "t").mkdir()
-    (location / "t/year=2025").symlink_to(tmp_path / "exports/archive")
-    arguments = [f"--export-location={tmp_path}/exports"]
-    config = ClusterConfig(location, 1, admin_password="admin-password", coordinator_arguments=arguments)
-    with Cluster(config, tmp_path) as cluster:
-        cluster.execute("CREATE USER bob PASSWORD 'bob-password' ROLE writer")
-        with cluster.connect("bob", password="bob-password") as connection:
-            fetch_rows_or_sqlstate(connection, "COPY (SELECT 2::bigint AS id) TO 'archive/2.parquet'")
-        check_equal(cluster.fetch_rows("SELECT id FROM t ORDER BY 1"), [(1,)])
-
-
 def test_query_with_as_of_can_be_explained(location, query_table):
     write_deltalake(location, pa.table({"id": [1]}))
     outcome = query_table("EXPLAIN SELECT id FROM t VERSION AS OF 0")

@@ -128,9 +128,7 @@ impl Execution<'_> {
             Command::CreateView { target, query } => self.create_view(target, query).await,
             Command::CreateExternalTable { target, location, columns, has_column_list, untyped_names } => {
                 if self.check_new_name(target, false).await? {
-                    let locations = &self.session.service.locations;
-                    let location =
-                        locations.rebase_on_store(locations.resolve_readable(location).await?).await?;
+                    let location = self.session.resolve_table_location(location).await?;
                     let schema = self
                         .resolver
                         .open_external_table(&location, columns, Some(*has_column_list), Default::default())

@@ -1,6 +1,7 @@
 //! The locations that SQL may reach: those that the operator configured and what is under them, except the store.
 
 mod export_guard;
+mod link_search;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

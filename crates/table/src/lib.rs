@@ -38,7 +38,7 @@ pub use cache_input::CacheInput;
 pub use column::{FieldId, NameUsage, TableColumn, TableDefinition, list_sql_names};
 pub use combination::{CombinedScans, FileClass, ScanFiles};
 pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
-pub use directory::{DataDirectory, Declaration};
+pub use directory::{DataDirectory, Declaration, may_affect_table};
 pub use estimate::ScanEstimate;
 pub use file::{File, FileId};
 pub use lake::{AntiJoin, RestCatalog, Revision, SEQUENCE_COLUMN};

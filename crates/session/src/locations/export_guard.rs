@@ -1,16 +1,21 @@
 //! A file in a table's directory changes the table, so an export there needs the permission to change it.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use plimsoll_protocol::{ErrorKind, Result, bail};
-use plimsoll_storage::is_local;
-use plimsoll_store::{Definition, Role};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_storage::{get_path, identify_location, is_local, run_file_access};
+use plimsoll_store::{Definition, Overlap, Role};
 
 use super::Locations;
+use super::link_search::{SearchStep, StepOutcome};
 use crate::Session;
 use crate::namespace::Namespace;
 
@@ -18,6 +23,8 @@ use crate::namespace::Namespace;
 const PROBE_COUNT: usize = 6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const RESOLUTION_CONCURRENCY: usize = 64;
+/// For each table.
+const SEARCH_CONCURRENCY: usize = 16;
 
 /// Returns the directory that a file at `path` would mark as the root of a table, which affects every table below it.
 fn find_marked_directory(path: &Path) -> Option<&Path> {
@@ -37,7 +44,35 @@ fn find_marked_directory(path: &Path) -> Option<&Path> {
     path.ancestors().filter(is_marker).last()?.parent()
 }
 
+fn format_file_url(path: &Path) -> String {
+    format!("file://{}", path.display())
+}
+
 impl Session {
+    /// Returns the URL of a new external table at `location`.
+    pub(crate) async fn resolve_table_location(&self, location: &str) -> Result<String> {
+        let locations = &self.service.locations;
+        let url = locations.resolve_readable(location).await?;
+        if self.identity.role != Role::Administrator {
+            let path = locations.store_boundary.canonicalize_location(&url).await?;
+            let guard = Export { locations, url: &url, paths: [path, url.as_str().into()] };
+            // The table would stop the exports of all other writers.
+            if let Some(root) = guard
+                .list_root_paths()
+                .await?
+                .iter()
+                .find(|root| guard.paths.iter().any(|path| root.starts_with(path)))
+            {
+                bail!(
+                    PermissionDenied,
+                    "location \"{location}\" contains --export-location {}, which all writers share: use a subdirectory, or be an administrator",
+                    root.display()
+                );
+            }
+        }
+        locations.rebase_on_store(url).await
+    }
+
     /// Returns the URL of `location`. Fails if a file there would change a table that the user does not own.
     pub(crate) async fn resolve_export(&self, location: &str) -> Result<String> {
         let locations = &self.service.locations;
@@ -47,17 +82,10 @@ impl Session {
         }
         let paths = [locations.store_boundary.canonicalize_location(&url).await?, url.as_str().into()];
         let (export, namespace) = (Export { locations, url: &url, paths }, self.read_namespace().await?);
-        let root_paths =
-            try_join_all(locations.writable.iter().map(|root| export.list_spellings(root))).await?.concat();
-        let mut tables = export.list_protected_data_tables(&namespace, &root_paths).await?;
+        let mut tables = export.list_protected_data_tables(&namespace).await?;
         for (key, relation) in namespace.catalog.list_relations() {
             let Definition::External { location, .. } = &relation.definition else { continue };
-            let owner_name = namespace.catalog.get_owner_name(&relation.owner);
-            // Otherwise one writer's table over a whole export location would stop the exports of all others.
-            let is_shared =
-                namespace.catalog.users.get(owner_name).is_some_and(|owner| owner.role < Role::Administrator)
-                    && root_paths.iter().any(|root| root.starts_with(location));
-            if !is_shared && !self.identity.may_access(owner_name) {
+            if !self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
                 tables.push((key.name, location.clone()));
             }
         }
@@ -76,14 +104,27 @@ struct Export<'a> {
 }
 
 impl Export<'_> {
+    async fn list_root_paths(&self) -> Result<Vec<PathBuf>> {
+        Ok(try_join_all(self.locations.writable.iter().map(|root| self.list_spellings(root))).await?.concat())
+    }
+
+    fn is_directory_affected(&self, directory_url: &Path) -> bool {
+        self.paths.iter().any(|path| {
+            path.starts_with(directory_url)
+                || directory_url.starts_with(find_marked_directory(path).unwrap_or(path))
+        })
+    }
+
     async fn check_table(&self, table_name: &str, table_url: &str) -> Result<()> {
-        let is_affected = |table_path: &PathBuf| {
-            self.paths.iter().any(|path| {
-                path.starts_with(table_path)
-                    || table_path.starts_with(find_marked_directory(path).unwrap_or(path))
-            })
+        let spellings = self.list_spellings(table_url).await?;
+        let is_affected = match &spellings[..] {
+            _ if spellings.iter().any(|url| self.is_directory_affected(url)) => true,
+            [resolved_url, _] if is_local(table_url) && is_local(self.url) => {
+                self.is_link_target_affected(get_path(&resolved_url.to_string_lossy())).await?
+            }
+            _ => false,
         };
-        if self.list_spellings(table_url).await?.iter().any(is_affected) {
+        if is_affected {
             bail!(
                 PermissionDenied,
                 "a file at {} would change table \"{table_name}\": must be its owner, or an administrator",
@@ -93,12 +134,72 @@ impl Export<'_> {
         Ok(())
     }
 
-    /// Returns `None` if `access` is on a hung mount. A slow machine delays the probes too, so it skips nothing.
+    /// Follows the symbolic links below `directory`, and those below their targets.
+    async fn is_link_target_affected(&self, directory: &Path) -> Result<bool> {
+        let boundary = &self.locations.store_boundary;
+        let mut steps = vec![SearchStep::ListDirectory(directory.into())];
+        let mut seen_targets = HashSet::from([directory.to_owned()]);
+        while !steps.is_empty() {
+            let batch = steps.split_off(steps.len().saturating_sub(SEARCH_CONCURRENCY));
+            for (url, outcome) in
+                try_join_all(batch.into_iter().map(|step| self.run_search_step(step))).await?
+            {
+                let Some(StepOutcome { next_steps, targets }) = outcome else {
+                    // Each further step on the hung mount would wait as long.
+                    let mount =
+                        Some(identify_location(&url)).filter(|mount| *mount != identify_location(self.url));
+                    steps.retain(|step| Some(identify_location(&format_file_url(step.get_path()))) != mount);
+                    continue;
+                };
+                steps.extend(next_steps);
+                for target in targets.into_iter().filter(|target| seen_targets.insert(target.clone())) {
+                    let spellings = self.list_spellings(&format_file_url(&target)).await?;
+                    // A query fails at a link that reaches the store.
+                    if spellings.iter().any(|url| {
+                        matches!(boundary.find_overlap(url), Overlap::Reserved | Overlap::Ancestor)
+                    }) {
+                        continue;
+                    }
+                    if spellings.iter().any(|url| self.is_directory_affected(url)) {
+                        return Ok(true);
+                    }
+                    steps.push(SearchStep::ListDirectory(target));
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the URL that `step` accesses, and its outcome unless that is on a hung mount.
+    async fn run_search_step(&self, step: SearchStep) -> Result<(String, Option<StepOutcome>)> {
+        let (url, entry_count) = (format_file_url(step.get_path()), Arc::new(AtomicU64::new(0)));
+        let shared_count = entry_count.clone();
+        let access = async {
+            let outcome = run_file_access(&url, move || step.run_step(&shared_count)).await?;
+            outcome.map_err(|source| error!(Io, "cannot find the symbolic links in {url}: {source}"))
+        };
+        let outcome = self.skip_stalled_access(access, || entry_count.load(Relaxed)).await?;
+        Ok((url, outcome))
+    }
+
     async fn skip_hung_access<T>(&self, access: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        self.skip_stalled_access(access, || 0).await
+    }
+
+    /// Returns `None` if `access` is on a hung mount, where `get_progress` stays constant. A slow machine delays the probes
+    /// too, so it skips nothing.
+    async fn skip_stalled_access<T>(
+        &self,
+        access: impl Future<Output = Result<T>>,
+        get_progress: impl Fn() -> u64,
+    ) -> Result<Option<T>> {
         let probes = async {
-            for _ in 0..PROBE_COUNT {
+            let mut idle_count = 0;
+            while idle_count < PROBE_COUNT {
+                let progress = get_progress();
                 tokio::time::sleep(PROBE_INTERVAL).await;
                 self.locations.store_boundary.canonicalize_location(self.url).await?;
+                idle_count = if get_progress() == progress { idle_count + 1 } else { 0 };
             }
             Ok(None)
         };
@@ -122,13 +223,10 @@ impl Export<'_> {
 
     /// Returns the names and URLs of the tables of `--data`, except those that contain an export location. A new file with a
     /// table's name counts as that table, since it would make the name ambiguous.
-    async fn list_protected_data_tables(
-        &self,
-        namespace: &Namespace,
-        root_paths: &[PathBuf],
-    ) -> Result<Vec<(String, String)>> {
+    async fn list_protected_data_tables(&self, namespace: &Namespace) -> Result<Vec<(String, String)>> {
         let Some(data_url) = &self.locations.data else { return Ok(Vec::new()) };
-        let data_paths = self.list_spellings(data_url).await?;
+        let (data_paths, root_paths) =
+            tokio::try_join!(self.list_spellings(data_url), self.list_root_paths())?;
         let entry_name = self.paths.iter().find_map(|path| {
             data_paths.iter().find_map(|data_path| path.strip_prefix(data_path).ok()?.iter().next()?.to_str())
         });

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::{Entries, Preview};
 
-use super::names::split_partition_name;
+use super::names::{is_hidden_directory, split_partition_name};
 use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
 use crate::MetadataStorage;
 use crate::partition::is_number;
@@ -15,6 +15,11 @@ use crate::partition::is_number;
 /// The subdirectories by which a table's root is recognized.
 const MARKER_NAMES: [&str; 7] =
     ["_delta_log", ".hoodie", "metadata", "schema", "snapshot", "manifest", STREAM_LOG_NAME];
+
+/// Returns whether a new file at or below the entry `name` of a table's directory can change the table.
+pub fn may_affect_table(name: &str) -> bool {
+    !is_hidden_directory(name) || MARKER_NAMES.contains(&name)
+}
 
 /// The files by which a format is recognized.
 pub struct Marker {

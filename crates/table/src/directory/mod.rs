@@ -31,6 +31,7 @@ use plimsoll_storage::normalize_url;
 
 pub use self::data_directory::DataDirectory;
 pub(crate) use self::formats::ICEBERG_MARKER;
+pub use self::formats::may_affect_table;
 pub(crate) use self::inference::infer_file_columns;
 use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
