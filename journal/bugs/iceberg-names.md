@@ -10,6 +10,10 @@
 **Fix.** `Namespace::resolve_name` is the one search for all statements. It asks the catalog for each name in `search_path` that is no schema of the store, until the name is found.
 A 404 is an absence only if the parent's listing succeeds and lacks the name. `CREATE SCHEMA` asks too, and fails if it gets no answer.
 
-**Cost.** Such a search costs one request for each namespace that it passes, and two or more for one that does not exist, which includes `"$user"`. During an outage it fails, as does `CREATE SCHEMA`.
+**Cost.** Such a search costs one request for each namespace that it passes, and two or more for one that does not exist, which includes `"$user"`.
 
-**Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE` and `CREATE SCHEMA`.
+**A regression,** found by the tester of the fix (a model). During an outage, or if the catalog denied listing its namespaces, `CREATE SCHEMA` and every search that passed an unknown name failed, as under
+`search_path = "$user", public`. They worked in 0.5.0. A coordinator cannot tell an absent namespace from one that was created since it last reached the catalog, so a namespace now exists for it from when the catalog names it.
+It lists them every 5 s, and during an outage skips only a name that the last listing lacked. Unlike 0.5.0, it skips nothing before its first listing, nor a nested namespace of a listed one.
+
+**Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE`, `CREATE SCHEMA`, outages and denied listings.

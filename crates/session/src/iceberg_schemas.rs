@@ -1,13 +1,16 @@
 //! The namespaces of `--iceberg-catalog`, as read-only schemas. A schema of the store hides a namespace of its name.
+//!
+//! A namespace exists for a coordinator once the catalog has named it. Each statement asks the catalog. While that is down,
+//! a name that its last listing lacked is still no namespace, and a statement that needs any other name fails.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_store::Catalog;
 use plimsoll_table::{RestCatalog, Revision, Table};
 
@@ -16,15 +19,17 @@ use crate::{Notice, Service, ServiceConfig, Session};
 
 /// Drivers list the schemas when they connect, which an outage of the catalog must not prevent.
 const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+/// It bounds the age of the last listing when an outage begins.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const CONCURRENT_LISTINGS: usize = 16;
 
 /// It has no schemas if there is no `--iceberg-catalog`.
 pub struct IcebergSchemas {
     catalog: Option<Arc<RestCatalog>>,
-    /// The result of the last listing.
-    cached_names: Mutex<Vec<String>>,
-    /// The nested namespaces that existed when a statement last named them. No listing has them.
-    nested_names: Mutex<HashSet<String>>,
+    /// The result of the last successful listing.
+    cached_names: Mutex<Option<Vec<String>>>,
+    /// The namespaces that existed when a statement last named them. No listing has the nested ones.
+    found_names: Mutex<HashSet<String>>,
 }
 
 pub fn is_reserved_name(name: &str) -> bool {
@@ -45,19 +50,25 @@ fn read_properties(path: &Path) -> Result<HashMap<String, String>> {
 }
 
 impl IcebergSchemas {
-    pub fn new(config: &ServiceConfig) -> Result<Self> {
+    pub fn new(config: &ServiceConfig) -> Result<Arc<Self>> {
         let properties =
             config.iceberg_properties_file.as_deref().map(read_properties).transpose()?.unwrap_or_default();
         let catalog =
             config.iceberg_catalog.as_deref().map(|url| RestCatalog::new(url, properties)).transpose()?;
-        Ok(Self { catalog, cached_names: Mutex::default(), nested_names: Mutex::default() })
+        let schemas =
+            Arc::new(Self { catalog, cached_names: Mutex::default(), found_names: Mutex::default() });
+        if schemas.catalog.is_some() {
+            tokio::spawn(run_refreshes(Arc::downgrade(&schemas)));
+        }
+        Ok(schemas)
     }
 
     pub async fn refresh_names(&self) -> Result<()> {
         if let Some(catalog) = &self.catalog {
             let mut names = catalog.list_schemas().await?;
             names.retain(|name| !is_reserved_name(name));
-            *self.cached_names.lock() = names;
+            self.found_names.lock().retain(|name| name.contains('.') || names.contains(name));
+            *self.cached_names.lock() = Some(names);
         }
         Ok(())
     }
@@ -71,42 +82,85 @@ impl IcebergSchemas {
         self.catalog.as_ref().map_or("", |catalog| catalog.get_redacted_url())
     }
 
-    pub fn has_cached_name(&self, name: &str) -> bool {
-        self.cached_names.lock().iter().any(|other| other == name) || self.nested_names.lock().contains(name)
+    fn has_listed_name(&self, name: &str) -> bool {
+        self.cached_names.lock().iter().flatten().any(|other| other == name)
     }
 
-    /// Asks the catalog, and fails if it is down.
+    pub fn has_cached_name(&self, name: &str) -> bool {
+        self.has_listed_name(name) || self.found_names.lock().contains(name)
+    }
+
+    fn record_existence(&self, name: &str, exists: bool) {
+        match exists {
+            true => self.found_names.lock().insert(name.into()),
+            false => self.found_names.lock().remove(name),
+        };
+    }
+
+    /// Awaits a `request` about the namespace `name`. Returns the default if it fails, and `name` is known to be absent.
+    async fn ask_catalog<T: Default>(
+        &self,
+        name: &str,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let is_known_absent = || {
+            let has_listing = self.cached_names.lock().is_some();
+            has_listing
+                && !self.has_cached_name(name)
+                && !self.has_cached_name(name.split('.').next().unwrap_or(name))
+        };
+        let mut request = std::pin::pin!(request);
+        let outcome = match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, &mut request).await {
+            Ok(outcome) => outcome,
+            Err(_) if is_known_absent() => return Ok(T::default()),
+            Err(_) => request.await,
+        };
+        match outcome {
+            // As in PostgreSQL, a search skips a schema that may not be used.
+            Err(error) if error.kind == ErrorKind::PermissionDenied && !self.has_cached_name(name) => {
+                Ok(T::default())
+            }
+            Err(_) if is_known_absent() => Ok(T::default()),
+            outcome => outcome,
+        }
+    }
+
+    /// Fails if the catalog is down, unless `name` is known to be absent.
     pub async fn has_schema(&self, name: &str) -> Result<bool> {
-        if is_reserved_name(name) {
+        if self.catalog.is_none() || is_reserved_name(name) {
             return Ok(false);
         }
-        if !name.contains('.') {
-            return self.refresh_names().await.map(|()| self.has_cached_name(name));
-        }
-        let exists = self.list_table_names(name).await?.is_some();
-        match exists {
-            true => self.nested_names.lock().insert(name.into()),
-            false => self.nested_names.lock().remove(name),
+        let request = async {
+            if !name.contains('.') {
+                match self.refresh_names().await {
+                    Err(error) if error.kind == ErrorKind::PermissionDenied => {}
+                    outcome => return outcome.map(|()| self.has_listed_name(name)),
+                }
+            }
+            Ok(self.request_table_names(name).await?.is_some())
         };
-        Ok(exists)
+        self.ask_catalog(name, request).await
     }
 
     /// Returns the names that no schema of `store_catalog` hides.
     pub fn list_cached_names(&self, store_catalog: &Catalog) -> Vec<String> {
-        self.cached_names
-            .lock()
-            .iter()
-            .filter(|name| !store_catalog.schemas.contains_key(*name))
-            .cloned()
-            .collect()
+        let names = self.cached_names.lock();
+        names.iter().flatten().filter(|name| !store_catalog.schemas.contains_key(*name)).cloned().collect()
     }
 
     /// Returns `None` if the namespace does not exist.
     pub async fn list_table_names(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
-        match &self.catalog {
-            Some(catalog) if !is_reserved_name(schema_name) => catalog.list_tables(schema_name).await,
-            _ => Ok(None),
-        }
+        self.ask_catalog(schema_name, self.request_table_names(schema_name)).await
+    }
+
+    async fn request_table_names(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
+        let Some(catalog) = self.catalog.as_ref().filter(|_| !is_reserved_name(schema_name)) else {
+            return Ok(None);
+        };
+        catalog
+            .list_tables(schema_name)
+            .await
+            .inspect(|names| self.record_existence(schema_name, names.is_some()))
     }
 
     async fn list_tables(&self, store_catalog: &Catalog) -> Result<Vec<(String, String)>> {
@@ -123,6 +177,14 @@ impl IcebergSchemas {
     }
 }
 
+async fn run_refreshes(schemas: Weak<IcebergSchemas>) -> Option<()> {
+    loop {
+        // The statements that need the catalog report its errors.
+        _ = schemas.upgrade()?.refresh_names().await;
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
 impl Service {
     pub(crate) async fn open_iceberg_table(
         &self,
@@ -133,7 +195,9 @@ impl Service {
         let Some(catalog) = &self.iceberg_schemas.catalog else {
             bail!(UndefinedTable, "relation \"{schema_name}.{name}\" does not exist")
         };
-        catalog.open_table(&self.storage, schema_name, name, revision).await
+        let table = catalog.open_table(&self.storage, schema_name, name, revision).await?;
+        self.iceberg_schemas.record_existence(schema_name, true);
+        Ok(table)
     }
 }
 

@@ -110,7 +110,7 @@ pub struct Service {
     /// The tables to which this coordinator has added files since it last looked for some to merge.
     pub(crate) appended_tables: Mutex<BTreeSet<RelationId>>,
     pub(crate) locations: Arc<Locations>,
-    pub(crate) iceberg_schemas: IcebergSchemas,
+    pub(crate) iceberg_schemas: Arc<IcebergSchemas>,
     pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,

@@ -1,13 +1,14 @@
 //! An Iceberg REST catalog. Only metadata comes from it: files are read with this cluster's own credentials.
 //!
-//! A proxy answers with the status 404 too. A namespace or a table is therefore absent only if a listing lacks it.
+//! A proxy answers with the status 404 too. A namespace or a table is therefore absent only if a listing lacks it, or if the
+//! catalog itself answers by denying that listing.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
 use iceberg_reqwest::StatusCode;
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -87,7 +88,12 @@ impl RestSession {
     async fn list_namespaces(&self, parent_name: Option<&str>) -> Result<Vec<String>> {
         let parent = parent_name.map(|name| name.replace('.', LEVEL_SEPARATOR));
         let names = self.list_names("namespaces", parent.as_deref()).await?;
-        names.map_err(|status| build_status_error("the list of namespaces", status))
+        names.map_err(|status| match status {
+            StatusCode::FORBIDDEN => {
+                error!(PermissionDenied, "listing its namespaces is denied with the status {status}")
+            }
+            _ => build_status_error("the list of namespaces", status),
+        })
     }
 
     /// Returns `None` if the namespace does not exist.
@@ -98,7 +104,16 @@ impl RestSession {
         };
         let mut parent_name = None;
         for end in schema_name.match_indices('.').map(|(index, _)| index).chain([schema_name.len()]) {
-            let (names, name) = (self.list_namespaces(parent_name).await?, &schema_name[..end]);
+            let names = match self.list_namespaces(parent_name).await {
+                // A proxy would give both requests the same status.
+                Err(error)
+                    if error.kind == ErrorKind::PermissionDenied && status == StatusCode::NOT_FOUND =>
+                {
+                    return Ok(None);
+                }
+                names => names?,
+            };
+            let name = &schema_name[..end];
             if !names.iter().any(|other| other == name) {
                 return Ok(None);
             }

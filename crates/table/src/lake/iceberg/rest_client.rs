@@ -175,6 +175,9 @@ impl RestClient {
         properties: &Properties,
         earlier_token: Option<String>,
     ) -> Result<Option<String>> {
+        if properties.get("rest.auth.type").is_some_and(|name| name.eq_ignore_ascii_case("none")) {
+            return Ok(None);
+        }
         let token = properties.get("token").cloned().or(earlier_token);
         let (None, Some(credential)) = (&token, properties.get("credential")) else { return Ok(token) };
         let mut form = HashMap::from([("grant_type", "client_credentials"), ("scope", "catalog")]);
