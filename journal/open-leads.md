@@ -65,8 +65,8 @@ None has a test. Most come from reading the code, or were seen once.
 |---|---|
 | Store | A disk that is swapped during a collector's pass may cost live files. `mc mirror --overwrite` may skip catalog versions of equal size. A running 0.5.0 probably serves dropped users once the catalog has the new fields. A store that 0.5.0 creates where a later release had one may be refused as replaced |
 | Store | `test_queued_query_outlasts_a_pause_of_its_coordinator` timed out once more at "the report is withdrawn". The resumed coordinator logged nothing |
-| Faults | History H5 and H8. Claims are renewed in a throttled bucket's queue. A slow upload counts as an outage at 55 s. Not tested: the limit of 64 retries, and the REST catalog under faults |
-| Lake | A checkpoint's inflated pages and a huge Delta commit have no limit. `WHERE` differs from `FILTER` on two public Delta tables whose logs contradict their files. A catalog that denies listing namespaces fails `CREATE SCHEMA`. `rest.auth.type=none` is ignored. Stale connections after a catalog's failover |
+| Faults | History H5 and H8. A slow upload counts as an outage at 55 s. Not tested: the limit of 64 retries, and the REST catalog under faults |
+| Lake | A checkpoint's inflated pages and a huge Delta commit have no limit. `WHERE` differs from `FILTER` on two public Delta tables whose logs contradict their files. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table. A view's `TIMESTAMP AS OF 'now'` follows the clock. The version that `restore()` of deltalake 0.22 to 0.25 commits is XX001 |
 | SQL | A function over an always-empty catalog relation is an untyped NULL. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |
 | Clients | A simple message's last command tag precedes its commit. Flight SQL drops warnings. ADBC describes a query and runs it separately, so a replaced table may be decoded with its old types. Not tried: Arrow's Java driver, and pgbouncer 1.21 |

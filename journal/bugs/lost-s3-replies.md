@@ -8,6 +8,9 @@
 - **Fix.** The HTTP client marks every interrupted write as repeatable, which covers all callers of `put_new` and all deletions. An upload whose completion fails looks for its
   object, and an export looks for it every 3 s while it waits. So do, every 2 s, commits and the writes of `catalog_head` and of checksums. Reads of metadata are hedged after 2 s (`storage/src/hedging.rs`).
 - **A first attempt** also hedged conditional creates. The tester of the fix (a model) showed that their copies conflict, and overload a store whose writes are slow.
-- **Open.** A lost reply to any other write, or to a read of rows, still costs 10 s. So a stall is less likely, but has no bound while the store answers other requests.
-- **Cost.** Up to two more copies of a read, when a server that was fast stops answering.
-- **Tests.** The three tests of lost replies in `tests/faults/test_store_outages.py`.
+- **The sum still had no bound.** Sixteen inserts commit in turn, so with 30% of the replies lost the last waited for minutes. Any answer resets the clock of an outage.
+  - A process now remembers a lost reply for 30 s, once the bucket has answered again. Meanwhile it hedges after 250 ms, and also small ranges, small unconditional writes and deletions.
+  - Each statement has a `StallClock`, which runs in that state while the statement waits for the catalog, its turn or a commit. At 35 s the statement fails.
+    The transfer of rows does not count, since a long export would otherwise fail while it advances.
+- **Cost.** Up to two more copies of a read, when a server that was fast stops answering, and five of a small request after a lost reply.
+- **Tests.** The four tests of lost replies in `tests/faults/test_store_outages.py`.

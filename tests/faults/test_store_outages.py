@@ -1,11 +1,13 @@
 """The waits for an S3 store share one deadline, and neither a lost reply nor throttling fails a statement."""
 
+import os
 import random
 import re
 import socket
 import struct
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -13,7 +15,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.memory_bucket import MemoryBucket
+from harness.memory_bucket import MemoryBucket, RequestHandler
 from harness.process import wait_until
 from harness.proxy import Proxy, start_thread
 from harness.session import fetch_with_id, run_in_background
@@ -221,3 +223,60 @@ def test_bucket_that_refuses_only_writes_fails_a_commit_within_a_minute(bucket, 
         futures = [executor.submit(cluster.execute, sql) for sql in statements]
         assert not wait(futures, PROMISED_SECONDS).not_done
         assert {future.exception().sqlstate for future in futures} <= STORE_SQLSTATES
+
+
+def test_bucket_that_throttles_only_the_catalog_extends_no_commit(bucket, tmp_path):
+    config = ClusterConfig(worker_count=1, store=STORE_URL, environment=bucket.client_environment)
+    with ThreadPoolExecutor() as executor, Cluster(config, tmp_path) as cluster:
+        bucket.intercept_request = lambda method, key, _: (
+            (503, "SlowDown") if method == "PUT" and key.startswith("store/catalog/") else None
+        )
+        future = executor.submit(cluster.execute, "CREATE TABLE fees (id int)")
+        assert future.exception(PROMISED_SECONDS).sqlstate == "40003"
+
+
+class LossyHandler(RequestHandler):
+    """Applies every request, and leaves those unanswered for which `server.is_reply_lost` holds."""
+
+    def serve_request(self):
+        if not self.server.is_reply_lost(self.command, self.path):
+            return super().serve_request()
+        with open(os.devnull, "wb") as sink:
+            original, self.wfile = self.wfile, sink
+            super().serve_request()
+            self.wfile = original
+        # The client closes the connection at its timeout.
+        self.rfile.read()
+        self.close_connection = True
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request
+
+
+def test_concurrent_writes_end_within_a_minute_while_replies_are_lost(bucket, data, tmp_path):
+    """The statements commit in turn, so the delays of all add up for the last."""
+    bucket.RequestHandlerClass, bucket.is_reply_lost = LossyHandler, lambda *_: False
+    config = ClusterConfig(data, store=STORE_URL, environment=bucket.client_environment)
+    with ThreadPoolExecutor(16) as executor, Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        cluster.execute("CREATE TABLE totals (total bigint)")
+        connections = [stack.enter_context(cluster.connect(f"user_{index}")) for index in range(16)]
+        request_counts = Counter()
+
+        def is_reply_lost(method, path):
+            with bucket.lock:
+                request_counts[method, path] += 1
+                return request_counts[method, path] % 2 == 1
+
+        bucket.is_reply_lost = is_reply_lost
+        futures = [
+            executor.submit(
+                connection.execute, f"INSERT INTO totals SELECT min(value) + {index} FROM numbers"
+            )
+            for index, connection in enumerate(connections)
+        ]
+        assert not wait(futures, PROMISED_SECONDS).not_done
+        bucket.is_reply_lost = lambda *_: False
+        totals = {total for (total,) in cluster.fetch_rows("TABLE totals")}
+        for index, future in enumerate(futures):
+            sqlstate = future.exception() and future.exception().sqlstate
+            assert sqlstate in {None, *STORE_SQLSTATES}
+            assert sqlstate == "40003" or (index in totals) == (sqlstate is None)

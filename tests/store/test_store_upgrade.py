@@ -560,3 +560,26 @@ def test_view_of_edab888_keeps_its_column_names(store, tmp_path):
     store.write_object(key, encode_document("catalog", transaction))
     with start_on_store(store, tmp_path, admin_password="admin-password") as cluster:
         assert fetch_column_names(cluster, "renamed") == list(names.values())
+
+
+def test_user_that_was_created_again_owns_nothing_of_the_dropped_one(start_cluster, store):
+    def set_user(user):
+        return {"change": "set_user", "name": "alex", "user": user}
+
+    def create_view(name):
+        definition = {"kind": "view", "sql": "SELECT 1", "column_names": [], "dependencies": []}
+        return {
+            "change": "set_relation",
+            "name": name,
+            "relation": {"owner": "alex", "definition": definition},
+        }
+
+    user = {"role": "writer", "salt": [1], "salted_password": [2]}
+    changes = [set_user(user), create_view("earlier"), set_user(None), set_user(user), create_view("later")]
+    store.write_object("format", (DIRECTORY / "released_store_73f8706/format").read_bytes())
+    for version, change in enumerate(changes, 1):
+        content = encode_document("catalog", {"nonce": version, "changes": [change]})
+        store.write_object(f"catalog/{version:020}", content)
+    with start_cluster(admin_password="admin-password", worker_count=0) as cluster:
+        sql = "SELECT name, owner FROM system.relations WHERE kind = 'view' ORDER BY 1"
+        assert cluster.fetch_rows(sql) == [("earlier", "admin"), ("later", "alex")]

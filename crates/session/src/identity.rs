@@ -12,14 +12,13 @@ use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema, User,
+    BOOTSTRAP_USER, Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema, User,
 };
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
 
 pub const SCRAM_ITERATION_COUNT: usize = 4096;
-const BOOTSTRAP_USER: &str = "admin";
 const MIN_PASSWORD_BYTES: usize = 8;
 const SALT_BYTES: usize = 16;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::pending;
 use plimsoll_protocol::{Error, Result, error};
+use plimsoll_store::StallClock;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
@@ -16,6 +17,7 @@ pub struct Interrupt {
     reason: Arc<SetOnce<Error>>,
     deadline: Option<Instant>,
     is_committing: Arc<AtomicBool>,
+    stall_clock: StallClock,
 }
 
 fn build_timeout_error() -> Error {
@@ -54,6 +56,7 @@ impl Interrupt {
 
     /// Drops `work` if the statement is interrupted before it completes or begins to commit.
     pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let work = self.stall_clock.measure_stalls(work);
         tokio::pin!(work);
         tokio::select! {
             biased;

@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use crate::TimedClient;
 use crate::errors::{SERVICE_UNAVAILABLE, parse_error_code};
-use crate::hedging::may_hedge;
 use crate::throttle::Throttle;
 
 const BAD_REQUEST: u16 = 400;
@@ -62,10 +61,17 @@ pub async fn send_request(
         }
         let send_time = Instant::now();
         let send_copy = || fetch_response(client, request.clone(), silence_timeout).boxed();
-        let (mut response, error_body) = match throttle.is_none() && may_hedge(&request) {
-            true => client.hedger.send_copies(&send_copy).await?,
-            false => send_copy().await?,
+        let outcome = match throttle {
+            None => client.hedger.send_copies(&request, &send_copy).await,
+            Some(_) => send_copy().await,
         };
+        let (mut response, error_body) = outcome.map_err(|source| match source.kind() {
+            // `object_store` would not repeat a conditional create or a deletion. The caller of a create reads an existing key back.
+            HttpErrorKind::Timeout | HttpErrorKind::Interrupted if !request.method().is_safe() => {
+                HttpError::new(HttpErrorKind::Request, source)
+            }
+            _ => source,
+        })?;
         let code = str::from_utf8(&error_body).ok().and_then(parse_error_code).unwrap_or_default();
         let code = code.trim_start_matches("KMS.");
         // The response to a `HEAD` has no body, and so no code.
@@ -94,15 +100,7 @@ async fn fetch_response(
     let is_post = request.method() == "POST";
     let attempts = request.extensions().get::<Arc<WriteAttempts>>().cloned().unwrap_or_default();
     attempts.sent_count.fetch_add(1, SeqCst);
-    let is_write = !request.method().is_safe();
-    let response =
-        client.execute_request(request, silence_timeout).await.map_err(|source| match source.kind() {
-            // `object_store` would not repeat a conditional create or a deletion. The caller of a create reads an existing key back.
-            HttpErrorKind::Timeout | HttpErrorKind::Interrupted if is_write => {
-                HttpError::new(HttpErrorKind::Request, source)
-            }
-            _ => source,
-        })?;
+    let response = client.execute_request(request, silence_timeout).await?;
     let is_success = response.status().is_success();
     if is_success && !is_post {
         return Ok((response, Bytes::new()));

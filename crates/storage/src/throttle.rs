@@ -30,8 +30,20 @@ const MAX_REFUSAL_RUN_LENGTH: u32 = 8;
 /// By host and first path segment, which together name a bucket in either addressing style.
 static THROTTLES: Mutex<BTreeMap<String, Arc<Throttle>>> = Mutex::new(BTreeMap::new());
 
+tokio::task_local! {
+    /// Set within [`prioritize_requests`].
+    static PRIORITY: ();
+}
+
+/// Lets the requests of `operation` pass those that wait for a throttled bucket, so that it can keep a deadline.
+pub async fn prioritize_requests<T>(operation: impl Future<Output = T>) -> T {
+    PRIORITY.scope((), operation).await
+}
+
 pub(crate) struct Throttle {
     state: Mutex<State>,
+    /// Held by the one request without priority that waits for `last_send_time`.
+    ordinary_turn: tokio::sync::Mutex<()>,
     /// The time at which the last request was due. Requests wait for the lock in order.
     last_send_time: tokio::sync::Mutex<Instant>,
 }
@@ -45,17 +57,21 @@ struct State {
     refusal_counts: [u32; 2],
 }
 
-fn get_key(request: &HttpRequest) -> String {
+pub(crate) fn get_key(request: &HttpRequest) -> String {
     let uri = request.uri();
     let (host, segment) = (uri.authority().map(|host| host.as_str()), uri.path().split('/').nth(1));
     format!("{}/{}", host.unwrap_or_default(), segment.unwrap_or_default())
 }
 
+pub(crate) fn is_key_of_bucket(key: &str, bucket: &str) -> bool {
+    key.rsplit('/').next() == Some(bucket)
+        || key.strip_prefix(bucket).is_some_and(|host| host.starts_with('.'))
+}
+
 /// Whether requests of this process wait for their turn at `bucket`, which serves some of their reads and writes.
 pub fn is_bucket_throttled(bucket: &str) -> bool {
     THROTTLES.lock().iter().any(|(key, throttle)| {
-        (key.rsplit('/').next() == Some(bucket)
-            || key.strip_prefix(bucket).is_some_and(|host| host.starts_with('.')))
+        is_key_of_bucket(key, bucket)
             && throttle.last_send_time.try_lock().is_err()
             && throttle.state.lock().refusal_counts.iter().all(|count| *count < MAX_REFUSAL_RUN_LENGTH)
     })
@@ -78,6 +94,10 @@ impl Throttle {
                 Some(health.throttle_turn.lock().await)
             }
             None => None,
+        };
+        let _ordinary_turn = match PRIORITY.try_get() {
+            Ok(()) => None,
+            Err(_) => Some(self.ordinary_turn.lock().await),
         };
         let mut last_send_time = self.last_send_time.lock().await;
         let interval = Duration::from_secs_f64(self.state.lock().rate.recip());
@@ -102,7 +122,11 @@ impl Throttle {
                 refusing_since: None,
                 refusal_counts: [0; 2],
             };
-            Arc::new(Self { state: state.into(), last_send_time: send_time.into() })
+            Arc::new(Self {
+                state: state.into(),
+                ordinary_turn: Default::default(),
+                last_send_time: send_time.into(),
+            })
         };
         let mut throttles = THROTTLES.lock();
         let mut state = throttles.entry(get_key(request)).or_insert_with(create_throttle).state.lock();

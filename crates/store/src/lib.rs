@@ -15,7 +15,7 @@ pub use catalog::entries::{
     Column, ColumnType, DataFile, Definition, Dependency, Owner, PUBLIC_SCHEMA, Relation, RelationId,
     RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User, compute_fingerprint, have_same_rows,
 };
-pub use catalog::model::{Catalog, Change, DataFiles, SYSTEM_OWNER};
+pub use catalog::model::{BOOTSTRAP_USER, Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;
 pub use collection::activity::Activity;
 pub use collection::claims::{Claims, TableClaim};
@@ -29,7 +29,7 @@ pub use objects::Store;
 pub use objects::boundary::{Boundary, Overlap};
 pub use objects::commit::commit_content;
 pub use objects::layout::EXPORT_PREFIX;
-pub use objects::outage::{STORE_OUTAGE_TIMEOUT, StoreAccess};
+pub use objects::outage::{STORE_OUTAGE_TIMEOUT, StallClock, StoreAccess};
 pub use results::constraints::{check_row_sizes, enforce_constraints};
 pub use results::manifest::{Manifest, Outcome};
 pub use results::parquet_encoder::ParquetEncoder;

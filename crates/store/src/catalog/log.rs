@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
-use futures::{TryStreamExt, join, try_join};
+use futures::{FutureExt, TryStreamExt, join, try_join};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
+use plimsoll_storage::prioritize_requests;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -111,7 +112,7 @@ impl Store {
         if let Some(error) = self.catalog_error.lock().clone() {
             return Err(error);
         }
-        match self.read_new_versions().await? {
+        match self.limit_stall(false, Box::pin(self.read_new_versions())).await? {
             (catalog, false) => Ok(catalog),
             (catalog, true) => Err(self.record_loss(catalog.version)),
         }
@@ -258,7 +259,7 @@ impl Store {
         reserve_user: ReserveUser,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
     ) -> Result<Arc<Catalog>> {
-        let mut position = QueuePosition::wait_for_local_turn(self).await;
+        let mut position = self.limit_stall(false, QueuePosition::wait_for_local_turn(self).map(Ok)).await?;
         loop {
             let mut catalog = self.read_catalog().await?;
             let changes = plan_changes(&catalog)?;
@@ -266,15 +267,16 @@ impl Store {
                 return Ok(catalog);
             }
             let reserve_user = reserve_user.max(ReserveUser::find_for_commit(&catalog, &changes));
-            let (is_newest, predecessor_count) =
-                try_join!(self.verify_log_end(&catalog), position.count_predecessors())?;
+            let reads = async { try_join!(self.verify_log_end(&catalog), position.count_predecessors()) };
+            let (is_newest, predecessor_count) = self.limit_stall(false, Box::pin(reads)).await?;
             if is_newest
                 && predecessor_count == 0
                 && self.append_version(&mut catalog, &changes, reserve_user).await?
             {
                 return Ok(catalog);
             }
-            position.wait_for_retry(catalog.version, predecessor_count).await;
+            self.limit_stall(false, position.wait_for_retry(catalog.version, predecessor_count).map(Ok))
+                .await?;
         }
     }
 
@@ -325,9 +327,8 @@ impl Store {
     async fn write_head(&self, catalog: &Catalog) {
         let head = Head { version: catalog.version, nonce: catalog.nonce };
         let is_recorded = || async { Ok(self.read_head().await?.version >= head.version) };
-        if let Err(error) =
-            self.await_reply_or_effect(self.overwrite_document(HEAD_KEY, &head), is_recorded).await
-        {
+        let write = self.await_reply_or_effect(self.overwrite_document(HEAD_KEY, &head), is_recorded);
+        if let Err(error) = self.limit_stall(true, Box::pin(prioritize_requests(write))).await {
             tracing::warn!("cannot record the catalog's head: {error}");
         }
     }

@@ -16,6 +16,8 @@ use crate::{
 
 /// The owner of the schema `public`, and of what the catalog does not define.
 pub const SYSTEM_OWNER: &str = "plimsoll";
+/// The administrator that the catalog does not define. It inherits the objects of a dropped user.
+pub const BOOTSTRAP_USER: &str = "admin";
 
 /// A table's files, in the order of their commits. Versions of the catalog share it until the table changes.
 pub type DataFiles = Arc<Vec<Arc<DataFile>>>;

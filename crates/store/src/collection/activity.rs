@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::result::ResultTarget;
+use plimsoll_storage::prioritize_requests;
 use serde::{Deserialize, Serialize};
 
 use crate::collection::reserve::is_store_full;
@@ -79,7 +80,8 @@ impl Store {
         {
             return self.delete_object(&key).await;
         }
-        let outcome = self.overwrite_document(&key, &stored).await;
+        // A collector takes a late renewal for a lost coordinator.
+        let outcome = prioritize_requests(self.overwrite_document(&key, &stored)).await;
         if self.directory.is_some() && outcome.as_ref().is_err_and(is_store_full) {
             self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
         }

@@ -17,7 +17,7 @@ use crate::history::keys::convert_to_microseconds;
 use crate::objects::READ_CONCURRENCY;
 use crate::objects::document::{Document, FORMAT_VERSION, has_version, skip_unreadable};
 use crate::objects::layout::CHECKPOINT_KEY;
-use crate::{Role, Store};
+use crate::{BOOTSTRAP_USER, Role, Store};
 
 /// That of modification times in a bucket.
 const TIME_RESOLUTION: Duration = Duration::from_secs(1);
@@ -155,7 +155,13 @@ impl Catalog {
                 }
                 self.users.insert(name, user);
             }
-            Change::User { name, user: None } => _ = self.users.remove(&name),
+            Change::User { name, user: None } => {
+                self.users.remove(&name);
+                // Only edab888 did this in the same transaction. A later user of the name must not own them.
+                for relation in self.relations.values_mut().filter(|relation| relation.owner == name) {
+                    relation.owner = BOOTSTRAP_USER.into();
+                }
+            }
             Change::Pending { query_id, is_pending: true } => _ = self.pending_query_ids.insert(query_id),
             Change::Pending { query_id, is_pending: false } => {
                 self.pending_query_ids.remove(&query_id);

@@ -29,7 +29,7 @@ use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
     Fetcher, Location, Storage, WriteAttempts, is_missing_object, limit_file_request, limit_running_time,
-    normalize_url, sleep_while_running,
+    normalize_url, prioritize_requests, sleep_while_running,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -229,8 +229,8 @@ impl Store {
                 tokio::time::sleep(REREAD_INTERVAL).await;
             }
         };
-        let commit =
-            commit_content(&content, create, read_durably, |duration| self.sleep_while_unthrottled(duration));
+        let commit = prioritize_requests(commit_content(&content, create, read_durably, sleep_while_running));
+        let commit = self.limit_stall(true, Box::pin(commit));
         let outcome = tokio::select! {
             outcome = self.limit_outage(StoreAccess::ReadWrite, commit) => outcome,
             () = denial => bail!(PermissionDenied, "store {} denies the write of {key} with status 403", self.url),

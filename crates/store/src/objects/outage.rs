@@ -3,12 +3,15 @@
 //! Writes have a clock of their own, because a frozen file system still serves reads.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Result, error};
-use plimsoll_storage::{is_bucket_throttled, sleep_while_running, split_bucket};
+use plimsoll_storage::{
+    get_min_overdue_delay, is_bucket_losing_replies, is_bucket_throttled, sleep_while_running, split_bucket,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Store;
@@ -17,10 +20,9 @@ use crate::Store;
 pub const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(50);
 /// A step that starts after [`STORE_OUTAGE_TIMEOUT`] gets this long, since the outage may have ended.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(3);
-/// The most by which throttling extends a timeout. A bucket may refuse one prefix and serve the others.
-const MAX_THROTTLING_EXTENSION: Duration = Duration::from_secs(90);
-/// How often a write without a reply is read back.
-const READ_BACK_INTERVAL: Duration = Duration::from_secs(2);
+/// The total time for which a statement waits for the catalog and for its commits while the store loses replies. Its
+/// other requests move rows, and so are either few or progress.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(35);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer interval between two ticks is a pause of this process, or a time without requests.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(1);
@@ -101,6 +103,37 @@ impl OutageClock {
     }
 }
 
+tokio::task_local! {
+    static STALL_CLOCK: StallClock;
+}
+
+/// Measures the time that one statement has spent in [`Store::limit_stall`] while the store loses replies. Any answer
+/// resets an [`OutageClock`], so that bounds only the wait for a store that loses all of them.
+#[derive(Clone, Default)]
+pub struct StallClock(Arc<Mutex<StallState>>);
+
+#[derive(Default)]
+struct StallState {
+    duration: Duration,
+    /// Steps may be nested or concurrent, and their common time counts once.
+    last_tick_time: Option<Instant>,
+}
+
+impl StallClock {
+    pub fn measure_stalls<Work: Future>(&self, work: Work) -> impl Future<Output = Work::Output> + use<Work> {
+        STALL_CLOCK.scope(self.clone(), work)
+    }
+
+    /// Adds the time since `start_time`, and returns the total.
+    fn add_wait(&self, start_time: Instant) -> Duration {
+        let mut state = self.0.lock();
+        let start_time =
+            state.last_tick_time.replace(Instant::now()).map_or(start_time, |time| time.max(start_time));
+        state.duration += start_time.elapsed().min(MAX_TICK_DURATION);
+        state.duration
+    }
+}
+
 /// What a step needs of the store.
 #[derive(Clone, Copy)]
 pub enum StoreAccess {
@@ -150,14 +183,36 @@ impl Store {
         }
     }
 
-    /// Like [`sleep_while_running`], but extended by the time in which this process queues its requests for the bucket.
-    pub(crate) async fn sleep_while_unthrottled(&self, duration: Duration) {
-        let (mut remaining, extension_end_time) = (duration, Instant::now() + MAX_THROTTLING_EXTENSION);
-        while !remaining.is_zero() {
-            let start_time = Instant::now();
-            sleep(remaining.min(TICK_INTERVAL)).await;
-            if duration <= TICK_INTERVAL || start_time >= extension_end_time || !self.is_throttled() {
-                remaining = remaining.saturating_sub(start_time.elapsed().min(MAX_TICK_DURATION));
+    /// Fails if `step` still waits when its statement's [`StallClock`] has reached [`MAX_STALL_DURATION`]. A step that
+    /// `is_commit` gets [`MIN_STEP_TIMEOUT`] in any case, since its failure leaves an unknown outcome.
+    pub(crate) async fn limit_stall<T>(
+        &self,
+        is_commit: bool,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (Some(bucket), Ok(clock)) = (self.get_bucket(), STALL_CLOCK.try_get()) else { return step.await };
+        let (mut step, start_time) = (pin!(step), Instant::now());
+        loop {
+            let tick_time = Instant::now();
+            let outcome = timeout(TICK_INTERVAL, &mut step).await;
+            let is_expired = is_bucket_losing_replies(bucket)
+                && !self.is_throttled()
+                && clock.add_wait(tick_time) >= MAX_STALL_DURATION;
+            match outcome {
+                Ok(outcome) => return outcome,
+                Err(_) if is_expired && (!is_commit || start_time.elapsed() >= MIN_STEP_TIMEOUT) => {
+                    let url = &self.url;
+                    return Err(error!(
+                        Io,
+                        "store {url} loses replies, and has delayed the statement for {MAX_STALL_DURATION:?}"
+                    )
+                    .with_failure_after(
+                        Resource::Store,
+                        Cause::Unresponsive,
+                        MAX_STALL_DURATION,
+                    ));
+                }
+                Err(_) => {}
             }
         }
     }
@@ -170,7 +225,7 @@ impl Store {
     ) -> Result<Option<T>> {
         let effect = async {
             loop {
-                sleep(READ_BACK_INTERVAL).await;
+                sleep(get_min_overdue_delay(self.get_bucket().unwrap_or_default())).await;
                 if !self.is_throttled() && has_effect().await == Ok(true) {
                     break;
                 }
@@ -189,7 +244,11 @@ impl Store {
     }
 
     fn is_throttled(&self) -> bool {
-        split_bucket(&self.url).is_some_and(|(bucket, _)| is_bucket_throttled(bucket))
+        self.get_bucket().is_some_and(is_bucket_throttled)
+    }
+
+    fn get_bucket(&self) -> Option<&str> {
+        split_bucket(&self.url).map(|(bucket, _)| bucket)
     }
 }
 
