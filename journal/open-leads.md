@@ -10,10 +10,10 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text. `RETURNING` accepts set-returning functions. A two-dimensional literal for a `text[]` column gives XX000.
+- `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text.
 - Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
-- Binary `regtype` parameters fail. `(-1)::oid`, a `name` of over 63 bytes and `'123'::regclass` differ from PostgreSQL's.
+- Binary `regtype` parameters fail.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures
@@ -22,7 +22,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
 - A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
-- `INSERT ... SELECT` from `generate_series(1, 300000)` exceeds the plan's limit. `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
+- `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
@@ -34,7 +34,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - If a bucket is full for twice `--orphan-timeout`, another coordinator may collect a live query's files, which fails it ([N5](bugs/N5-full-store-ends-live-query.md)).
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
-- `'pg_toast'::regnamespace` fails, and so do `IN` lists of mixed types nested 14 deep.
+- `IN` lists of mixed types fail if they are nested 14 deep.
 - Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
@@ -68,5 +68,5 @@ None has a test. Most come from reading the code, or were seen once.
 | Faults | History H5 and H8. A slow upload counts as an outage at 55 s. Not tested: the limit of 64 retries, and the REST catalog under faults |
 | Lake | A checkpoint's inflated pages and a huge Delta commit have no limit. `WHERE` differs from `FILTER` on two public Delta tables whose logs contradict their files. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table. A view's `TIMESTAMP AS OF 'now'` follows the clock. The version that `restore()` of deltalake 0.22 to 0.25 commits is XX001 |
-| SQL | A function over an always-empty catalog relation is an untyped NULL. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |
+| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |
 | Clients | A simple message's last command tag precedes its commit. Flight SQL drops warnings. ADBC describes a query and runs it separately, so a replaced table may be decoded with its old types. Not tried: Arrow's Java driver, and pgbouncer 1.21 |

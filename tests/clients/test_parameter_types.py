@@ -37,6 +37,7 @@ STATEMENTS = [
     "WITH unused AS (SELECT day < $1 FROM t), a AS (SELECT id + $2 FROM t) SELECT price * $2 FROM t",
     "(WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a) UNION ALL SELECT day FROM t",
     "INSERT INTO t (day) WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a",
+    "SELECT current_setting($1), percentile_cont($2::float8[]) WITHIN GROUP (ORDER BY id) FROM t",
     "SELECT (WITH unused AS (SELECT day < $1) SELECT 1) FROM t",
     "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
 ]
@@ -146,6 +147,9 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT $1, $1 = 'a  ', upper($1) FROM t", "bpchar", "a"),
         ("SELECT $1 = 'a', city = $1, $1 || 'x', length($1) FROM t", "varchar", "a  "),
         ("SELECT 'a ' = ANY ($1)", None, "{b,a\\ }"),
+        ("SELECT 'b'::char(2) = ANY ($1)", None, '{"b ",c}'),
+        ("SELECT 'b'::char(2) <> ALL ($1)", None, '{"b ",c}'),
+        ("SELECT 'b'::char(2) = ANY ($1::text[])", None, '{"b ",c}'),
         (
             """SELECT $1 = ANY ('{"a,\\"b", c}'), 'NULL' = ANY ('{"NULL"}'), 'c ' = ANY ('{c\\ }')""",
             "text",

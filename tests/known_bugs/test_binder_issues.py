@@ -44,19 +44,3 @@ def test_where_filters_rows_before_right_join_condition_with_subquery(compare_re
                 ON l.id = r.id AND (x IN (SELECT id FROM items))::int < r.id
             WHERE l.divisor::boolean"""
     )
-
-
-def test_in_list_stops_at_first_match(compare_results):
-    compare_results("SELECT divisor IN (0, 10 / divisor) FROM items ORDER BY id")
-
-
-def test_internal_char_casts_to_its_character_code(compare_results):
-    compare_results("""SELECT '1'::"char"::int, 65::"char" """)
-
-
-def test_group_by_accepts_distinct(compare_results):
-    compare_results("SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id) ORDER BY id")
-
-
-def test_using_accepts_alias(compare_results):
-    compare_results("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j ORDER BY 1")

@@ -45,10 +45,8 @@ async def fetch_with_asyncpg(cluster, sql, value):
     ("sql", "value", "expected"),
     [
         ("INSERT INTO parcels VALUES (1) RETURNING weight + $1", 2, 3),
-        ("SELECT percentile_cont($1::float8[]) WITHIN GROUP (ORDER BY 2.0::float8)", [0.5], [2.0]),
-        ("SELECT current_setting($1)", "TimeZone", "UTC"),
     ],
-    ids=["returning", "percentile", "setting"],
+    ids=["returning"],
 )
 def test_described_parameter_has_its_type(cluster, sql, value, expected):
     check_equal(asyncio.run(fetch_with_asyncpg(cluster, sql, value)), expected)
@@ -137,8 +135,3 @@ def test_flight_batch_of_null_structs_fits_a_message(tmp_path):
             ]
     # This is the default limit of ADBC's Flight SQL driver.
     check_at_most(max(sizes), 16 << 20)
-
-
-@deterministic_issue
-def test_char_ignores_trailing_spaces_in_an_array_parameter(connection):
-    check_equal(fetch_rows_or_sqlstate(connection, "SELECT 'b'::char(2) = ANY(%s)", ['{"b ",c}']), [(True,)])

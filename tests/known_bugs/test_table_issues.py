@@ -79,14 +79,6 @@ def test_complete_log_needs_no_checkpoint(location, query_table):
     check_equal(query_table(), [(1,)])
 
 
-def test_null_test_of_another_column_permits_a_struct_field(location, query_table):
-    for index in range(600):
-        value = {"a": 1, "b": 2} if index == 301 else {"a": 1}
-        pq.write_table(pa.table({"id": [index], "s": [value]}), location / f"{index:04}.parquet")
-    assert query_table("SELECT sum((s).a) FROM t") == [(600,)]
-    check_equal(query_table("SELECT sum((s).a) FROM t WHERE id IS NOT NULL"), [(600,)])
-
-
 def test_empty_file_without_an_extension_is_not_skipped(location, query_table):
     for index in (1, 2):
         pq.write_table(pa.table({"id": [index]}), location / f"part_{index}")
@@ -101,16 +93,3 @@ def test_stored_table_hides_no_later_directory(location, tmp_path):
         connection.execute("CREATE TABLE t AS SELECT 1 AS id")
         pq.write_to_dataset(pa.table({"id": [2]}), location / "t")
         check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])
-
-
-def test_query_with_as_of_can_be_explained(location, query_table):
-    write_deltalake(location, pa.table({"id": [1]}))
-    outcome = query_table("EXPLAIN SELECT id FROM t VERSION AS OF 0")
-    check_equal(outcome if isinstance(outcome, str) else None, None)
-
-
-def test_as_of_reads_no_table_that_a_cte_hides(location, query_table):
-    write_deltalake(location, pa.table({"id": [1]}))
-    check_rows_or_refusal(
-        query_table("WITH t AS (SELECT 99 AS id) SELECT id FROM t VERSION AS OF 0"), [(99,)]
-    )

@@ -66,10 +66,3 @@ def test_deferred_rows_spill_no_copies_of_a_shared_value(connection):
     sql = """SELECT count(*), max(CASE WHEN id < 4 THEN length(body || body || body) END)
         FROM manifests JOIN parcels ON id % 4 = key"""
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(120_000, 816_666)])
-
-
-@deterministic_issue
-def test_unnested_array_is_in_its_row_once(connection, tables):
-    pq.write_table(pa.table({"a": [["x" * 1_000_000] * 5]}), tables / "lists.parquet")
-    sql = "SELECT count(*) FROM lists, unnest(a) AS x WHERE x = ANY(a)"
-    check_equal(fetch_rows_or_sqlstate(connection, sql), [(5,)])

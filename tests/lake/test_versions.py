@@ -153,3 +153,19 @@ def test_other_relations_have_no_earlier_versions(table):
     assert table.fetch_rows(
         "SELECT count(*) FROM managed before, managed changes, managed at, managed version"
     ) == [(1,)]
+
+
+def test_cte_has_no_earlier_versions(table):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    for clause in ["VERSION AS OF 0", "TIMESTAMP AS OF '2999-01-01'"]:
+        with raises_sqlstate("0A000", "no earlier versions"):
+            table.fetch_rows(f"WITH @ AS (SELECT 99 AS id) SELECT (SELECT id FROM @ {clause})")
+        sql = f"WITH @ AS (SELECT id + 1 FROM @ {clause}) SELECT * FROM @, public.@ {clause} old"
+        assert table.fetch_rows(sql) == [(2, 1)]
+
+
+@pytest.mark.parametrize("command", ["EXPLAIN", "EXPLAIN ANALYZE"])
+def test_query_with_as_of_can_be_explained(table, command):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    for clause in ["VERSION AS OF 0", "TIMESTAMP AS OF '2999-01-01'"]:
+        assert f"Scan {table.name} [id]" in str(table.fetch_rows(f"{command} SELECT id FROM @ {clause}"))

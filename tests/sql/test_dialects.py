@@ -49,6 +49,9 @@ EXPRESSIONS = [
     ),
     *((f"date_add('{unit}', k - 2, moment)", f"moment + (k - 2) * interval '1 {unit}'") for unit in UNITS),
     "date_diff('day', moment::date, date '2024-03-01'), date_add(moment, interval '1 month')",
+    "hour(moment::date), minute(moment::date), second(moment::date), date_add(moment::date, k)",
+    ("date_add(moment::date, '3'), date_add(moment, '3')", "moment::date + 3, date_add(moment, '3')"),
+    ("date_add(moment::date, '3 hours')", "moment::date + interval '3 hours'"),
     ("dateadd(month, k, moment::date)", "(moment::date + to_months(k))::date"),
     *(
         f"time_bucket(interval '{width}', moment)"
@@ -85,6 +88,8 @@ AGGREGATES = [
     "arg_max(tag, x), arg_min(moment, x) FILTER (WHERE id > 70)",
     ("max_by(tag, x), min_by(price, -id / 7.0)", "arg_max_null(tag, x), arg_min_null(price, -id)"),
     "count_if(x > 900), count_if(x > 900) FILTER (WHERE id < 2000)",
+    "listagg(tag ORDER BY id)",
+    ("listagg(tag) WITHIN GROUP (ORDER BY id)", "listagg(tag, '' ORDER BY id)"),
     ("listagg(tag, ';') WITHIN GROUP (ORDER BY id DESC)", "listagg(tag, ';' ORDER BY id DESC)"),
     (
         "arbitrary(k), approx_percentile(x, 0.95), approx_quantile(moment, 0.5)",
@@ -249,3 +254,9 @@ def test_try_cast_receives_a_parameter_as_text(connection):
 def test_split_by_a_null_delimiter_is_null(connection):
     sql = "SELECT split('ab', NULL), split('', NULL), split('', ','), split('a,', ',')"
     assert connection.execute(sql).fetchone() == (None, None, [""], ["a", ""])
+
+
+def test_field_function_is_the_grouping_key_of_its_definition(connection):
+    sql = "SELECT {} FROM events GROUP BY extract(hour FROM moment) ORDER BY 1"
+    expected = connection.execute(sql.format("extract(hour FROM moment)")).fetchall()
+    assert connection.execute(sql.format("hour(moment)")).fetchall() == expected

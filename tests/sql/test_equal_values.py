@@ -115,3 +115,33 @@ def test_sum_is_negative_zero_only_if_all_terms_are(connection, postgres, sql):
     assert sorted(connection.execute(terms + sql), key=repr) == sorted(
         postgres.execute(terms + sql), key=repr
     )
+
+
+@pytest.mark.parametrize("column", ["y", "r"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DISTINCT x FROM zeros",
+        "SELECT x FROM zeros GROUP BY ROLLUP (x)",
+        "SELECT x FROM zeros GROUP BY x HAVING x::text = '-0'",
+        "SELECT x FROM zeros UNION SELECT x FROM zeros",
+        "SELECT x FROM zeros INTERSECT SELECT x FROM zeros",
+        "SELECT x FROM zeros EXCEPT SELECT 1",
+        "SELECT min(x) AS x FROM zeros UNION ALL SELECT max(x) FROM zeros GROUP BY n % 2",
+        "SELECT min(x) OVER () AS x FROM zeros UNION ALL SELECT max(x) OVER (ORDER BY n) FROM zeros",
+        "SELECT sum(DISTINCT x) AS x, count(DISTINCT n) FROM zeros",
+        "SELECT mode() WITHIN GROUP (ORDER BY x) AS x FROM zeros",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x) AS x FROM zeros",
+    ],
+)
+def test_negative_zero_keeps_its_sign(connection, postgres, column, query):
+    sql = f"""WITH zeros AS (SELECT n, {column} AS x FROM offsets, days WHERE id = 2)
+        SELECT x::text FROM ({query}) AS q"""
+    for distribution in ("off", "hash"):
+        connection.execute(f"SET force_distribution = {distribution}")
+        assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
+
+
+def test_both_zeros_are_one_group(connection):
+    sql = "SELECT y::text, count(*), max(y)::text FROM many_zeros GROUP BY y"
+    assert connection.execute(sql).fetchall() == [("-0", 82, "0")]

@@ -1,10 +1,20 @@
-"""A view of 0.5.0, which had the labels of UNPIVOT in lower case, keeps its rows or fails."""
+"""A view of 0.5.0, in which UNPIVOT labels and some calls had other values, keeps its rows or fails."""
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.session import raises_sqlstate
 from harness.store_documents import decode_document, encode_document
 
 COLUMN_LISTS = {"by_column": "weight", "by_alias": "volume AS Size", "unchanged": 'volume, "Weight"'}
+
+
+def remove_bindings(directory):
+    """A view of 0.5.0 has no bindings."""
+    (directory / "store/checkpoint").unlink(missing_ok=True)
+    [path] = [path for path in (directory / "store/catalog").iterdir() if b"bindings" in path.read_bytes()]
+    transaction = decode_document(path.read_bytes())
+    for change in transaction["changes"]:
+        del change["relation"]["definition"]["bindings"]
+    path.write_bytes(encode_document("catalog", transaction, 2))
 
 
 def test_view_whose_label_would_change_fails_until_it_is_redefined(tmp_path):
@@ -16,13 +26,7 @@ def test_view_whose_label_would_change_fails_until_it_is_redefined(tmp_path):
     with Cluster(config, tmp_path) as cluster:
         cluster.execute('CREATE TABLE parcels AS SELECT 22 AS "Weight", 3 AS volume')
         cluster.execute(definitions)
-    # A view of 0.5.0 has no bindings.
-    (tmp_path / "store/checkpoint").unlink(missing_ok=True)
-    [path] = [path for path in (tmp_path / "store/catalog").iterdir() if b"bindings" in path.read_bytes()]
-    transaction = decode_document(path.read_bytes())
-    for change in transaction["changes"]:
-        del change["relation"]["definition"]["bindings"]
-    path.write_bytes(encode_document("catalog", transaction, 2))
+    remove_bindings(tmp_path)
     with Cluster(config, tmp_path) as cluster:
         for column in ["id", "depot"]:
             assert sorted(cluster.fetch_rows("TABLE unchanged")) == [("Weight",), ("volume",)]
@@ -35,3 +39,26 @@ def test_view_whose_label_would_change_fails_until_it_is_redefined(tmp_path):
             ("Size",),
             ("Weight",),
         ]
+
+
+def test_view_whose_call_would_change_fails_until_it_is_redefined(tmp_path):
+    config = ClusterConfig(worker_count=1)
+    outputs = {
+        "by_listagg": "listagg(a)",
+        "by_date_add": "max(date_add(date '2026-03-01', '3'))::text",
+        "unchanged": "listagg(a, '') || max(date_add(date '2026-03-01', '3 days'))::date",
+    }
+    definitions = "; ".join(
+        f"CREATE OR REPLACE VIEW {name} AS SELECT {output} FROM (VALUES ('a'), ('a')) v (a)"
+        for name, output in outputs.items()
+    )
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(definitions)
+    remove_bindings(tmp_path)
+    with Cluster(config, tmp_path) as cluster:
+        assert cluster.fetch_value("TABLE unchanged") == "aa2026-03-04"
+        for name in ["by_listagg", "by_date_add"]:
+            with raises_sqlstate("0A000", "redefine"):
+                cluster.execute(f"TABLE {name}")
+        cluster.execute(definitions)
+        assert cluster.fetch_rows("SELECT * FROM by_listagg, by_date_add") == [("a,a", "2026-03-04")]

@@ -91,6 +91,11 @@ def test_view_fails_if_its_text_would_mean_other_columns(other, connection, kind
         ("SELECT net FROM t", replace_table('11.5 AS "Net"'), (11.5,)),
         ("SELECT net + 1 AS total FROM t ORDER BY total", replace_table("10 AS net, 0 AS total"), (11,)),
         ("SELECT t.id, gross FROM t, u", replace_table("12 AS gross", "u"), (1, 12)),
+        (
+            "SELECT EXISTS (SELECT * FROM t, u LIMIT 1)",
+            f"{replace_table('1 AS id')}; {replace_table('1 AS id, 0 AS net', 'u')}",
+            (True,),
+        ),
         ("SELECT net FROM t", "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 99 AS net", (10,)),
         ("SELECT net FROM t", f"{replace_table('11 AS net')}; ALTER TABLE t RENAME TO renamed", (11,)),
     ],

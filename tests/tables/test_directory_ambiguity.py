@@ -70,6 +70,21 @@ def test_query_that_names_its_columns_ignores_an_unsampled_one(cluster):
     assert cluster.fetch_value("SELECT count(*) FROM addresses WHERE (address).city IS NOT NULL") == 300
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count((address).city || (address).street) FROM addresses WHERE id IS NOT NULL",
+        "WITH a AS (SELECT (address).city || (address).street FROM addresses)"
+        " SELECT count(x) FROM (TABLE a) b (x)",
+        "SELECT count(city || street) FROM addresses, unnest(stops) WHERE ROW(id, id)::text IS NOT NULL",
+        "SELECT count((address).city || (address).street) FROM addresses, (SELECT ROW(1) r) q"
+        " WHERE r IS NOT NULL",
+    ],
+)
+def test_null_test_or_wildcard_of_another_value_permits_a_struct_field(cluster, sql):
+    assert cluster.fetch_value(sql) == 300
+
+
 def test_partition_key_is_no_field_of_a_struct(cluster, table):
     write_file(table / "country=CH/0", destination=[{"Country": "DE"}])
     write_file(table / "country=AT/0", destination=[{"city": "Linz"}])

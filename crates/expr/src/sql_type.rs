@@ -273,6 +273,10 @@ impl SqlType {
         (base_type, dimension_count + 1)
     }
 
+    pub fn is_empty_struct(&self) -> bool {
+        matches!(self, Self::Struct(fields) if fields.is_empty())
+    }
+
     /// Returns whether `is_match` holds for this type, or for a part at any depth.
     pub fn contains_type(&self, is_match: fn(&Self) -> bool) -> bool {
         is_match(self) || self.list_parts().into_iter().any(|part| part.contains_type(is_match))

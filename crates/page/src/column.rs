@@ -196,16 +196,26 @@ impl Column {
     /// Like [`Self::from_array`], but values that SQL considers equal get equal bit patterns:
     /// both zeros become 0.0, and every NaN becomes the same positive NaN.
     pub fn from_key_array(array: &dyn Array) -> Self {
+        Self::normalize_floats(array, 0.0)
+    }
+
+    /// Like [`Self::from_key_array`], but -0.0 keeps its sign, as the argument of `min` or `max` must.
+    pub fn from_extreme_array(array: &dyn Array) -> Self {
+        Self::normalize_floats(array, -0.0)
+    }
+
+    /// Makes every NaN positive, and replaces each -0.0 by `zero`.
+    fn normalize_floats(array: &dyn Array, zero: f32) -> Self {
         match array.data_type() {
             DataType::Float32 => Self::from_array(
                 &array
                     .as_primitive::<Float32Type>()
-                    .unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }),
+                    .unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + zero }),
             ),
             DataType::Float64 => Self::from_array(
                 &array
                     .as_primitive::<Float64Type>()
-                    .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+                    .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + f64::from(zero) }),
             ),
             _ => Self::from_array(array),
         }

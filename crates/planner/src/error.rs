@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::TokenizerError;
 use plimsoll_expr::{get_engine_type, get_type_name};
 use plimsoll_protocol::{Error, ErrorKind, error};
 use regex::{Captures, Regex};
@@ -90,6 +91,26 @@ pub fn convert_error(source: DataFusionError) -> Error {
     // These messages quote only the statement's own names.
     let has_only_names = matches!(kind, ErrorKind::UndefinedColumn | ErrorKind::UndefinedTable);
     Error::new(kind, if has_only_names { root.message().into() } else { translate_message(&root.message()) })
+}
+
+/// The tokenizer reports a surrogate in an `E'...'` as an unterminated string, at the start of that string in `sql`.
+pub fn convert_tokenizer_error(sql: &str, source: &TokenizerError) -> Error {
+    let line_index = (source.location.line as usize).saturating_sub(1);
+    let is_surrogate = |escape: &str| {
+        let digits = escape.trim_start_matches('u').get(..4);
+        matches!(digits.map(|digits| u16::from_str_radix(digits, 16)), Some(Ok(0xD800..0xDC00)))
+    };
+    let is_escape_error =
+        ["encoded string", "unicode character"].iter().any(|words| source.message.contains(words));
+    if is_escape_error
+        && sql.split('\n').skip(line_index).flat_map(|line| line.split('\\').skip(1)).any(is_surrogate)
+    {
+        return error!(
+            Unsupported,
+            "a surrogate pair is not supported in an escape: write the code point, as in E'\\U0001F600'"
+        );
+    }
+    error!(Syntax, "syntax error: {source}")
 }
 
 pub(crate) fn convert_parser_error(source: &ParserError) -> Error {

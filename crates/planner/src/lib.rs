@@ -40,7 +40,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 pub use declared_scale::{has_declared_scale, has_unstorable_scale};
 pub use distribute::{FillRequest, plan_fill};
-pub use error::convert_error;
+pub use error::{convert_error, convert_tokenizer_error};
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
@@ -52,14 +52,15 @@ use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, check_view_subscripts, get_time_zone, infer_parameter_types,
-    list_arguments, parse_array_keyword, resolve_calls, type_null_columns,
+    is_scalar_function, list_arguments, parse_array_keyword, resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
 pub use sql::{BindingRecorder, NameBindings, check_nesting, has_set_call, lower_inserted_value};
 pub use sql::{
-    CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget, MAX_SQL_BYTES,
-    RESPELLED_LABEL, RelationTargets, build_number, choose_name, convert_to_flow, create_logical_plan,
-    derive_name, derive_type_name, is_table_function, name_item, normalize_name, parse_sql,
+    CHANGED_CALL, CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget,
+    MAX_SQL_BYTES, RESPELLED_LABEL, RelationTargets, VERSION_SEPARATOR, build_number, choose_name,
+    convert_to_flow, create_logical_plan, derive_name, derive_type_name, is_table_function, name_item,
+    normalize_name, parse_sql, remove_version,
 };
 pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
 use tokio::runtime::Handle;

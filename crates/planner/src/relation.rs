@@ -17,7 +17,8 @@ use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_table::Table;
 
 use crate::expression::{
-    build_conjunction, collect_columns, encode_identity, needs_equality_key, resolve_columns,
+    build_conjunction, collect_columns, encode_identity, has_identical_equals, needs_equality_key,
+    resolve_columns,
 };
 
 define_id! {
@@ -115,7 +116,7 @@ impl ColumnTypes {
         mut aggregates: Vec<(ColumnId, Aggregate)>,
     ) {
         let (representatives, mut keys): (Vec<_>, Vec<_>) =
-            keys.into_iter().partition(|&key| needs_equality_key(&self[key]));
+            keys.into_iter().partition(|&key| !has_identical_equals(&self[key]));
         for output in representatives {
             let input = self.copy_column(output);
             relation.visit_mut(&mut |relation| relation.operator.rename_columns(&[(output, input)].into()));

@@ -4,11 +4,11 @@
 //! constant that fails is left in place, and fails the query only if a row needs its value.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_lossless_cast};
+use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_infallible, is_lossless_cast};
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use crate::expression::{
-    build_boolean, build_conjunction, build_connective, build_null, build_predicate, get_call,
+    build_boolean, build_conjunction, build_connective, build_null, build_predicate, count_nodes, get_call,
     mirror_comparison, negate_function, split_conjuncts, split_terms,
 };
 use crate::guard::is_partial;
@@ -17,6 +17,8 @@ use crate::scale_separation::convert_to_decimals;
 
 /// A longer computed string stays an expression, because every worker holds a copy of the plan.
 const MAX_FOLDED_BYTES: usize = 4096;
+/// The largest value that is repeated for the parts of its IN list.
+const MAX_COPIED_NODES: usize = 32;
 
 pub fn simplify_expr(expr: Expr, types: &[DataType]) -> Expr {
     let Expr::Call { function, arguments, data_type } = expr else { return expr };
@@ -59,6 +61,9 @@ fn simplify_call(
         (Cast, _) if arguments[0].get_type(types) == data_type => arguments.swap_remove(0),
         (Function::Case, _) => simplify_case(arguments, data_type),
         (Function::In, _) if is_null(&arguments[0]) => build_null(&data_type),
+        (Function::In, _) if let Some(tests) = split_fallible_elements(&arguments, types) => {
+            build_connective(Function::Or, tests)
+        }
         (_, Some(mirrored)) if is_literal(&arguments[0]) => {
             arguments.reverse();
             simplify_call(mirrored, arguments, data_type, types)
@@ -121,6 +126,16 @@ fn simplify_connective(function: Function, arguments: Vec<Expr>, types: &[DataTy
         common.push(build_connective(function, remainders));
     }
     build_conjunction(common)
+}
+
+/// Divides an IN list, whose `operands` are the value and the elements, before each element that can fail.
+/// In a disjunction of the results, that element does not see the rows that an earlier one matches.
+fn split_fallible_elements(operands: &[Expr], types: &[DataType]) -> Option<Vec<Expr>> {
+    let (value, elements) = operands.split_first()?;
+    let lists = Vec::from_iter(elements.chunk_by(|_, next| is_infallible(next, types)));
+    let is_copyable = || count_nodes(value) <= MAX_COPIED_NODES && is_deterministic(value);
+    let build_test = |list: &[Expr]| build_predicate(Function::In, [&operands[..1], list].concat());
+    (lists.len() > 1 && is_copyable()).then(|| lists.into_iter().map(build_test).collect())
 }
 
 fn simplify_case(mut arguments: Vec<Expr>, data_type: DataType) -> Expr {

@@ -215,7 +215,6 @@ pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {
     let mut collector = NameCollector::default();
     _ = statement.visit(&mut collector);
     collector.usage.has_natural_join |= collector.has_wildcard && collector.has_operation_by_name;
-    collector.usage.may_expand_structs |= collector.has_wildcard;
     collector.usage
 }
 
@@ -283,7 +282,6 @@ impl Visitor for NameCollector {
             {
                 self.has_wildcard = true
             }
-            ast::Expr::IsNull(_) | ast::Expr::IsNotNull(_) => self.usage.may_expand_structs = true,
             _ => {}
         }
         ControlFlow::Continue(())

@@ -241,6 +241,12 @@ impl BindingContext {
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,
+                // A statement is described with NULL for each parameter.
+                None if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(setting))] = arguments
+                    && has_no_value(setting) =>
+                {
+                    return Ok(Some((name, Value::Null)));
+                }
                 None => bail!(Unsupported, "current_setting takes one string literal"),
             },
             _ => return Ok(None),
@@ -308,6 +314,15 @@ pub fn get_string_literal(expr: &Expr) -> Option<&str> {
             get_string_literal(expr)
         }
         _ => None,
+    }
+}
+
+/// Returns whether `expr` is NULL or a placeholder, with any casts.
+pub fn has_no_value(expr: &Expr) -> bool {
+    match expr {
+        Expr::Value(literal) => matches!(literal.value, Value::Null | Value::Placeholder(_)),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => has_no_value(expr),
+        _ => false,
     }
 }
 
@@ -425,7 +440,9 @@ impl<'a> Binder<'a> {
             let value_type = direct_type.clone().unwrap_or(value_type);
             self.build_literal(&Parameter { value_type, text }).map(cast_element)
         });
-        **right = Expr::Array(ast::Array { elem: elements.collect::<Result<_>>()?, named: true });
+        // The quoted literals of `ARRAY[...]` are `text`, and those of `[...]` have no type.
+        let named = parameter.value_type != Type::UNKNOWN;
+        **right = Expr::Array(ast::Array { elem: elements.collect::<Result<_>>()?, named });
         Ok(())
     }
 

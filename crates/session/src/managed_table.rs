@@ -25,7 +25,12 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
         DataType::Timestamp(_, Some(_)) => ColumnType::Timestamptz,
         DataType::Interval(_) => ColumnType::Interval,
         _ if is_numeric_type(data_type) => ColumnType::Numeric { scale: get_static_scale(data_type) },
-        _ if is_tagged_type(data_type) => ColumnType::Described(SqlType::from_arrow(data_type)?),
+        _ if is_tagged_type(data_type) => match SqlType::from_arrow(data_type)? {
+            sql_type if sql_type.contains_type(SqlType::is_empty_struct) => {
+                bail!(Unsupported, "a table cannot store a row that has no fields")
+            }
+            sql_type => ColumnType::Described(sql_type),
+        },
         _ => bail!(Unsupported, "a table cannot store values of type {data_type}"),
     })
 }

@@ -42,7 +42,7 @@ use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
 };
-use crate::view_bindings::{check_bindings, check_earlier_labels, locate_dependencies};
+use crate::view_bindings::{check_bindings, check_earlier_values, locate_dependencies};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -274,13 +274,16 @@ impl<'a> Resolver<'a> {
             Definition::View { sql, bindings, .. } => {
                 let needs_check = match bindings {
                     Some(recorded) => !recorded.is_empty(),
-                    None => sql.to_ascii_lowercase().contains("unpivot"),
+                    None => {
+                        let sql = sql.to_ascii_lowercase();
+                        ["date_add", "listagg", "unpivot"].into_iter().any(|word| sql.contains(word))
+                    }
                 };
                 let recorder = needs_check.then(Arc::<BindingRecorder>::default);
                 let view = self.open_stored_view(key, &relation.definition, depth, recorder.clone()).await?;
                 match (bindings, recorder.map(|recorder| recorder.take_bindings())) {
                     (Some(recorded), Some(current)) => check_bindings(name, recorded, &current)?,
-                    (None, Some(current)) => check_earlier_labels(name, &current)?,
+                    (None, Some(current)) => check_earlier_values(name, &current)?,
                     (_, None) => {}
                 }
                 Ok(view)

@@ -12,14 +12,17 @@ use datafusion::sql::sqlparser::ast::{
     self, Ident, ObjectNamePart, TableAlias, TableFactor, TableVersion, TimezoneInfo, Value,
 };
 use plimsoll_expr::evaluate_constant;
-use plimsoll_planner::{create_logical_plan, lower_inserted_value, normalize_name, run_planning_task};
+pub use plimsoll_planner::remove_version;
+use plimsoll_planner::{
+    VERSION_SEPARATOR as SEPARATOR, create_logical_plan, lower_inserted_value, normalize_name,
+    run_planning_task,
+};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_table::Revision;
 
 use crate::parser::parse_tree;
 
-const SEPARATOR: char = '\0';
 const VERSION_PREFIX: char = 'v';
 const TIME_PREFIX: char = 't';
 /// It precedes the value of a time, in milliseconds since 1970.
@@ -121,10 +124,6 @@ pub fn build_version_error(name: &str) -> Error {
         Unsupported,
         "relation \"{name}\" has no earlier versions, since it is neither a Delta nor an Iceberg table"
     )
-}
-
-pub fn remove_version(bound_name: &str) -> &str {
-    bound_name.split(SEPARATOR).next().unwrap_or_default()
 }
 
 /// Returns `target`, which has a schema, with the version of `reference`.

@@ -109,8 +109,8 @@ pub struct NameUsage {
     pub has_natural_join: bool,
     /// Whether a wildcard leaves out columns, as `* EXCLUDE` does. Any scan may then stand for it.
     pub has_partial_wildcard: bool,
-    /// Whether a wildcard or a test for NULL may have been expanded to the fields of a struct.
-    pub may_expand_structs: bool,
+    /// The field names of each struct type that a wildcard or a test for NULL has expanded.
+    pub expanded_structs: HashSet<Vec<String>>,
 }
 
 fn describe_type(data_type: &DataType) -> String {

@@ -6,13 +6,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::select_checksums;
 use plimsoll_storage::name_file;
 
-use crate::column::{PartitionRole, Placement, TableColumn, TableDefinition};
+use crate::column::{NameUsage, PartitionRole, Placement, TableColumn, TableDefinition};
 use crate::deletion::count_deleted_rows;
 use crate::file::{File, Origin};
 use crate::nested::{FieldColumn, StoredField};
@@ -142,8 +143,16 @@ impl Selector {
         self.column_indexes.iter().filter(|&&index| index < column_count).count() == column_count
     }
 
-    /// Returns the indexes of the structs of which the scan has each field, or with `may_skip_fields` any field.
-    pub fn list_expanded_structs(&self, may_skip_fields: bool) -> Vec<usize> {
+    /// Returns the indexes of the structs whose types `usage` expands, and of which the scan has each field. For a
+    /// partial wildcard, any field suffices.
+    pub fn list_expanded_structs(&self, usage: &NameUsage) -> Vec<usize> {
+        let has_expanded_type = |&index: &usize| {
+            let sql_type = SqlType::from_arrow(&self.get_table_column(index).data_type);
+            sql_type.is_ok_and(|sql_type| {
+                matches!(sql_type.split_dimensions().0, SqlType::Struct(fields)
+                    if usage.expanded_structs.contains(&Vec::from_iter(fields.iter().map(|(name, _)| name.clone()))))
+            })
+        };
         let (mut read_indexes, mut expanded) =
             (BTreeSet::from_iter(self.column_indexes.iter().copied()), Vec::new());
         let mut end = self.definition.columns.len() + self.field_columns.len();
@@ -151,9 +160,9 @@ impl Selector {
         for fields in self.field_columns.chunk_by(|left, right| left.parent_index == right.parent_index).rev()
         {
             let read_count = read_indexes.range(end - fields.len()..end).count();
-            if read_count == fields.len() || may_skip_fields && read_count > 0 {
+            if read_count == fields.len() || usage.has_partial_wildcard && read_count > 0 {
                 read_indexes.insert(fields[0].parent_index);
-                expanded.push(fields[0].parent_index);
+                expanded.extend(Some(fields[0].parent_index).filter(has_expanded_type));
             }
             end -= fields.len();
         }

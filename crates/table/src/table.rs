@@ -161,7 +161,7 @@ impl Table {
             total.outer_names.extend(usage.outer_names.iter().filter(is_unknown).cloned());
             total.has_natural_join |= usage.has_natural_join;
             total.has_partial_wildcard |= usage.has_partial_wildcard;
-            total.may_expand_structs |= usage.may_expand_structs;
+            total.expanded_structs.extend(usage.expanded_structs.iter().cloned());
         }
     }
 
@@ -258,10 +258,7 @@ impl Table {
         let snapshot = selector.prune_files(&snapshot);
         let usage = self.name_usage.lock().clone();
         let reads_all_columns = selector.reads_all_columns() || usage.has_partial_wildcard;
-        let expanded_structs = match usage.may_expand_structs {
-            true => selector.list_expanded_structs(usage.has_partial_wildcard),
-            false => Vec::new(),
-        };
+        let expanded_structs = selector.list_expanded_structs(&usage);
         let row_groups =
             load_footers(self.source.get_storage(), snapshot.iterate_files()).map(move |loaded| {
                 let (file, footer) = loaded?;

@@ -11,8 +11,8 @@ use crate::SqlType;
 use crate::kernels::cast;
 use crate::projection::evaluate_constant;
 use crate::types::{
-    TIMESTAMP, build_decimal_type, build_timestamptz_type, convert_integer_to_decimal, get_common_type,
-    get_engine_type, get_type_name, is_any_numeric, is_exact_number, is_lossless_cast,
+    INTERVAL, TIMESTAMP, build_decimal_type, build_timestamptz_type, convert_integer_to_decimal,
+    get_common_type, get_engine_type, get_type_name, is_any_numeric, is_exact_number, is_lossless_cast,
 };
 use crate::values::decimal::count_digits;
 use crate::values::numeric::Numeric;
@@ -182,6 +182,13 @@ impl Binder<'_> {
         operands: &[Expr<C>],
         operator: &str,
     ) -> Result<DataType> {
+        // A `time` converts implicitly to an `interval`, but the two have no common type.
+        let types = self.list_known_types(operands)?;
+        if types.contains(&INTERVAL)
+            && types.iter().all(|other| matches!(other, Interval(_) | Time64(_) | Null))
+        {
+            return Ok(INTERVAL);
+        }
         let combined = self.combine_types(operands, |left, right| {
             error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
         });

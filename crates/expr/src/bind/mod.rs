@@ -18,8 +18,8 @@ pub use self::date_input::{DateInput, LiteralSource};
 use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
-    TIME, TIMESTAMP, build_decimal_type, build_static_scale_type, build_timestamptz_type, get_engine_type,
-    get_exact_digits, get_integer_digits, is_exact_number,
+    INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_static_scale_type, build_timestamptz_type,
+    get_engine_type, get_exact_digits, get_integer_digits, is_exact_number,
 };
 use crate::values::calendar::MICROSECONDS_PER_DAY;
 use crate::values::unit::Unit;
@@ -117,7 +117,9 @@ impl Binder<'_> {
             }
             _ if self.is_nested_call(name, &arguments) => self.bind_nested_call(name, arguments),
             ("extract", 2) => self.bind_extract(arguments),
+            ("promote date", 1) => self.promote_date(arguments[0].clone()),
             ("date_part", 2) => self.bind_date_part(arguments),
+            ("add offset", 2) => self.bind_date_add(arguments),
             ("|/", 1) => self.bind_overload("sqrt", self.convert_numerics_to_floats(arguments)?),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
             ("abs", 1) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
@@ -324,11 +326,30 @@ impl Binder<'_> {
         Ok(Expr::build_call(function, arguments, data_type))
     }
 
-    fn bind_date_part<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
-        if self.get_known_type(&arguments[1])? == DataType::Date32 {
-            arguments[1] = self.cast(arguments[1].clone(), &TIMESTAMP)?;
+    /// Converts `value` to a `timestamp` if it is a date, which has no hours, minutes or seconds.
+    fn promote_date<C: ColumnReference>(&self, value: Expr<C>) -> Result<Expr<C>> {
+        if self.get_known_type(&value)? == DataType::Date32 {
+            self.cast(value, &TIMESTAMP)
+        } else {
+            Ok(value)
         }
+    }
+
+    fn bind_date_part<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
+        arguments[1] = self.promote_date(arguments[1].clone())?;
         self.cast(self.bind_extract(arguments)?, &DataType::Float64)
+    }
+
+    /// The second argument is an interval, unless it is an integer after a date. It then counts days.
+    fn bind_date_add<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
+        let is_integer = match &arguments[1] {
+            Expr::Literal(Scalar::Text(text), DataType::Utf8) => text.trim_ascii().parse::<i32>().is_ok(),
+            offset => self.get_known_type(offset)?.is_integer(),
+        };
+        if !is_integer || self.get_known_type(&arguments[0])? != DataType::Date32 {
+            arguments[1] = self.cast(arguments[1].clone(), &INTERVAL)?;
+        }
+        self.bind_call("+", arguments)
     }
 
     fn bind_date_trunc<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {

@@ -146,8 +146,13 @@ fn get_zone_offset(row: &Row) -> Result<Interval> {
 
 /// Rounds to a number of digits of a second. A tie rounds away from [`POSTGRES_EPOCH`].
 fn round_timestamp(row: &Row) -> Result<i64> {
-    let step = 10i128.pow(6 - row.get_integer(1).clamp(0, 6) as u32);
-    let offset = i128::from(row.get_integer(0)) - POSTGRES_EPOCH;
+    round_seconds(row.get_integer(0), row.get_integer(1).clamp(0, 6) as u32)
+}
+
+/// Rounds `timestamp` to `digit_count` fractional digits, which is at most 6.
+pub(super) fn round_seconds(timestamp: i64, digit_count: u32) -> Result<i64> {
+    let step = 10i128.pow(6 - digit_count);
+    let offset = i128::from(timestamp) - POSTGRES_EPOCH;
     check_timestamp(POSTGRES_EPOCH + (offset + offset.signum() * (step / 2)) / step * step)
 }
 

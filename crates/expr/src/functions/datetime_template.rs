@@ -5,6 +5,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::Type::{self, Date, SessionZone, Text, Time, Timestamp, TimestampTz};
+use super::datetime::round_seconds;
 use super::{Overload, define_integer, define_text, define_vectorized};
 use crate::element::{Halves, Word};
 use crate::format::{write_integer, write_utc_offset};
@@ -428,11 +429,13 @@ impl Moment {
 struct ParsedFields {
     values: [Option<i64>; FIELD_COUNT],
     is_zone_negative: bool,
+    /// The digits of a second that the result has, which `FF1` to `FF6` set.
+    precision: u32,
 }
 
 impl ParsedFields {
     fn parse(mut text: &str, mut template: &str) -> Result<Self> {
-        let mut fields = Self { values: [None; FIELD_COUNT], is_zone_negative: false };
+        let mut fields = Self { values: [None; FIELD_COUNT], is_zone_negative: false, precision: 6 };
         while let Some(token) = read_token(&mut template).filter(|_| !text.is_empty()) {
             match token {
                 Token::Keyword(keyword) => {
@@ -509,11 +512,11 @@ impl ParsedFields {
                 let number = i64::from(digits.parse::<i32>().map_err(|_| build_error())?);
                 let rest = &unsigned[digits.len()..];
                 let value = match field {
-                    Field::Fraction if digits.len() <= keyword.width => {
-                        number * 10i64.pow(6 - digits.len() as u32)
+                    Field::Fraction if keyword.spelling.starts_with(['F', 'f']) => {
+                        self.precision = keyword.width as u32;
+                        number * 10i64.pow(6 - digits.len().min(6) as u32)
                     }
-                    Field::Fraction if keyword.spelling.starts_with(['F', 'f']) => return Err(build_error()),
-                    Field::Fraction => number * 10i64.pow(6 - keyword.width as u32),
+                    Field::Fraction => number * 10i64.pow(6 - digits.len().min(keyword.width) as u32),
                     Field::Year | Field::IsoYear if keyword.width < 4 && digits.len() < 4 => {
                         complete_year(number)
                     }
@@ -590,6 +593,7 @@ impl ParsedFields {
             get_or_zero(Field::Second) * MICROSECONDS_PER_SECOND + get_or_zero(Field::Fraction);
         if hour > 23
             || microseconds >= MICROSECONDS_PER_MINUTE
+            || get_or_zero(Field::Fraction) >= MICROSECONDS_PER_SECOND
             || get_or_zero(Field::ZoneHour) > 15
             || get_or_zero(Field::ZoneMinute) > 59
         {
@@ -603,7 +607,8 @@ impl ParsedFields {
         let sign = if self.is_zone_negative { -1 } else { 1 };
         let offset = (self.get_value(Field::ZoneHour).or(self.get_value(Field::ZoneMinute)))
             .map(|_| sign * (3600 * get_or_zero(Field::ZoneHour) + 60 * get_or_zero(Field::ZoneMinute)));
-        offset.map_or(session_zone, |seconds| Zone::Fixed(seconds as i32)).convert_to_utc(local)
+        let zone = offset.map_or(session_zone, |seconds| Zone::Fixed(seconds as i32));
+        round_seconds(zone.convert_to_utc(local)?, self.precision)
     }
 }
 

@@ -16,6 +16,7 @@ use crate::operand::Call;
 use crate::row::Row;
 use crate::types::MAX_PRECISION;
 use crate::values::numeric::Numeric;
+use crate::values::wide_decimal::MAX_DIGITS;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     // The `Bigint` of these two is a constant index.
@@ -39,6 +40,13 @@ pub(super) const OVERLOADS: &[Overload] = &[
         Ok(row.get_numeric(0).round(row.get_integer(1) as i32))
     })
     .mark_infallible(),
+    // A variance has at most half as many decimals.
+    define_numeric("square_term", &[NumericType], |row| {
+        let term = row.get_numeric(0);
+        let square = term.multiply(&term);
+        Ok(if square.get_scale() > Some(MAX_DIGITS) { square.truncate(MAX_DIGITS) } else { square })
+    })
+    .mark_overflowing(),
     define_numeric(
         "finish_exact_variance",
         &[Bigint, NumericType, NumericType, Boolean, Boolean],
@@ -94,7 +102,8 @@ fn finish_variance(row: &Row) -> Result<Numeric> {
     }
     let [count, sum, squares] = [0, 1, 2].map(|argument| row.get_numeric(argument));
     let numerator = count.multiply(&squares).subtract(&sum.multiply(&sum));
-    if numerator.is_zero() {
+    // It can be negative only if squares were truncated.
+    if numerator.is_zero() || numerator.is_negative() {
         return Ok(0.into());
     }
     let variance = numerator.divide(&count.multiply(&degrees_of_freedom.into()))?;

@@ -1,6 +1,6 @@
-//! The casts to `oid` and `name`, and the part of a cast to an [`IdType`] that needs no catalog.
+//! The casts to `oid`, `name` and `bpchar`, and the part of a cast to an [`IdType`] that needs no catalog.
 
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Result, bail, error};
 
 use super::Type::{Bigint, Text};
 use super::{Overload, define_integer, define_text};
@@ -25,6 +25,15 @@ pub(super) const OVERLOADS: &[Overload] = &[
         output.push_str(&text[..text.floor_char_boundary(MAX_NAME_BYTES)])
     })
     .mark_infallible(),
+    define_text("check unpadded", &[Text], |row, output| match row.get_text(0) {
+        text if text.ends_with(' ') => bail!(
+            Unsupported,
+            "the trailing spaces of {} are not supported in type char(n): use text or varchar(n)",
+            quote_input(text)
+        ),
+        text => output.push_str(text),
+    })
+    .mark_partial(),
 ];
 
 /// Takes text that names no object, and the name of its [`IdType`].

@@ -24,8 +24,13 @@ pub(super) fn parse_value(text: &str, sql_type: &SqlType, output: &mut ValueWrit
 
 fn parse_array(input: &mut &str, element_type: &SqlType, output: &mut ValueWriter) -> ParseResult {
     output.start_list()?;
+    let mut is_first = true;
     read_array(input, &mut |input| match element_type {
         SqlType::Array(inner_type) if input.starts_with('{') => parse_array(input, inner_type, output),
+        _ if std::mem::take(&mut is_first) && input.starts_with('{') => Err(Some(error!(
+            UnsupportedValue,
+            "an array literal with more dimensions than its column or type is not supported"
+        ))),
         _ => match read_element(input).ok_or(None)? {
             None => Ok(output.write_null()?),
             Some(text) => Ok(parse_value(&text, element_type, output)?),

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 
 use super::calendar::{
     CivilDate, DAY_NAMES, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE,
@@ -199,10 +199,21 @@ impl<'a> Fields<'a> {
             (self.numbers, self.zone) = (vec!["1970", "1", "1"], Some(Zone::UTC));
         } else if is("infinity") {
             bail!(UnsupportedValue, "infinite values of type {} are not supported", self.type_name);
+        } else if ["now", "today", "tomorrow", "yesterday"].into_iter().any(is) {
+            bail!(
+                UnsupportedValue,
+                "\"{word}\" as a {} is supported only as a quoted literal: use current_date or now()",
+                self.type_name
+            );
         } else if !is("t") && find_name(&DAY_NAMES, word).is_none() {
             let (name, rest) =
                 split_prefix(text, |byte| byte.is_ascii_alphanumeric() || b"/_+-:".contains(&byte));
-            self.zone = Zone::parse(name).ok();
+            self.zone = match Zone::parse(name) {
+                Err(error) if error.kind == ErrorKind::UnsupportedValue && self.clock.is_some() => {
+                    return Err(error);
+                }
+                zone => zone.ok(),
+            };
             return Ok(self.zone.map(|_| rest));
         }
         Ok(Some(rest))

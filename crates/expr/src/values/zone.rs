@@ -5,7 +5,7 @@ use std::sync::{LazyLock, OnceLock};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Error, Result, error};
 
 use super::calendar::{
     DAYS_PER_ERA, MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp, split_timestamp,
@@ -106,7 +106,7 @@ impl Zone {
         fixed
             .or_else(find_named)
             .or_else(|| parse_posix().map(|seconds| Self::Fixed(-seconds)))
-            .ok_or_else(|| error!(InvalidArgument, "time zone {} not recognized", quote_input(name)))
+            .ok_or_else(|| build_name_error(name))
     }
 
     /// Returns a name for which [`Self::parse`] gives `self`.
@@ -177,6 +177,20 @@ impl Zone {
             || matches!(self, Self::MoscowStandard(_))
                 && self.get_offset_microseconds(local - before) != before;
         check_timestamp((local - if is_after { after } else { before }).into())
+    }
+}
+
+/// A rare abbreviation is often ambiguous, as `IST` is between India, Ireland and Israel.
+fn build_name_error(name: &str) -> Error {
+    let is_abbreviation = (2..=6).contains(&name.len())
+        && name.ends_with(['T', 't'])
+        && name.bytes().all(|byte| byte.is_ascii_alphabetic());
+    match is_abbreviation {
+        true => error!(
+            UnsupportedValue,
+            "time zone abbreviation \"{name}\" is not supported: use an IANA name or an offset"
+        ),
+        false => error!(InvalidArgument, "time zone {} not recognized", quote_input(name)),
     }
 }
 

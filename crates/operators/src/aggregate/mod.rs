@@ -110,7 +110,7 @@ impl Grouping {
         let arguments = self.spec.aggregates.iter().map(|aggregate| {
             let array = &batch.columns[aggregate.column?];
             let column = match aggregate.function {
-                AggregateFunction::Min | AggregateFunction::Max => Column::from_key_array(array),
+                AggregateFunction::Min | AggregateFunction::Max => Column::from_extreme_array(array),
                 AggregateFunction::Count => get_validity_column(array),
                 _ => get_summed_column(array),
             };

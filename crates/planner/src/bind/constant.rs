@@ -9,18 +9,21 @@ use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
 use futures::StreamExt;
 use plimsoll_expr::{evaluate_constant, get_scalar};
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_bigint, build_cast, collect_columns};
-use crate::relation::{Expr, Relation, SortKey};
+use crate::relation::{Expr, JoinKind, Relation, SortKey};
 use crate::simplify::simplify_expr;
 use crate::sql::SERIES_NAME;
 
 /// Bounds the planner's memory. The plan carries only the rows and columns that the query uses.
 const MAX_INLINED_VALUES: usize = 1 << 20;
+/// The values of a longer series of integers would fill most of a plan.
+const MAX_LISTED_SERIES_LENGTH: usize = 100_000;
+const SERIES_BLOCK_LENGTH: usize = MAX_INLINED_VALUES.isqrt();
 
 impl Binder<'_> {
     /// Binds `exprs`, which read no input, and returns them with the single row that they apply to.
@@ -93,9 +96,33 @@ impl Binder<'_> {
                 ([Scalar::Binary(first)], [Scalar::Binary(second)]) => first > second,
                 _ => false,
             };
-            source_order.push(SortKey { column, is_descending, nulls_first: false });
+            let key = SortKey { column, is_descending, nulls_first: false };
+            if rows.len() > MAX_LISTED_SERIES_LENGTH && self.types[column] == DataType::Int64 {
+                // Unlike a list, a join does not produce its rows in order.
+                let bound = self.multiply_series(rows);
+                return Ok(Bound { order: vec![SortKey { column: bound.columns[0], ..key }], ..bound });
+            }
+            source_order.push(key);
         }
         Ok(Bound { source_order, ..Bound::new(Relation::build_values(columns.clone(), rows), columns) })
+    }
+
+    /// Returns the `rows` of a series of integers as the sums of each block's start and each offset in a block.
+    fn multiply_series(&mut self, rows: Vec<Vec<Scalar>>) -> Bound {
+        let (blocks, remainder) = rows.as_chunks::<SERIES_BLOCK_LENGTH>();
+        let [start, offset, last] = [(); 3].map(|()| self.types.add_column(DataType::Int64));
+        let subtract_start = |row: &Vec<Scalar>| match (&row[..], &rows[0][..]) {
+            ([Scalar::Integer(value)], [Scalar::Integer(first)]) => vec![Scalar::Integer(value - first)],
+            _ => unreachable!("a series has one integer in each row"),
+        };
+        let offsets = Relation::build_values(vec![offset], blocks[0].iter().map(subtract_start).collect());
+        let mut relation =
+            Relation::build_values(vec![start], blocks.iter().map(|block| block[0].clone()).collect());
+        relation.add_join(JoinKind::Inner, offsets, vec![]);
+        let sum = Expr::build_call(Function::Add, [start, offset].map(Expr::Column).into(), DataType::Int64);
+        let value = self.types.compute_column(&mut relation, sum);
+        let last_rows = Relation::build_values(vec![last], remainder.to_vec());
+        self.build_union(vec![Bound::new(relation, vec![value]), Bound::new(last_rows, vec![last])])
     }
 
     /// Evaluates the argument of `clause`, which is LIMIT or OFFSET. NULL is the same as no argument.

@@ -21,6 +21,8 @@ use crate::simplify::simplify_expr;
 const MAX_UNSPLIT_DIGITS: u8 = 25;
 /// The digits of a 64-bit word, and so of a row count.
 const WORD_DIGITS: u8 = 19;
+/// The square of a value with more decimals exceeds the scale of a `numeric`.
+const MAX_SQUARED_SCALE: i32 = 1000;
 
 fn get_precision(data_type: &DataType) -> Option<u8> {
     get_exact_digits(data_type).map(|(digits, scale)| (digits + i32::from(scale)) as u8)
@@ -124,7 +126,11 @@ pub fn compose_exact_variance(
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     let binder = plimsoll_expr::Binder::new(types, "UTC");
-    let square = binder.bind_call("*", vec![binder.cast_to_numeric(value.clone())?; 2])?;
+    let square = match get_static_scale(&value.get_type(types)).is_none_or(|scale| scale > MAX_SQUARED_SCALE)
+    {
+        true => build_named_call("square_term", [value.clone()], build_numeric_type()),
+        false => binder.bind_call("*", vec![binder.cast_to_numeric(value.clone())?; 2])?,
+    };
     let arguments = [
         accumulate(types, Count, Some(value.clone())),
         compose_sum(value, types, accumulate),

@@ -19,6 +19,9 @@ use crate::scalar::{get_engine_type, lower_expr};
 use crate::simplify::simplify_expr;
 use crate::sql::{get_subquery, split_id_conversion};
 
+/// The elements of an IN list that guard its later subqueries, each of which copies the guard.
+const MAX_GUARDING_ELEMENTS: usize = 16;
+
 impl Scope {
     pub(super) fn find_column(&self, column: &Column) -> Option<ColumnId> {
         self.schema.maybe_index_of_column(column).map(|index| self.columns[index])
@@ -166,6 +169,9 @@ impl Binder<'_> {
         };
         let term = match (function, preceding) {
             (Function::And | Function::Or, [.., last]) => build_inequality(last, *function == Function::Or),
+            (Function::In, [value, .., last]) if preceding.len() <= MAX_GUARDING_ELEMENTS => {
+                build_inequality(&build_predicate(Function::Equal, [value.clone(), last.clone()]), true)
+            }
             (Function::Coalesce, [.., last]) => build_predicate(Function::IsNull, [last.clone()]),
             (Function::Case, [.., condition]) if preceding.len() % 2 == 1 => {
                 build_truth_test(condition.clone())

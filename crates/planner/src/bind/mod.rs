@@ -41,7 +41,7 @@ use crate::relation::{
     ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
 };
 use crate::scalar::{WITH_TIES, get_engine_type};
-use crate::{ParquetTable, convert_error};
+use crate::{ParquetTable, convert_error, remove_version};
 
 /// Decorrelation copies the correlated relations around a subquery, so nesting grows a plan exponentially.
 const MAX_COPIED_OPERATORS: usize = 10_000;
@@ -262,7 +262,7 @@ impl Binder<'_> {
             .collect();
         let scan = Scan {
             table: opened_table.clone(),
-            table_name: scan.table_name.table().into(),
+            table_name: remove_version(scan.table_name.table()).into(),
             columns,
             predicates: vec![],
             size: Default::default(),

@@ -53,6 +53,26 @@ fn find_initial_row(relation: &mut Relation, is_allowed: fn(&Operator) -> bool) 
     }
 }
 
+/// Makes each `Unnest` at the top of `relation` read the outer arrays instead of their copies, which double a row's size.
+fn remove_array_copies(relation: &mut Relation) {
+    let Relation { operator, inputs, .. } = relation;
+    match (operator, &mut inputs[..]) {
+        (Operator::Unnest { elements, .. }, [input]) => {
+            for (_, array) in elements {
+                if let Operator::Map(definitions) = &input.operator
+                    && let Some(&(_, Expr::Column(source))) =
+                        definitions.iter().find(|(copy, _)| copy == array)
+                {
+                    *array = source;
+                }
+            }
+            remove_array_copies(input);
+        }
+        (Operator::Map(_) | Operator::Filter(_), [input]) => remove_array_copies(input),
+        _ => {}
+    }
+}
+
 /// If the lateral subquery `right` only expands the arrays of `left`, applies its operators to `left` instead of joining them.
 pub(super) fn try_expand_laterally(
     left: &mut Relation,
@@ -82,6 +102,7 @@ pub(super) fn try_expand_laterally(
     let Some(initial_row) = initial_row else { return false };
     std::mem::swap(initial_row, left);
     std::mem::swap(left, right);
+    remove_array_copies(left);
     if let Operator::Unnest { is_outer, .. } = &mut left.operator {
         *is_outer |= kind == JoinKind::Left;
     }

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword::{
     self, ARRAY, BETWEEN, BOTH, DISTINCT, ESCAPE, EXISTS, FROM, IN, INTERVAL, IS, LEADING, NOT, SYMMETRIC,
-    TRAILING, TRIM,
+    TRAILING, TRIM, VALUES,
 };
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -113,6 +113,24 @@ impl SqlDialect {
                 ) =>
             {
                 return parser.parse_identifier().map(Expr::Identifier);
+            }
+            // sqlparser has such literals only for the types whose names are its keywords.
+            _ if let [Token::Word(word), Token::SingleQuotedString(_)] =
+                [0, 1].map(|index| &parser.peek_nth_token_ref(index).token)
+                && ["bpchar", "name", "oid", "regnamespace", "regtype"]
+                    .iter()
+                    .any(|name| word.value.eq_ignore_ascii_case(name)) =>
+            {
+                let (data_type, expr) =
+                    (parser.parse_data_type()?, Expr::Value(parser.parse_value()?).into());
+                return Ok(Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None });
+            }
+            // sqlparser knows a subquery only by SELECT or WITH.
+            [VALUES, ..]
+                if parser.get_current_token().token == Token::LParen
+                    && parser.peek_nth_token_ref(1).token == Token::LParen =>
+            {
+                return parser.parse_query().map(Expr::Subquery);
             }
             [EXISTS | TRIM, ..] if parser.peek_nth_token_ref(1).token != Token::LParen => {
                 return parser.parse_identifier().map(Expr::Identifier);
@@ -218,6 +236,10 @@ impl Dialect for SqlDialect {
     /// With this, sqlparser reserves the table aliases `at`, `before` and `changes`.
     fn supports_table_versioning(&self) -> bool {
         self.has_table_version
+    }
+
+    fn supports_named_fn_args_with_assignment_operator(&self) -> bool {
+        true
     }
 
     fn supports_window_function_null_treatment_arg(&self) -> bool {

@@ -41,6 +41,7 @@ pub(super) const CHAR_CAST: &str = "cast to char";
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
+    "add offset",
     "and",
     "between symmetric",
     "case",
@@ -60,6 +61,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "now",
     "numeric",
     "overlaps",
+    "promote date",
     "simple case",
     "statement now",
     "truncate name",
@@ -93,6 +95,10 @@ pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
         names.map(|name| SqlFunction::new(name).into()).map(Arc::new).collect()
     });
     FUNCTIONS.clone()
+}
+
+pub fn is_scalar_function(name: &str) -> bool {
+    list_functions().iter().any(|scalar| scalar.name() == name)
 }
 
 pub fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
@@ -188,8 +194,10 @@ impl SqlFunction {
             Self { date_input, ..self.clone() }.bind_template(literals, argument_types)
         };
         self.bind_template(literals, argument_types).or_else(|error| {
-            let is_date_error =
-                matches!(error.kind, ErrorKind::InvalidDatetime | ErrorKind::DatetimeOverflow);
+            let is_date_error = matches!(
+                error.kind,
+                ErrorKind::InvalidDatetime | ErrorKind::DatetimeOverflow | ErrorKind::UnsupportedValue
+            );
             let orders = [FieldOrder::MonthFirst, FieldOrder::DayFirst, FieldOrder::YearFirst];
             let mut orders = orders.into_iter().filter(|_| is_date_error && self.date_input.is_none());
             orders.find_map(|order| bind_with_order(order).ok()).ok_or(error)

@@ -39,6 +39,7 @@ use datafusion::execution::SessionStateBuilder;
 pub use dialect::{ALL_FIELDS, SqlDialect, parse_array_keyword};
 pub use function::{
     ARRAY_ELEMENT, AS_OF_MARK, COUNT_OFFSETS, RANGE_OFFSETS, WITH_TIES, build_call as build_logical_call,
+    is_scalar_function,
 };
 pub use implicit_casts::add_implicit_casts;
 pub use in_list::{type_array_elements, type_in_list};
@@ -46,7 +47,9 @@ pub use literals::type_integer;
 pub use lower::{convert_argument, lower_expr};
 pub use nested_syntax::convert_nested_syntax;
 pub use operators::build_cast as build_logical_cast;
-pub use padding::{has_char_type, is_char_cast, resolve_char_operands};
+pub use padding::{
+    build_checked_bpchar, convert_padded_choices, has_char_type, is_char_cast, resolve_char_operands,
+};
 pub use parameters::{
     contains_parameter, defer_choice_type, get_placeholder, infer_parameter_types, prepend_ctes,
 };

@@ -1,14 +1,18 @@
 //! Turns the syntax of arrays and structs into function calls.
 
+use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
     FunctionArguments, Subscript,
 };
+use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::literals::type_integer;
+use super::literals::{is_parameter, type_integer};
 use super::row_comparison::list_array_elements;
-use super::syntax::{build_call, build_null, build_text, get_function_name, remove_parentheses};
+use super::syntax::{
+    build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
+};
 use crate::sql::{build_number, normalize_name};
 
 const MAX_FRACTION_COUNT: usize = 128;
@@ -98,11 +102,34 @@ fn is_aggregated_element(array: &Expr, index: &Expr) -> bool {
             && matches!(index.to_string().parse(), Ok(1..=i32::MAX)))
 }
 
+/// Returns whether the rewritten `expr` casts NULL, or a parameter that has no value yet, to an array.
+fn is_null_array(expr: &Expr) -> bool {
+    let Some((mut operand, target)) = split_cast(expr) else { return false };
+    while let Some((inner, _)) = split_cast(&operand) {
+        operand = inner;
+    }
+    is_nested_type(&target) && (operand == build_null() || is_parameter(&operand))
+}
+
+/// Returns the operand and the target of a rewritten cast.
+fn split_cast(expr: &Expr) -> Option<(Expr, DataType)> {
+    let Expr::Function(call) = remove_parentheses(expr) else { return None };
+    get_function_name(&call.name).filter(|name| name == "cast")?;
+    let [operand, Expr::Value(target)] = &list_arguments(call)?[..] else { return None };
+    Some((remove_parentheses(operand).clone(), target.clone().into_string()?.parse().ok()?))
+}
+
 /// Turns a percentile of an array of fractions into an array of percentiles, which is NULL for an empty group.
 pub(super) fn expand_fractions(call: &Function) -> Result<Option<Expr>> {
     let FunctionArguments::List(list) = &call.args else { return Ok(None) };
     let [FunctionArg::Unnamed(FunctionArgExpr::Expr(fractions))] = &list.args[..] else { return Ok(None) };
-    let Some(fractions) = list_array_elements(fractions).ok().flatten() else { return Ok(None) };
+    // A statement is described with NULL for each parameter.
+    let null_array = Some(fractions).filter(|fractions| is_null_array(fractions));
+    let fractions = match list_array_elements(fractions) {
+        Ok(Some(fractions)) => fractions,
+        _ if null_array.is_some() => vec![build_number(0)],
+        _ => return Ok(None),
+    };
     if !(1..=MAX_FRACTION_COUNT).contains(&fractions.len()) {
         bail!(Unsupported, "{} takes an array of 1 to {MAX_FRACTION_COUNT} fractions", call.name);
     }
@@ -117,6 +144,7 @@ pub(super) fn expand_fractions(call: &Function) -> Result<Option<Expr>> {
         Expr::Function(call)
     };
     let percentiles = Vec::from_iter(fractions.into_iter().map(build_percentile));
-    let has_rows = build_call("is distinct from", [percentiles[0].clone(), build_null()]);
-    Ok(Some(build_call("case", [has_rows, build_call("build array", percentiles), build_null()])))
+    let has_value =
+        build_call("is distinct from", [null_array.unwrap_or(&percentiles[0]).clone(), build_null()]);
+    Ok(Some(build_call("case", [has_value, build_call("build array", percentiles), build_null()])))
 }

@@ -10,7 +10,10 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, Value, ValueWithSpan,
 };
 use plimsoll_protocol::{Result, bail};
-pub use resolution::{check_common_type, has_char_type, is_char_cast, resolve_char_operands};
+pub use resolution::{
+    build_checked_bpchar, check_common_type, convert_padded_choices, has_char_type, is_char_cast,
+    resolve_char_operands,
+};
 
 use super::function::BPCHAR_MARK;
 use super::literals::is_parameter;
@@ -146,12 +149,13 @@ pub(super) fn remove_padding(expr: &mut Expr) {
         Expr::AnyOp { left, compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right, .. }
         | Expr::AllOp { left, compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => {
             mark_operands([&mut **left]);
-            // Unlike `'{"a "}'`, which expands to the same list, `ARRAY['a ']` is `text[]` and keeps its spaces.
+            // `ARRAY['a ']` is `text[]` and keeps its spaces, unlike `'{"a "}'`, or the `['a ']` of an untyped parameter.
             let mut right = &mut **right;
             while let Expr::Nested(inner) = right {
                 right = inner;
             }
             if let Expr::Array(array) = right
+                && array.named
                 && array.elem.iter().all(is_untyped)
             {
                 for element in array.elem.iter_mut().filter(|element| element.to_string().ends_with(" '")) {

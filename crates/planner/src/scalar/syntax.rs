@@ -12,7 +12,7 @@ use plimsoll_protocol::expr::is_nested_type;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::dialect::ESCAPE_OPERATOR;
-use super::function::{COUNT_OFFSETS, list_functions};
+use super::function::{COUNT_OFFSETS, is_scalar_function};
 use super::literals::{
     is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
 };
@@ -459,10 +459,7 @@ pub fn has_clause(function: &Function) -> bool {
 
 /// DataFusion would ignore the clauses of an aggregate, as in `round(avg(x)) OVER ()`.
 fn check_scalar_call(name: &str, function: &Function) -> Result<()> {
-    if has_clause(function)
-        && (matches!(name, "date" | "grouping")
-            || list_functions().iter().any(|scalar| scalar.name() == name))
-    {
+    if has_clause(function) && (matches!(name, "date" | "grouping") || is_scalar_function(name)) {
         bail!(
             WrongObjectType,
             "{name} is not an aggregate or window function, so it cannot have OVER, FILTER, DISTINCT or ORDER BY"

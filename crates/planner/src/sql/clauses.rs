@@ -34,6 +34,34 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
+/// Refuses by name the clauses for which the parser would report a syntax error. `tokens` have no whitespace.
+pub fn refuse_unparsed_clauses(tokens: &[TokenWithSpan]) -> Result<()> {
+    use Keyword::{ALL, AS, BY, CUBE, DISTINCT, GROUP, GROUPING, NoKeyword, ROLLUP, USING};
+    for start in 0..tokens.len() {
+        let rest = &tokens[start..];
+        let get_keyword = |index: usize| match rest.get(index).map(|next| &next.token) {
+            Some(Token::Word(word)) => Some(word.keyword),
+            Some(Token::Number(..) | Token::LParen) => Some(NoKeyword),
+            _ => None,
+        };
+        match [0, 1, 2, 3].map(get_keyword) {
+            [Some(GROUP), Some(BY), Some(DISTINCT), _] => refuse_clauses([("GROUP BY DISTINCT", true)])?,
+            [Some(GROUP), Some(BY), Some(ALL), Some(NoKeyword | CUBE | GROUPING | ROLLUP)] => {
+                refuse_clauses([("GROUP BY ALL with a list of keys", true)])?
+            }
+            [Some(USING), ..] if rest.get(1).is_some_and(|next| next.token == Token::LParen) => {
+                let is_parenthesis =
+                    |next: &TokenWithSpan| matches!(next.token, Token::LParen | Token::RParen);
+                let length = rest[2..].iter().position(is_parenthesis);
+                let has_alias = length.and_then(|length| get_keyword(length + 3)) == Some(AS);
+                refuse_clauses([("an alias after USING (...)", has_alias)])?
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// In an expression, the parser knows a subquery only by its first keyword. So each `((query) UNION ...)` or
 /// `((query) LIMIT ...)` gets an unused CTE before its first operand, which [`rewrite_query`] removes.
 pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
@@ -411,6 +439,11 @@ fn check_call(call: &ast::Function) -> Result<()> {
     else {
         return Ok(());
     };
+    if name != "make_interval"
+        && args.iter().any(|argument| !matches!(argument, ast::FunctionArg::Unnamed(_)))
+    {
+        bail!(Unsupported, "named arguments are not supported for {name}");
+    }
     for clause in clauses {
         if !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)) || !accepts_order(&name, args.len()) {
             bail!(Unsupported, "{clause} is not supported in the arguments of {name}");

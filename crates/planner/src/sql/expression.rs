@@ -21,8 +21,9 @@ use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
 use crate::scalar::{
-    ARRAY_ELEMENT, convert_nested_syntax, defer_choice_type, has_char_type, is_char_cast,
-    resolve_char_operands, resolve_entry_cast, type_array_elements, type_in_list, unify_default, wrap_error,
+    ARRAY_ELEMENT, build_checked_bpchar, convert_nested_syntax, convert_padded_choices, defer_choice_type,
+    has_char_type, is_char_cast, resolve_char_operands, resolve_entry_cast, type_array_elements,
+    type_in_list, unify_default, wrap_error,
 };
 
 impl Planner<'_> {
@@ -74,6 +75,10 @@ impl Planner<'_> {
                     self.add_set_call(expr).map_err(wrap_error)?
                 }
                 Expr::ScalarFunction(call) if call.name() == "in array" => type_array_elements(call)?,
+                Expr::ScalarFunction(ref call) if matches!(call.name(), "is null" | "is not null") => {
+                    call.args.iter().for_each(|operand| self.record_expansion(operand));
+                    expr
+                }
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
                 Expr::AggregateFunction(ref call) => {
                     check_filter(call.params.filter.as_deref())?;
@@ -116,10 +121,12 @@ impl Planner<'_> {
 
     fn add_window(&mut self, mut call: Expr) -> Result<Expr> {
         self.refuse_set_calls(&call, "a window function")?;
+        let mut needs_padding_check = false;
         if let Expr::WindowFunction(window) = &mut call
             && let (name @ ("lag" | "lead"), [value, _, default]) =
                 (window.fun.name(), &mut window.params.args[..])
         {
+            needs_padding_check = convert_padded_choices([value, default]).map_err(convert_error)?;
             unify_default(value, default, name).map_err(convert_error)?;
         }
         let (qualifier, level) = (build_qualifier(self.get_depth(), "window"), self.get_level());
@@ -129,7 +136,8 @@ impl Planner<'_> {
         if reads_definition(&call, &level.windows) {
             bail!(Windowing, "window function calls cannot be nested");
         }
-        add_definition(&mut level.windows, call, qualifier)
+        let reference = add_definition(&mut level.windows, call, qualifier)?;
+        Ok(if needs_padding_check { build_checked_bpchar(reference) } else { reference })
     }
 
     /// Returns the columns of the innermost relation that `name` means.
@@ -246,6 +254,9 @@ fn check_filter(condition: Option<&Expr>) -> datafusion::common::Result<()> {
 
 /// Whether `call` casts a column to its own type. PostgreSQL drops such a cast, so both are one grouping key.
 fn is_redundant_cast(call: &ScalarFunction) -> bool {
+    if let ("promote date", [value]) = (call.name(), &call.args[..]) {
+        return !matches!(value.get_type(&DFSchema::empty()), Ok(DataType::Date32));
+    }
     let ("cast", [Expr::OuterReferenceColumn(field, _), Expr::Literal(target, _)]) =
         (call.name(), &call.args[..])
     else {

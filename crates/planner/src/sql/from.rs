@@ -30,6 +30,13 @@ use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function,
 /// An extension of a state's configuration: the relation that each name means, unless it is the one of that name.
 pub struct RelationTargets(pub HashMap<TableReference, TableReference>);
 
+/// Precedes the version of `AS OF` in the name of a relation. No name has this character.
+pub const VERSION_SEPARATOR: char = '\0';
+
+pub fn remove_version(bound_name: &str) -> &str {
+    bound_name.split(VERSION_SEPARATOR).next().unwrap_or_default()
+}
+
 pub struct FromItem {
     pub plan: LogicalPlan,
     pub scope: Scope,
@@ -184,9 +191,16 @@ impl Planner<'_> {
 
     /// Returns the CTE, table or view that `name` means, and its full name.
     fn plan_table(&mut self, name: TableReference) -> Result<(NamedPlan, TableReference)> {
+        let plain_name = remove_version(name.table());
         if name.schema().is_none()
-            && let Some(cte) = self.find_cte(name.table())?
+            && let Some(cte) = self.find_cte(plain_name)?
         {
+            if plain_name != name.table() {
+                bail!(
+                    Unsupported,
+                    "WITH query \"{plain_name}\" has no earlier versions; for a table of that name, add its schema"
+                );
+            }
             return Ok((cte, name));
         }
         let targets = self.state.config().get_extension::<RelationTargets>();

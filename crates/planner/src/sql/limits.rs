@@ -9,9 +9,10 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, Result, bail};
 
 use super::syntax::{build_binary, convert_to_flow, normalize_name, take_expr};
+use crate::error::convert_tokenizer_error;
 use crate::scalar::SqlDialect;
 
 pub const MAX_SQL_BYTES: usize = 1 << 20;
@@ -38,7 +39,7 @@ const MAX_ARRAY_DIMENSIONS: usize = 6;
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&SqlDialect::new(sql), sql).tokenize_with_location();
-    let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
+    let tokens = tokens.map_err(|source| convert_tokenizer_error(sql, &source))?;
     super::clauses::check_tokens(&tokens)?;
     check_arithmetic_chains(&tokens)?;
     // The parser nests a type once for each `[]`, without counting.

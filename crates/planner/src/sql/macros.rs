@@ -8,12 +8,13 @@ use datafusion::sql::sqlparser::ast::{
 };
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{fill_template, normalize_name, take_expr};
+use super::set_functions::get_positional_argument;
+use super::syntax::{fill_template, normalize_name, remove_parentheses, take_expr};
 use crate::scalar::{bind_shared_operands, get_function_name, has_clause, share_volatile_operand};
 
 /// Each name with a definition.
 const SCALAR_MACROS: &[(&str, &str)] = &[
-    ("date_add", "($1) + CAST($2 AS interval)"),
+    ("date_add", r#""add offset"($1, $2)"#),
     ("date_add", r#""add units"($1, $2, $3)"#),
     ("date_format", r#"to_char($1, "translate mysql format"($2))"#),
     ("dateadd", r#""add units"($1, $2, $3)"#),
@@ -27,7 +28,7 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("dayofyear", "extract(doy FROM $1)::bigint"),
     ("epoch", "date_part('epoch', $1)"),
     ("from_unixtime", "to_timestamp($1)"),
-    ("hour", "extract(hour FROM $1)::bigint"),
+    ("hour", r#"extract(hour FROM "promote date"($1))::bigint"#),
     ("if", "CASE WHEN $1 THEN $2 END"),
     ("if", "CASE WHEN $1 THEN $2 ELSE $3 END"),
     ("iff", "CASE WHEN $1 THEN $2 ELSE $3 END"),
@@ -37,12 +38,12 @@ const SCALAR_MACROS: &[(&str, &str)] = &[
     ("json_extract_string", r#"($1) #>> "parse json path"($2)"#),
     ("json_format", "CAST($1 AS text)"),
     ("json_parse", "CAST($1 AS jsonb)"),
-    ("minute", "extract(minute FROM $1)::bigint"),
+    ("minute", r#"extract(minute FROM "promote date"($1))::bigint"#),
     ("month", "extract(month FROM $1)::bigint"),
     ("nvl", "coalesce($1, $2)"),
     ("nvl2", "CASE WHEN ($1) IS DISTINCT FROM NULL THEN $2 ELSE $3 END"),
     ("quarter", "extract(quarter FROM $1)::bigint"),
-    ("second", "trunc(extract(second FROM $1))::bigint"),
+    ("second", r#"trunc(extract(second FROM "promote date"($1)))::bigint"#),
     ("strftime", r#"to_char($1, "translate c format"($2))"#),
     ("to_unixtime", "date_part('epoch', $1)"),
     ("week", "extract(week FROM $1)::bigint"),
@@ -84,7 +85,6 @@ const AGGREGATE_MACROS: &[(&str, &str, &str)] = &[
         r#"array_agg("build row"('key', $1, 'value', $2))"#,
         r#""finish json_object_agg"($1)::jsonb"#,
     ),
-    ("listagg", "string_agg($1, '')", "$1"),
     ("listagg", "string_agg($1, $2)", "$1"),
     (
         "max_by",
@@ -118,6 +118,11 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
         return Ok(());
     }
     let mut arguments = take_arguments(call, &name)?;
+    if name == "listagg" && arguments.len() == 1 {
+        // Trino's form requires WITHIN GROUP, and DuckDB's has none.
+        let separator = if call.within_group.is_empty() { "," } else { "" };
+        arguments.push(Expr::value(Value::SingleQuotedString(separator.into())));
+    }
     let expand =
         |definition, arguments: &[Expr]| fill_template(definition, |parser| parser.parse_expr(), arguments);
     *expr = match overloads.find(|overload| count_parameters(overload.1) == arguments.len()) {
@@ -152,6 +157,24 @@ pub fn expand_macro(expr: &mut Expr) -> Result<()> {
         }
     };
     Ok(())
+}
+
+/// Returns the name of the macro that `expr` calls, if 0.5.0 may have given that call another value.
+pub fn find_changed_macro(expr: &Expr) -> Option<String> {
+    let Expr::Function(call @ Function { args: FunctionArguments::List(list), .. }) = expr else {
+        return None;
+    };
+    let is_quoted_integer = |offset: &Expr| {
+        let mut offset = offset.clone();
+        remove_parentheses(&mut offset);
+        matches!(offset, Expr::Value(literal)
+            if literal.clone().into_string().is_some_and(|text| text.trim_ascii().parse::<i32>().is_ok()))
+    };
+    get_function_name(&call.name).filter(|name| match (name.as_str(), &list.args[..]) {
+        ("listagg", [_]) => call.within_group.is_empty(),
+        ("date_add", [_, offset]) => get_positional_argument(offset).is_some_and(is_quoted_integer),
+        _ => false,
+    })
 }
 
 fn has_order(call: &Function) -> bool {

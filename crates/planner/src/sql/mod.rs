@@ -39,10 +39,10 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use from::RelationTargets;
+pub use from::{RelationTargets, VERSION_SEPARATOR, remove_version};
 pub use insertion::{InsertionTarget, has_set_call, lower_inserted_value};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, check_nesting, clone_unchecked_expr};
-pub use name_bindings::{BindingRecorder, NameBindings};
+pub use name_bindings::{BindingRecorder, CHANGED_CALL, NameBindings};
 pub use object_ids::{CONVERSION_OPERAND, IdConversion, IdConversions, split_id_conversion};
 pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, name_item};
 use plimsoll_protocol::{Result, bail};
@@ -73,6 +73,7 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
             limits::tokenize(sql)?,
         )));
         limits::check_nesting(&tokens)?;
+        clauses::refuse_unparsed_clauses(&tokens)?;
         let tokens = as_of::mark_joins(expand_table_commands(tokens))?;
         let dialect = SqlDialect::new(sql);
         let mut parser =
@@ -149,15 +150,17 @@ fn plan_statement(
         bail!(Internal, "{statement} is not a query")
     };
     let mut name_usage = crate::table::collect_name_usage(&statement);
+    let mut planner = query::Planner::new(state, runtime);
+    planner.record_changed_calls(&statement);
     rewrite::rewrite_statement(&mut statement)?;
     let ast::Statement::Query(query) = *statement else { bail!(Internal, "{statement} is not a query") };
-    let mut planner = query::Planner::new(state, runtime);
     let query = match insertion_target {
         Some(target) => planner.plan_insertion(*query, target)?,
         None => planner.plan_query(*query)?,
     };
     let query::NamedPlan { plan, names, .. } = planner.convert_output_ids(query)?;
     name_usage.outer_names = planner.outer_names.take();
+    name_usage.expanded_structs = planner.expanded_structs;
     crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;
     // Columns can have equal names only if their qualifiers differ.
     let columns =

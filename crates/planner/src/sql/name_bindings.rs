@@ -4,6 +4,7 @@
 //! The catalog stores these records, so the format of their texts must not change.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use datafusion::common::DFSchema;
@@ -11,8 +12,12 @@ use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, Spanned};
 use datafusion::sql::sqlparser::tokenizer::Span;
 
+use super::macros::find_changed_macro;
 use super::query::Planner;
 use super::scope::{NamedValue, get_depth, list_references};
+
+/// The part of a binding for a function whose call had another value in 0.5.0.
+pub const CHANGED_CALL: &str = "changed call";
 
 /// Each is a part of a query's text, and a column that it reads. A part can have several.
 pub type NameBindings = BTreeSet<(String, String)>;
@@ -96,6 +101,16 @@ impl Planner<'_> {
             }));
         }
         if sources.is_empty() { vec!["computed".into()] } else { sources }
+    }
+
+    /// The macros of `statement` are not yet expanded.
+    pub fn record_changed_calls(&self, statement: &ast::Statement) {
+        self.record(|recording| {
+            _ = ast::visit_expressions(statement, |expr| {
+                find_changed_macro(expr).inspect(|name| recording.add_binding(CHANGED_CALL, name));
+                ControlFlow::<()>::Continue(())
+            })
+        });
     }
 
     /// `name` is an identifier, which may be qualified.

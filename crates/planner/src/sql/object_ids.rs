@@ -8,8 +8,8 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-    lit,
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
 };
 use datafusion::sql::sqlparser::ast;
 use plimsoll_expr::{IdType, SqlType};
@@ -111,10 +111,38 @@ impl Planner<'_> {
         }
     }
 
+    /// Looks up each output of `query` that is a quoted literal, if the column at its position in `other` is an id.
+    pub fn convert_quoted_outputs(&mut self, query: NamedPlan, other: &LogicalPlan) -> Result<NamedPlan> {
+        let fields = query.plan.schema().fields().iter().zip(other.schema().fields());
+        let id_types = Vec::from_iter(fields.map(|(own, other)| {
+            IdType::from_arrow(other.data_type()).filter(|_| *own.data_type() == DataType::Utf8)
+        }));
+        if id_types.iter().all(Option::is_none) {
+            return Ok(query);
+        }
+        let mut id_types = id_types.into_iter();
+        self.convert_outputs(query, |planner, value| match id_types.next().flatten() {
+            Some(id_type) => planner.convert_to_id(value, id_type),
+            None => Ok(value),
+        })
+    }
+
+    /// Looks up the quoted literals among `values`, if the others have an id type in common.
+    pub fn convert_quoted_values(&mut self, mut values: Vec<&mut Expr>) -> Result<()> {
+        if self.has_object_ids
+            && let Some(id_type) = find_id_type(values.iter().map(|value| &**value))?
+        {
+            for value in values.iter_mut().filter(|value| is_quoted(value)) {
+                **value = self.convert_to_id(std::mem::take(value), id_type)?;
+            }
+        }
+        Ok(())
+    }
+
     fn convert_outputs(
         &mut self,
         query: NamedPlan,
-        convert: impl Fn(&mut Self, Expr) -> Result<Expr>,
+        mut convert: impl FnMut(&mut Self, Expr) -> Result<Expr>,
     ) -> Result<NamedPlan> {
         self.plan_nested(|planner| {
             let (plan, mut columns) = planner.add_relation(query)?;
@@ -132,6 +160,14 @@ impl Planner<'_> {
         match expr {
             Expr::ScalarFunction(mut call) if let Some(id_type) = find_cast_target(&call) => {
                 self.has_object_ids = true;
+                if call.name() == "cast"
+                    && matches!(
+                        get_type(&call.args[0])?,
+                        SqlType::Smallint | SqlType::Integer | SqlType::Bigint
+                    )
+                {
+                    call.args[0] = build_logical_call("wrap oid", vec![std::mem::take(&mut call.args[0])]);
+                }
                 match call.name() {
                     "cast" => self.convert_to_id(call.args.swap_remove(0), id_type),
                     _ => self.try_convert_to_id(call.args.swap_remove(0), id_type),
@@ -174,6 +210,10 @@ impl Planner<'_> {
                 let names = arguments.into_iter().map(|argument| self.convert_to_name(argument));
                 return Ok(function.call(names.collect::<Result<_>>()?));
             }
+            "build array" => {
+                self.convert_quoted_values(arguments.iter_mut().collect())?;
+                (vec![], vec![])
+            }
             "=" | "<>" | "is distinct from" | "is not distinct from" => ((0..count).collect(), vec![]),
             "nullif" => ((0..count).collect(), (0..count.min(1)).collect()),
             "coalesce" | "greatest" | "least" => (vec![], (0..count).collect()),
@@ -184,13 +224,15 @@ impl Planner<'_> {
             ),
             _ => (vec![], vec![]),
         };
-        if let Some(id_type) = find_id_type(&arguments, &compared)? {
+        if let Some(id_type) = find_id_type(compared.iter().map(|&index| &arguments[index]))? {
             for index in compared {
                 arguments[index] =
                     self.convert_compared_name(std::mem::take(&mut arguments[index]), id_type)?;
             }
         }
-        let Some(id_type) = find_id_type(&arguments, &returned)? else { return Ok(function.call(arguments)) };
+        let Some(id_type) = find_id_type(returned.iter().map(|&index| &arguments[index]))? else {
+            return Ok(function.call(arguments));
+        };
         for index in returned {
             if is_quoted(&arguments[index]) {
                 arguments[index] = self.convert_to_id(std::mem::take(&mut arguments[index]), id_type)?;
@@ -349,9 +391,8 @@ fn find_cast_target(call: &ScalarFunction) -> Option<IdType> {
     IdType::from_arrow(&target.parse().ok()?)
 }
 
-/// Returns the common type of the `arguments` at `indexes`, if that is an id type.
-fn find_id_type(arguments: &[Expr], indexes: &[usize]) -> Result<Option<IdType>> {
-    let describe =
-        |&index: &usize| Ok((get_type(&arguments[index])?.get_logical_type(), arguments[index].as_literal()));
-    Ok(find_common_id_type(&indexes.iter().map(describe).collect::<Result<Vec<_>>>()?))
+/// Returns the common type of `values`, if that is an id type.
+fn find_id_type<'a>(values: impl Iterator<Item = &'a Expr>) -> Result<Option<IdType>> {
+    let describe = |value: &'a Expr| Ok((get_type(value)?.get_logical_type(), value.as_literal()));
+    Ok(find_common_id_type(&values.map(describe).collect::<Result<Vec<_>>>()?))
 }

@@ -47,6 +47,8 @@ pub struct Planner<'a> {
     pub query_count: usize,
     /// The unqualified names that resolved to an enclosing query, past the FROM clause of a subquery.
     pub outer_names: RefCell<HashSet<String>>,
+    /// See [`plimsoll_table::NameUsage::expanded_structs`].
+    pub expanded_structs: HashSet<Vec<String>>,
     pub spellings: Spellings,
     /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
     pub has_object_ids: bool,
@@ -208,6 +210,7 @@ impl<'a> Planner<'a> {
             levels: vec![],
             query_count: 0,
             outer_names: RefCell::default(),
+            expanded_structs: HashSet::new(),
             spellings: Spellings::default(),
             has_object_ids: false,
             values_target: None,
@@ -398,7 +401,11 @@ impl<'a> Planner<'a> {
             };
             row.content.into_iter().enumerate().map(plan_entry).collect::<Result<_>>()
         });
-        Ok(NamedPlan::from_field_names(build_values(rows.collect::<Result<_>>()?).map_err(convert_error)?))
+        let mut rows: Vec<Vec<_>> = rows.collect::<Result<_>>()?;
+        for index in 0..rows[0].len() {
+            self.convert_quoted_values(rows.iter_mut().map(|row| &mut row[index]).collect())?;
+        }
+        Ok(NamedPlan::from_field_names(build_values(rows).map_err(convert_error)?))
     }
 
     fn plan_set_operation(
@@ -434,6 +441,8 @@ impl<'a> Planner<'a> {
             }
             _ => bail!(Unsupported, "{operator} {quantifier} is not supported"),
         };
+        left = self.convert_quoted_outputs(left, &right.plan)?;
+        right = self.convert_quoted_outputs(right, &left.plan)?;
         // Duplicates are removed after the conversion, which can make different values equal.
         [left.plan, right.plan] =
             unify_plans([left.plan, right.plan], &operator.to_string()).map_err(convert_error)?;

@@ -101,7 +101,9 @@ impl Planner<'_> {
                 if call.name == vec![quote_name(ALL_FIELDS)].into()
                     && let Some([record]) = list_arguments(&call).as_deref() =>
             {
-                return list_fields(&self.plan_expr(record.clone())?)
+                let record = self.plan_expr(record.clone())?;
+                self.record_expansion(&record);
+                return list_fields(&record)
                     .ok_or_else(|| error!(WrongObjectType, "the value before .* is not a struct"));
             }
             SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), .. }

@@ -10,9 +10,10 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, Op
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use plimsoll_protocol::{Result, bail};
 
+use super::outputs::DEFAULT_NAME;
 use super::query::{NamedPlan, Planner, mark_repeated};
 use super::scope::{is_volatile, list_references};
-use super::syntax::take_expr;
+use super::syntax::{quote_name, take_expr};
 use crate::convert_error;
 use crate::scalar::{build_logical_call, resolve_char_operands};
 
@@ -73,6 +74,22 @@ pub fn rewrite_row_operands(
     Ok(())
 }
 
+/// Replaces the `*` of `query`, the operand of EXISTS, if none of its clauses depends on the columns.
+fn remove_unread_wildcard(query: &mut ast::Query) {
+    if let ast::SetExpr::Select(select) = &mut *query.body
+        && select.projection == [ast::SelectItem::Wildcard(Default::default())]
+        && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
+        && !select.from.is_empty()
+        && select.distinct.is_none()
+        && select.having.is_none()
+        && select.qualify.is_none()
+        && query.order_by.is_none()
+    {
+        let expr = ast::Expr::value(ast::Value::Boolean(true));
+        select.projection = vec![ast::SelectItem::ExprWithAlias { expr, alias: quote_name(DEFAULT_NAME) }];
+    }
+}
+
 impl Planner<'_> {
     /// Plans `expr` if it is a subquery, or a comparison with one. It is then left without a value.
     pub fn plan_subquery_expr(&mut self, expr: &mut ast::Expr) -> Result<Option<Expr>> {
@@ -80,7 +97,8 @@ impl Planner<'_> {
             if matches!(expr, ast::Expr::AllOp { .. }) { SetQuantifier::All } else { SetQuantifier::Any };
         let planned = match take_expr(expr) {
             ast::Expr::Subquery(query) => self.plan_scalar_subquery(*query)?.0,
-            ast::Expr::Exists { subquery, negated } => {
+            ast::Expr::Exists { mut subquery, negated } => {
+                remove_unread_wildcard(&mut subquery);
                 Expr::Exists(Exists::new(build_subquery(self.plan_query(*subquery)?), negated))
             }
             ast::Expr::InSubquery { expr: operand, subquery, negated } => match *operand {
@@ -99,10 +117,7 @@ impl Planner<'_> {
                 if matches!(*right, ast::Expr::Subquery(_)) =>
             {
                 let ast::Expr::Subquery(query) = *right else { unreachable!("the guard matched a subquery") };
-                let (operand, operator) =
-                    (Box::new(self.plan_expr(*left)?), convert_comparison(&compare_op)?);
-                let subquery = build_subquery(self.plan_operand_query(*query, 1)?);
-                Expr::SetComparison(SetComparison::new(operand, subquery, operator, quantifier))
+                self.plan_set_comparison(*left, convert_comparison(&compare_op)?, quantifier, *query)?
             }
             other => {
                 *expr = other;
@@ -110,6 +125,37 @@ impl Planner<'_> {
             }
         };
         resolve_char_operands(planned).map(Some).map_err(convert_error)
+    }
+
+    fn plan_set_comparison(
+        &mut self,
+        operand: ast::Expr,
+        operator: Operator,
+        quantifier: SetQuantifier,
+        query: ast::Query,
+    ) -> Result<Expr> {
+        // A row is one value beside a single column, which is a struct.
+        let has_several_outputs = query
+            .body
+            .as_select()
+            .is_none_or(|select| !matches!(select.projection[..], [ast::SelectItem::ExprWithAlias { .. }]));
+        Ok(match (operand, operator, quantifier) {
+            (ast::Expr::Tuple(operands), Operator::Eq, SetQuantifier::Any) if has_several_outputs => {
+                self.plan_row_membership(operands, query)?
+            }
+            (ast::Expr::Tuple(operands), Operator::NotEq, SetQuantifier::All) if has_several_outputs => {
+                !self.plan_row_membership(operands, query)?
+            }
+            (ast::Expr::Tuple(_), ..) if has_several_outputs => bail!(
+                Unsupported,
+                "a row is compared with the rows of a subquery only by IN, NOT IN, = ANY or <> ALL"
+            ),
+            (operand, ..) => {
+                let operand = Box::new(self.plan_expr(operand)?);
+                let subquery = build_subquery(self.plan_operand_query(query, 1)?);
+                Expr::SetComparison(SetComparison::new(operand, subquery, operator, quantifier))
+            }
+        })
     }
 
     /// Returns the value of `query`, and the name of its column.

@@ -1,6 +1,10 @@
 //! The options of `*`: EXCLUDE, REPLACE and RENAME.
 
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{self, ExcludeSelectItem, RenameSelectItem};
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::{Result, bail};
 
 use super::clauses::refuse_clauses;
@@ -9,6 +13,33 @@ use super::scope::{NamedValue, format_case_hint};
 use super::syntax::normalize_name;
 
 impl Planner<'_> {
+    /// Records that the statement depends on which fields `record` has, if it is a struct.
+    pub fn record_expansion(&mut self, record: &Expr) {
+        if let Ok(data_type) = record.get_type(&DFSchema::empty())
+            && let Ok(SqlType::Struct(fields)) = SqlType::from_arrow(&data_type)
+        {
+            self.expanded_structs.insert(fields.iter().map(|(name, _)| name.clone()).collect());
+        }
+    }
+
+    /// Calls [`Self::record_expansion`] for each struct that has its fields among the `columns` of a wildcard.
+    fn record_expanded_columns(&mut self, columns: &[NamedValue]) {
+        let mut previous_record = None;
+        for column in columns {
+            _ = column.value.apply(|node| {
+                if let Expr::ScalarFunction(call) = node
+                    && let ("get field", [record, _]) = (call.name(), &call.args[..])
+                {
+                    if previous_record.replace(record) != Some(record) {
+                        self.record_expansion(record);
+                    }
+                    return Ok(TreeNodeRecursion::Jump);
+                }
+                Ok(TreeNodeRecursion::Continue)
+            });
+        }
+    }
+
     /// Applies `options` to the `columns` of a wildcard.
     pub fn apply_wildcard_options(
         &mut self,
@@ -30,6 +61,7 @@ impl Planner<'_> {
             ("an alias of *", opt_alias.is_some()),
         ])?;
         self.record_wildcard(wildcard_token.0.span, &columns);
+        self.record_expanded_columns(&columns);
         let excluded_names = match opt_exclude {
             None => vec![],
             Some(ExcludeSelectItem::Single(name)) => vec![name],

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
-use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect, check_nesting};
+use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect, check_nesting, convert_tokenizer_error};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use crate::namespace::RelationName;
@@ -25,7 +25,7 @@ pub fn tokenize(source: &str) -> Result<impl Iterator<Item = (Token, Range<usize
         bail!(LimitExceeded, "the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", source.len());
     }
     let tokens = Tokenizer::new(&SqlDialect::new(source), source).tokenize_with_location();
-    let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
+    let tokens = tokens.map_err(|error| convert_tokenizer_error(source, &error))?;
     let (mut location, mut characters) = (Location::new(1, 1), source.chars());
     let mut advance_to = move |target: Location| {
         while location < target

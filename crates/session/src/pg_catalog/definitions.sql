@@ -277,12 +277,17 @@ CREATE FUNCTION "$find_type" RETURN (
         AND ($1::text !~ '"[^.]*$' OR strpos($1::text, '"' || "$name" || '"') > 0
             AND "$name" NOT IN ('int', 'decimal', 'dec', 'float', 'char', 'char varying'))
 );
+-- Clients compare with the id of pg_toast, which has no relations here.
 CREATE FUNCTION regnamespaceout RETURN (
-    SELECT max("$name") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
+    SELECT max("$name") FROM (
+        SELECT oid, nspname FROM pg_catalog.pg_namespace UNION ALL VALUES (99, 'pg_toast')
+    ) AS "$t" ("$id", "$name")
     WHERE "$id" = $1
 );
 CREATE FUNCTION "$find_schema" RETURN (
-    SELECT max("$id") FROM (SELECT oid, nspname FROM pg_catalog.pg_namespace) AS "$t" ("$id", "$name")
+    SELECT max("$id") FROM (
+        SELECT oid, nspname FROM pg_catalog.pg_namespace UNION ALL VALUES (99, 'pg_toast')
+    ) AS "$t" ("$id", "$name")
     WHERE "$parse_name"($1::text) IN ("$name", "$id"::text)
 );
 CREATE FUNCTION to_regclass RETURN "$find_relation"($1)::regclass;

@@ -3,12 +3,12 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Select, Value, VisitMut, VisitorMut,
+    self, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Select, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments, name_item};
+use plimsoll_planner::{IdType, build_call, build_number, convert_to_flow, list_arguments, name_item};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::{DEFINITIONS, get_base_name, get_column_name};
@@ -113,6 +113,9 @@ impl Expander {
                     &list_arguments(function).unwrap_or_default(),
                 );
             }
+            // The planner gives NULL for an object that does not exist.
+            Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, data_type, .. }
+                if get_type_name(data_type).is_some_and(|name| IdType::parse(&name).is_some()) => {}
             Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
             // A name with COLLATE stays an expression, which ORDER BY does not take for an output name.
             Expr::Collate { expr, collation }
@@ -167,7 +170,7 @@ impl Expander {
                     } else {
                         text.trim().to_lowercase()
                     };
-                    text.parse::<u32>().is_ok() || self.schemas.all.contains(&name)
+                    text.parse::<u32>().is_ok() || name == "pg_toast" || self.schemas.all.contains(&name)
                 };
                 if let Some(text) = get_string_literal(operand).filter(|text| !is_known(text)) {
                     bail!(UndefinedSchema, "schema \"{text}\" does not exist");
@@ -197,9 +200,13 @@ impl Expander {
                 [id, build_number(text.parse().unwrap_or(UNUSED_TYPE_ID))],
             )));
         }
+        let name = text.trim().to_lowercase();
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+        // Only the catalog has the names of array types, such as `_int4`.
+        if name.trim_start_matches('"').starts_with('_') {
+            return Ok(None);
+        }
         let parse_type = || {
-            let name = text.trim().to_lowercase();
-            let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
             let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).ok()?;
             parser.parse_data_type().ok().filter(|_| parser.consume_token(&Token::EOF))
         };
@@ -261,8 +268,11 @@ fn evaluate_array_function(search_path: &[String], name: &str, arguments: &[Expr
                 .then_some("pg_catalog")
                 .into_iter()
                 .chain(search_path.iter().map(String::as_str));
-            let elem = names.map(|name| Expr::value(Value::SingleQuotedString(name.into()))).collect();
-            Some(Expr::Array(ast::Array { elem, named: true }))
+            let elem = Vec::from_iter(names.map(|name| Expr::value(Value::SingleQuotedString(name.into()))));
+            let is_empty = elem.is_empty();
+            let array = Expr::Array(ast::Array { elem, named: true });
+            let array_type = DataType::Array(ArrayElemTypeDef::SquareBracket(DataType::Text.into(), None));
+            Some(if is_empty { build_cast(array, array_type) } else { array })
         }
         ("array_upper", [array, dimension]) if *dimension == build_number(1) => get_elements(array)
             .filter(|elements| !elements.is_empty())

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     Select, SelectItem, SetExpr, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value,
     ValueWithSpan, Visit, VisitMut, VisitorMut,
 };
-use plimsoll_planner::{build_call, normalize_name};
+use plimsoll_planner::{build_call, is_scalar_function, normalize_name};
 
 use super::{find_named_view, get_base_name, get_column_name};
 use crate::binding::build_cast;
@@ -45,6 +45,9 @@ const AGGREGATE_PREFIXES: &[&str] = &[
 
 /// The arrays of the catalog that are always NULL.
 const OPTION_COLUMNS: [&str; 4] = ["attfdwoptions", "attoptions", "ftoptions", "reloptions"];
+
+/// The columns of empty relations that are declared as `text`, but are arrays in PostgreSQL.
+const UNTYPED_COLUMNS: [&str; 4] = ["confkey", "conkey", "ftoptions", "indkey"];
 
 /// Nodes are identified by their addresses, which do not change until they have been visited.
 #[derive(Default)]
@@ -191,11 +194,54 @@ fn build_typed_null(expr: &Expr, from: &[TableWithJoins]) -> Option<Expr> {
         Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
             build_null(find_declared_type(Some(relation), name, from)?)
         }
+        Expr::Function(_)
+        | Expr::BinaryOp { .. }
+        | Expr::UnaryOp { .. }
+        | Expr::Case { .. }
+        | Expr::InList { .. }
+        | Expr::IsNull(_)
+        | Expr::IsNotNull(_) => {
+            let [never, null] = [Value::Boolean(false), Value::Null].map(Expr::value);
+            build_call("case", [never, replace_columns(expr, from)?, null])
+        }
         _ => return None,
     })
 }
 
-/// A column that is declared as `text` may stand for a type that the planner lacks, so it has none.
+/// Returns `expr` with a NULL for each column, if the planner knows all its functions and types.
+fn replace_columns(expr: &Expr, from: &[TableWithJoins]) -> Option<Expr> {
+    let mut copy = expr.clone();
+    let outcome = ast::visit_expressions_mut(&mut copy, |part| {
+        let data_type = match &*part {
+            Expr::Identifier(name) => find_declared_type(None, name, from),
+            Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
+                find_declared_type(Some(relation), name, from)
+            }
+            Expr::Function(call) if is_scalar_function(&get_base_name(&call.name)) => {
+                return ControlFlow::Continue(());
+            }
+            Expr::BinaryOp { op: BinaryOperator::PGCustomBinaryOperator(_), .. }
+            | Expr::Cast {
+                data_type: DataType::Custom(..) | DataType::Regclass | DataType::Array(_), ..
+            } => None,
+            Expr::Value(_)
+            | Expr::Nested(_)
+            | Expr::Cast { .. }
+            | Expr::BinaryOp { .. }
+            | Expr::UnaryOp { .. }
+            | Expr::Case { .. }
+            | Expr::InList { .. }
+            | Expr::IsNull(_)
+            | Expr::IsNotNull(_) => return ControlFlow::Continue(()),
+            _ => None,
+        };
+        let Some(data_type) = data_type else { return ControlFlow::Break(()) };
+        *part = build_cast(Expr::value(Value::Null), data_type.clone());
+        ControlFlow::Continue(())
+    });
+    outcome.is_continue().then_some(copy)
+}
+
 fn find_declared_type(
     relation: Option<&Ident>,
     column: &Ident,
@@ -211,7 +257,7 @@ fn find_declared_type(
             .filter(|_| relation.is_none_or(|relation| normalize_name(relation) == visible_name))?;
         view.column_types.get(&normalize_name(column))
     });
-    data_type.filter(|data_type| **data_type != DataType::Text)
+    data_type.filter(|_| !UNTYPED_COLUMNS.contains(&normalize_name(column).as_str()))
 }
 
 fn find_first_output(body: &SetExpr) -> Option<&Expr> {

@@ -1,6 +1,7 @@
 //! The mode of large groups with few values: the values are counted by hashing, and only the counts are sorted.
 
 use plimsoll_protocol::Result;
+use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{ROW_COUNT, Rewriter, join_on_keys};
 use crate::bind::limit_groups;
@@ -21,6 +22,18 @@ impl Rewriter<'_> {
             && (self.is_forced() || self.estimate_distinct_fraction(spec, row_count) <= MAX_DISTINCT_FRACTION)
     }
 
+    /// Returns the column that has one of a group's values of its `key`. The key itself turns -0 into 0.
+    pub(super) fn add_representative(
+        &mut self,
+        aggregates: &mut Vec<(ColumnId, Aggregate)>,
+        key: ColumnId,
+    ) -> ColumnId {
+        if !self.types[key].is_floating() {
+            return key;
+        }
+        self.add_aggregate(aggregates, Aggregate { function: AggregateFunction::Min, column: Some(key) })
+    }
+
     /// Gives every row the mode of its partition.
     pub(super) fn count_mode(
         &mut self,
@@ -37,12 +50,13 @@ impl Rewriter<'_> {
         let mut aggregates = Vec::new();
         let count =
             self.add_aggregate(&mut aggregates, Aggregate { column: Some(order.column), ..ROW_COUNT });
+        let value = self.add_representative(&mut aggregates, order.column);
         let value_keys = ColumnSet::from_iter(keys.iter().copied().chain([order.column]));
         self.add_operator(&mut modes, Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates })?;
         let by_count = SortKey { column: count, is_descending: true, nulls_first: false };
         limit_groups(&mut modes, &keys, vec![by_count, order], 0, Some(1), self.types);
         modes.row_count = self.estimator.estimate_group_count(&keys, modes.row_count);
-        modes.add_map(vec![(output, Expr::Column(order.column))]);
+        modes.add_map(vec![(output, Expr::Column(value))]);
         self.prune_columns(&mut modes, keys.into_iter().chain([output]).collect());
         match is_collected {
             true => *relation = modes,

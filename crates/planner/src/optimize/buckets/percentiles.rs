@@ -62,7 +62,7 @@ impl Rewriter<'_> {
             true => None,
             false => Some(self.keep_percentile_buckets(&mut rows, &keys, order, &percentiles)?),
         };
-        let (value_end, total) = self.count_values(&mut rows, &keys, order, bucket_columns)?;
+        let (value, value_end, total) = self.count_values(&mut rows, &keys, order, bucket_columns)?;
 
         let function = if order.is_descending { AggregateFunction::Max } else { AggregateFunction::Min };
         let (mut aggregates, mut definitions) = (Vec::new(), Vec::new());
@@ -71,7 +71,7 @@ impl Rewriter<'_> {
             let mut values = Vec::new();
             for index in indexes {
                 let is_reached = self.bind_call("<", [&index, &value_end])?;
-                let candidate = build_conditional(is_reached, Expr::Column(order.column), self.types);
+                let candidate = build_conditional(is_reached, Expr::Column(value), self.types);
                 let column = Some(self.compute_column(&mut rows, candidate)?);
                 values
                     .push(Expr::Column(self.add_aggregate(&mut aggregates, Aggregate { function, column })));
@@ -103,7 +103,7 @@ impl Rewriter<'_> {
         Ok(())
     }
 
-    /// Leaves one row for each value. Returns the count of the partition's values up to it, and of all of them.
+    /// Leaves one row for each value. Returns it, and the counts of the partition's values up to it and in total.
     /// `bucket_columns` are the result of [`Self::keep_percentile_buckets`], if that has filtered `rows`.
     fn count_values(
         &mut self,
@@ -111,10 +111,11 @@ impl Rewriter<'_> {
         keys: &[ColumnId],
         order: SortKey,
         bucket_columns: Option<[ColumnId; 2]>,
-    ) -> Result<(Expr, ColumnId)> {
+    ) -> Result<(ColumnId, Expr, ColumnId)> {
         let mut aggregates = Vec::new();
         let count =
             self.add_aggregate(&mut aggregates, Aggregate { column: Some(order.column), ..ROW_COUNT });
+        let value = self.add_representative(&mut aggregates, order.column);
         let keys = Vec::from_iter(keys.iter().copied().chain(bucket_columns.into_iter().flatten()));
         let value_keys = ColumnSet::from_iter(keys.iter().copied().chain([order.column]));
         self.add_operator(rows, Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates })?;
@@ -125,7 +126,7 @@ impl Rewriter<'_> {
             None => (value_end, self.sum_counts(&mut window, count, WHOLE_PARTITION)),
         };
         self.add_window(rows, &window)?;
-        Ok((value_end, self.compute_column(rows, total)?))
+        Ok((value, value_end, self.compute_column(rows, total)?))
     }
 
     /// Filters `rows`. Returns their columns for the count of the values before their bucket, and in their partition.

@@ -97,6 +97,7 @@ pub fn resolve_char_operands(mut expr: Expr) -> Result<Expr> {
                 }
                 ("in", [value, list @ ..]) => resolve_list(value, list.len() > 1, list)?,
                 ("in array", [value, list @ ..]) => resolve_list(value, false, list)?,
+                ("any element" | "all elements", [value, array, _]) => resolve_array(value, array)?,
                 ("nullif", [left, right]) => {
                     let (left, right) = (find_type(left)?, find_type(right)?);
                     if needs_trim(left, right) || needs_trim(right, left) {
@@ -196,6 +197,29 @@ fn resolve_list(value: &mut Expr, includes_value: bool, list: &mut [Expr]) -> Re
     Ok(())
 }
 
+/// Resolves a comparison of `value` with each element of `array`, which is not a list of expressions.
+fn resolve_array(value: &mut Expr, array: &mut Expr) -> Result<()> {
+    let array_type = SqlType::from_arrow(&describe_expr(array, &DFSchema::empty())?.0).map_err(wrap_error)?;
+    let element_type = match array.as_literal() {
+        Some(ScalarValue::Utf8(_)) => Unknown { has_trailing_space: true },
+        _ if !matches!(array_type, SqlType::Array(_)) => return Ok(()),
+        _ => classify_candidate(&(array_type.split_dimensions().0.get_logical_type(), None)),
+    };
+    let value_type = find_type(value)?;
+    if needs_trim(value_type, element_type) {
+        trim_operand(value);
+    } else if needs_trim(element_type, value_type) {
+        let text_array = SqlType::Array(SqlType::Text.into()).get_physical_type();
+        let elements =
+            build_call("list elements", vec![build_logical_cast(std::mem::take(array), &text_array)]);
+        // In the text of an array, only the quote that ends an element can follow a space.
+        let text = build_logical_cast(elements, &DataType::Utf8View);
+        let trimmed = build_call("regexp_replace", vec![text, lit(" +\""), lit("\""), lit("g")]);
+        *array = build_logical_cast(trimmed, &text_array);
+    }
+    Ok(())
+}
+
 /// A quoted literal or a `varchar` takes the type of the `bpchar` that it is compared with. A `text` does not.
 fn needs_trim(own_type: StringType, other_type: StringType) -> bool {
     other_type == Bpchar && matches!(own_type, Varchar | Parameter | Unknown { has_trailing_space: true })
@@ -230,6 +254,28 @@ fn list_types<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Result<Vec<Strin
 /// Fails if the result would be a `bpchar` that can have trailing spaces.
 pub fn check_common_type(candidates: &[Candidate]) -> Result<()> {
     check_string_types(&Vec::from_iter(candidates.iter().map(classify_candidate)))
+}
+
+/// Converts `choices` to `text` if their common type is a `bpchar` that can have trailing spaces. Returns whether it did.
+/// The chosen value then needs [`build_checked_bpchar`].
+pub fn convert_padded_choices(choices: [&mut Expr; 2]) -> Result<bool> {
+    let mut are_strings = true;
+    for choice in &choices {
+        let sql_type = SqlType::from_arrow(&describe_expr(choice, &DFSchema::empty())?.0);
+        are_strings &= sql_type.is_ok_and(|sql_type| sql_type.get_physical_type().is_string());
+    }
+    if !are_strings || check_string_types(&list_types(choices.iter().map(|choice| &**choice))?).is_ok() {
+        return Ok(false);
+    }
+    for choice in choices {
+        *choice = build_logical_cast(std::mem::take(choice), &DataType::Utf8View);
+    }
+    Ok(true)
+}
+
+/// Returns `text` as a `bpchar`. A row in which it has a trailing space fails.
+pub fn build_checked_bpchar(text: Expr) -> Expr {
+    build_call(BPCHAR_MARK, vec![build_call("check unpadded", vec![text])])
 }
 
 fn check_string_types(types: &[StringType]) -> Result<()> {

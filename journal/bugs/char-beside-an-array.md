@@ -1,0 +1,10 @@
+# Trailing spaces counted beside a `char(n)`, and `lag` refused a `text` default
+
+- **Found by** the testers of the first fixes after 0.5.0 (models). The arrays of `varchar` were found while fixing it.
+- **Symptom.** `'b'::char(2) = ANY ($1)` was false for `{"b "}`, as it was for a `varchar[]` value or a literal of two dimensions.
+  `lag('a'::char(1), 1, a_text)` failed with 0A000, although 0.5.0 ran it.
+- **Cause.** An untyped array parameter became `ARRAY[...]`, whose quoted literals are `text`. Arrays that are not expanded had no rule for `char(n)`.
+  The engine's `char(n)` has no trailing spaces, so each conversion that could produce one was refused.
+- **Fix.** The parameter becomes `[...]`, whose elements stay untyped, and other arrays are trimmed through their text. `lag` and `lead` run on `text`,
+  and fail only for a row whose result has a trailing space.
+- **Tests.** `char_beside_an_array` and `lag_of_char_with_text_default` in `tests/sql/test_rare_queries.py`, and `test_parameter_has_the_value_that_it_has_in_postgres`.

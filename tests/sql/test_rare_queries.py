@@ -1,0 +1,155 @@
+"""Rare forms of queries. Each has the outcome that it has in PostgreSQL, or is refused by name."""
+
+import pytest
+
+from harness.postgres import run_statement
+from harness.session import raises_sqlstate
+
+TABLES = """CREATE TABLE items (id int, divisor int, label varchar(5), tags text[]);
+    INSERT INTO items VALUES (1, 1, 'a', '{a}'), (2, 0, 'b ', '{b}')"""
+
+# An indented line continues its statement.
+SCRIPTS = {
+    "in_list_stops_at_first_match": """
+SELECT divisor IN (0, 10 / divisor), divisor NOT IN (5, 0, 10 / divisor, NULL) FROM items ORDER BY id
+SELECT id FROM items WHERE divisor IN (id - 2, 10 / divisor, 1) ORDER BY id
+SELECT divisor IN (0, x) FROM (SELECT *, 10 / divisor AS x FROM items) q ORDER BY id
+SELECT divisor IN (0, (SELECT max(j.id / i.divisor) FROM items j)) FROM items i ORDER BY id
+SELECT divisor IN (1, 10 / divisor) FROM items
+""",
+    "lag_of_char_with_text_default": """
+SELECT lag('a'::char(1), 1, rtrim(label)) OVER (ORDER BY id) FROM items ORDER BY id
+SELECT lag('c'::char(1), 1, label) OVER (ORDER BY id) = 'c  ' FROM items ORDER BY id
+SELECT lead('c'::char(1), 1, label::text) OVER (ORDER BY id DESC) || '.' FROM items ORDER BY id
+""",
+    "char_beside_an_array": r"""
+SELECT 'b'::char(2) = ANY (a), 'b'::char(2) <> ALL (a) FROM (SELECT ARRAY['a', 'b ']::varchar[] AS a) q
+SELECT 'b'::char(2) = ANY ('{{a},{"b "}}'), 'b'::char(2) = ANY ('{{" b"},{NULL}}')
+SELECT 'a "'::char(4) = ANY ('{{"a \"  "}}'), 'NULL'::char(4) = ANY ('{{"NULL "}}')
+SELECT 'b'::char(2) = ANY (a) FROM (SELECT ARRAY['b '] AS a) q
+""",
+    "long_series": """
+CREATE TABLE numbers (n int)
+INSERT INTO numbers SELECT * FROM generate_series(1, 300000)
+SELECT count(DISTINCT n), min(n), max(n) FROM numbers
+SELECT count(*), sum(n), min(n) FROM generate_series(3145728, 3, -3) n
+SELECT count(*), max(n) FROM generate_series(-9223372036854775807, 9223372036854775807, 60000000000000) n
+SELECT n FROM generate_series(300000, 1, -1) n WHERE n % 50000 = 7
+SELECT n FROM generate_series(1, 300000) n OFFSET 299997
+SELECT sum(n * number) FROM (SELECT n, row_number() OVER () AS number FROM generate_series(1, 250000) n) q
+""",
+    "quoted_literal_beside_an_object_id": """
+SELECT 'pg_class'::regclass UNION SELECT 'pg_class'
+SELECT 'int4', 'a' UNION ALL SELECT 'text'::regtype, 'b' ORDER BY 2
+SELECT 'items'::regclass EXCEPT SELECT 'public.items'
+SELECT 'items'::regclass UNION SELECT 'missing'
+VALUES ('items'::regclass), ('public.items')
+SELECT ARRAY['int4'::regtype, 'int8']::text
+""",
+    "object_ids": """
+SELECT 'pg_toast'::regnamespace, 'pg_toast'::regnamespace::oid, 99::regnamespace
+SELECT '_int4'::regtype, 'pg_catalog._text'::regtype::oid, '_int4'::regtype = 'int[]'::regtype
+SELECT '_integer'::regtype
+SELECT (-1)::regclass, (-2)::regtype::text, (id - 5)::regnamespace FROM items ORDER BY id
+SELECT name 'a', oid '7', regtype 'int4'
+SET search_path = missing
+SELECT current_schemas(false), current_schemas(true), 'a' = ANY (current_schemas(false))
+RESET search_path
+""",
+    "function_of_an_empty_catalog_relation": """
+SELECT coalesce((SELECT sqrt(enumsortorder) FROM pg_enum), 1) / 2
+SELECT coalesce((SELECT length(e.enumlabel) FROM pg_enum e), '007')
+SELECT coalesce((SELECT inhseqno > 1 FROM pg_inherits), 'yes')
+SELECT coalesce((SELECT CASE WHEN inhseqno IS NULL THEN 1.5 END FROM pg_inherits), 1) / 2
+SELECT (SELECT concat('a', tgname) FROM pg_trigger)
+""",
+    "fraction_field_with_more_digits": """
+SELECT to_timestamp('2026 01.123456', 'YYYY SS.FF3'), to_timestamp('2026 59.9996', 'YYYY SS.FF3')
+SELECT to_timestamp('1990 01.15', 'YYYY SS.FF1'), to_timestamp('2026 01.15', 'YYYY SS.FF1')
+SELECT to_date('2026-01-01 23:59:59.99', 'YYYY-MM-DD HH24:MI:SS.FF1')
+SELECT to_timestamp('01.1234567', 'SS.FF3')
+""",
+    "time_compared_with_interval": """
+SELECT time '01:00' < interval '2 hours', interval '1 day' = time '24:00'
+SELECT t IN (interval '1 hour', interval '1 day'), t BETWEEN interval '0' AND interval '25 hours',
+    t IN (SELECT interval '60 minutes'), t = interval '25 hours' FROM (VALUES (time '01:00')) v (t)
+""",
+    "named_argument": "SELECT make_interval(days := 2), make_interval(1, hours => 2, mins := 3)",
+    "values_as_subquery": """
+SELECT (VALUES (id)), 1 + (VALUES (id) LIMIT 1), id = ANY (VALUES (2), (3)) FROM items ORDER BY 1
+SELECT (VALUES (1), (2))
+SELECT ARRAY(VALUES (1), (2)), 2 IN (VALUES (2)), ((VALUES ('a')))
+""",
+    "row_compared_with_subquery": """
+SELECT (1, 2) = ANY (SELECT id, id + 1 FROM items), (1, NULL::int) = SOME (SELECT id, id FROM items)
+SELECT id FROM items WHERE (id, divisor) <> ALL (SELECT id, id FROM items)
+SELECT (1, 2) = ANY (SELECT 1, 2, 3)
+""",
+    "variance_of_terms_with_over_1000_decimals": """
+SELECT stddev(exp(-x) * 1.50), var_pop(exp(-x) * 1.50) FROM (VALUES (1.0), (3000.0)) AS v (x)
+SELECT variance(round(x, 1000) * 0.1234567) FROM (VALUES (exp(-2000.0)), (exp(-2000.0))) AS v (x)
+""",
+}
+
+
+@pytest.fixture(scope="module")
+def connection(empty_cluster, postgres):
+    with empty_cluster.connect() as connection:
+        for server in (connection, postgres):
+            server.execute(TABLES)
+        yield connection
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_script_has_the_outcomes_of_postgres(connection, postgres, name):
+    for sql in SCRIPTS[name].strip().replace("\n    ", " ").splitlines():
+        assert run_statement(connection, sql) == run_statement(postgres, sql), sql
+
+
+@pytest.mark.parametrize(
+    ("sql", "fragment"),
+    [
+        ("SELECT lag('a'::char(1), 1, label) OVER (ORDER BY id DESC) FROM items", "trailing spaces"),
+        ("SELECT timestamptz '2026-01-05 12:00Z' AT TIME ZONE 'IST'", 'abbreviation "IST"'),
+        ("SELECT timestamptz '2026-01-05 12:00 SAST'", 'abbreviation "SAST"'),
+        ("SELECT x::date FROM (VALUES ('today')) AS v (x)", "quoted literal"),
+        ("SELECT x::timestamptz FROM (VALUES ('now')) AS v (x)", "quoted literal"),
+        ("INSERT INTO items (tags) VALUES ('{{a},{b}}')", "dimensions"),
+        ("INSERT INTO items (tags) SELECT '{{a},{b}}'", "dimensions"),
+        (r"SELECT E'\ud83d\ude00'", "surrogate pair"),
+        (r"SELECT U&'\d83d\de00'", "surrogate pair"),
+        ('SELECT 65::"char"', 'a number to "char"'),
+        ("SELECT make_date(year => 2026, month => 1, day := 2)", "named arguments"),
+        ("SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id)", "GROUP BY DISTINCT"),
+        ("SELECT id FROM items GROUP BY ALL ROLLUP (id)", "GROUP BY ALL"),
+        ("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j", "alias after USING"),
+        ("SELECT (1, 2) < ANY (SELECT id, id FROM items)", "= ANY"),
+        ("CREATE TABLE refused AS SELECT row()", "no fields"),
+        ("CREATE TABLE refused AS SELECT ARRAY[row(1, row())]", "no fields"),
+    ],
+)
+def test_absent_feature_is_refused(connection, sql, fragment):
+    with raises_sqlstate("0A000", fragment):
+        connection.execute(sql)
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("try_cast('missing' AS regclass)", None),
+        ("try_cast('missing' AS regnamespace)", None),
+        ("try_cast('missing' AS regtype)", None),
+        ("try_cast('items' AS regclass)", "items"),
+        ("try_cast(label || ' today' AS date)", None),
+        ("""'1'::"char"::int""", "49"),
+    ],
+)
+def test_cast(connection, expression, expected):
+    assert connection.execute(f"SELECT {expression}::text FROM items LIMIT 1").fetchall() == [(expected,)]
+
+
+def test_unnested_array_is_in_its_row_once(connection):
+    connection.execute("CREATE TABLE lists AS SELECT array_agg(repeat('x', 1250000)) a FROM items, items i")
+    for relation in ["unnest(a) AS x", "unnest(a, a) AS u (x, y)"]:
+        sql = f"SELECT count(*) FROM lists, {relation} WHERE x = ANY(a)"
+        assert connection.execute(sql).fetchall() == [(4,)]
