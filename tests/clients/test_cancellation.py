@@ -1,11 +1,15 @@
 """Every way of stopping a statement reports it, and releases what the statement held."""
 
+import asyncio
+import json
 import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from urllib.request import urlopen
 
+import asyncpg
 import psycopg
 import pytest
 from pyarrow import flight
@@ -256,3 +260,42 @@ def test_shutdown_lets_clients_complete_their_accepted_queries(data, tmp_path):
             writer.execute("COMMIT")
         assert stopping.popen.wait(30) == 0
         assert remaining.fetch_rows("TABLE kept") == [(1,)]
+
+
+def test_cancelling_an_idle_session_fails_no_later_statement(cluster):
+    async def run_after_cancellation():
+        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+        # This ends with `Flush` instead of `Sync`.
+        statement = await connection.prepare("SELECT 1")
+        assert cluster.fetch_value(f"SELECT pg_cancel_backend({connection.get_server_pid()})")
+        assert await statement.fetchval() == 1
+        statement = await connection.prepare(ENDLESS_QUERY)
+        with pytest.raises(TimeoutError):
+            await statement.fetchval(timeout=0.5)
+        assert await connection.fetchval("SELECT 2") == 2
+        await connection.close()
+
+    asyncio.run(run_after_cancellation())
+
+
+def test_stalled_delivery_ends_at_its_statement_timeout(cluster):
+    def has_ended():
+        url = f"http://127.0.0.1:{cluster.coordinators[0].http_port}/api/queries/{query_id}"
+        first, second = (json.load(urlopen(url)) for _ in range(2))
+        return first["state"] == "cancelled" and first == second
+
+    with closing(RawSession(cluster.port)) as session:
+        # On a loaded machine, a short timeout ends the query before its delivery.
+        for seconds in (2, 8, 32):
+            sql = f"SET statement_timeout = '{seconds}s'; {LARGE_QUERY} AS stalled_{seconds}"
+            session.socket.sendall(build_message(b"Q", sql.encode() + b"\0"))
+            if any(tag == b"D" for tag, _ in session.read_replies()):
+                break
+        query_id = cluster.fetch_value(
+            f"SELECT query_id FROM system.queries WHERE sql LIKE '%stalled_{seconds}'"
+        )
+        wait_until(has_ended, "the query has ended", 60)
+        with raises_sqlstate("42704", "already ended"):
+            cluster.execute(f"CANCEL QUERY '{query_id}'")
+        assert session.exchange_messages(b"") == ["57014"]
+        assert session.exchange_messages(build_message(b"Q", b"SELECT 1\0")) == []

@@ -139,3 +139,13 @@ def test_denied_table_fails_only_its_own_description(tmp_path):
             connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
             assert connection.execute(sql, ["%ed"]).fetchall() == [("permitted",)]
             assert sum("access to their files is denied" in message for message in messages) == 1
+
+
+@pytest.mark.parametrize("name", ["system.users", "system.queries", "pg_class", "information_schema.tables"])
+def test_builtin_relation_can_be_described(connection, name):
+    columns = connection.execute(f"SELECT * FROM {name} LIMIT 0").description
+    expected = [
+        (column.name, connection.execute(f"SELECT format_type({column.type_code}, -1)").fetchone()[0])
+        for column in columns
+    ]
+    assert connection.execute(f"DESCRIBE {name}").fetchall() == expected

@@ -261,3 +261,29 @@ def test_unnamed_statement_is_not_deallocated(connection, sql):
     assert connection.pgconn.exec_prepared(b"deallocation", []).command_status == sql
     assert connection.pgconn.exec_prepared(b"", []).get_value(0, 0) == b"7"
     assert b"does not exist" in connection.pgconn.exec_prepared(b"deallocation", []).error_message
+
+
+def test_last_tag_of_a_message_follows_its_commit(cluster):
+    ticket = cluster.state_directory / f"store/commit_queue/{0:020}-{0:016x}"
+    ticket.parent.mkdir(exist_ok=True)
+    ticket.touch()
+    request = build_message(
+        b"Q", b"CREATE VIEW uncommitted AS SELECT 1; SET LOCAL statement_timeout = '1s'\0"
+    )
+    outcome = exchange_messages(cluster, STARTUP + request)
+    ticket.unlink()
+    assert outcome == ("CEZ", ["57014"])
+
+
+@pytest.mark.parametrize(("new_value", "sqlstates"), [("2::int8", []), ("1.5::float8", ["0A000"])])
+def test_binary_copy_has_the_types_with_which_its_query_was_described(cluster, new_value, sqlstates):
+    """ADBC's PostgreSQL driver sends these messages."""
+    cluster.execute("CREATE OR REPLACE VIEW copied AS SELECT 1::int8 AS amount")
+    with contextlib.closing(RawSession(cluster.port)) as session:
+        assert not session.exchange_messages(build_parse(b"TABLE copied") + SYNC)
+        assert not session.exchange_messages(build_message(b"D", b"S\0") + SYNC)
+        cluster.execute(f"CREATE OR REPLACE VIEW copied AS SELECT {new_value} AS amount")
+        request = build_parse(b"COPY (TABLE copied) TO STDOUT (FORMAT binary)") + BIND
+        request += build_message(b"D", b"P\0") + build_execute() + SYNC
+        assert session.exchange_messages(request) == sqlstates
+        assert session.exchange_messages(request) == []

@@ -26,6 +26,8 @@ def cluster(data, tmp_path_factory):
         'ALTER USR ada PASSWD "hunter2"',
         "ALTER USR ada PASSWD $$hunter2$$",
         "DROP TABLE t 'hunter2'",
+        "ALTER USR ada PASSWD hunter2",
+        "SELECT 1; /* the view */ CRATE USR ada WITH PASSWD hunter2",
     ],
 )
 def test_history_has_no_literal_of_a_syntax_error(cluster, sql):

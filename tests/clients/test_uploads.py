@@ -279,3 +279,44 @@ def test_long_values_list(cities):
     rows = [(index, f"city {index}", Decimal(index % 1000) / 4) for index in range(25_000)]
     cities.execute("INSERT INTO cities VALUES " + ", ".join("({}, '{}', {})".format(*row) for row in rows))
     assert cities.execute("SELECT * FROM cities ORDER BY id").fetchall() == rows
+
+
+def test_read_only_transaction_adds_rows_only_to_a_temporary_table(connection, cities):
+    connection.execute("CREATE TEMP TABLE notes (id int); SET default_transaction_read_only = on")
+    connection.execute("INSERT INTO notes VALUES (1); INSERT INTO notes SELECT id FROM shipments")
+    with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+        copy.write(b"4\n")
+    assert connection.execute("SELECT sum(id) FROM notes").fetchall() == [(8,)]
+    for sql in [
+        "INSERT INTO cities DEFAULT VALUES",
+        "COPY (INSERT INTO cities DEFAULT VALUES RETURNING 1) TO STDOUT",
+        "TRUNCATE notes",
+    ]:
+        with raises_sqlstate("25006"):
+            connection.execute(sql)
+    connection.execute("RESET ALL")
+
+
+def test_adbc_runs_statements_that_it_wraps_in_copy(cluster):
+    url = f"postgresql://analyst@127.0.0.1:{cluster.port}/plimsoll"
+    with adbc_postgresql.connect(url) as client, client.cursor() as cursor:
+        cursor.execute("CREATE TEMP TABLE parcels (weight int)")
+        cursor.execute("INSERT INTO parcels VALUES (1), (2) RETURNING weight + 1")
+        assert sorted(cursor.fetchall()) == [(2,), (3,)]
+        cursor.execute("SELECT set_config('application_name', 'scale', false)")
+        assert cursor.fetchall() == [("scale",)]
+        cursor.execute("SELECT sum(weight)::int, current_setting('application_name') FROM parcels")
+        assert cursor.fetchall() == [(3, "scale")]
+
+
+def test_insert_in_a_copy_needs_returning_and_stdout(connection):
+    connection.execute("CREATE TEMP TABLE notes (note text)")
+    with connection.cursor().copy("COPY (INSERT INTO notes VALUES ('a') RETURNING note) TO STDOUT") as copy:
+        assert list(copy.rows()) == [("a",)]
+    for sql in [
+        "COPY (INSERT INTO notes VALUES ('b')) TO STDOUT",
+        "COPY (INSERT INTO notes VALUES ('b') RETURNING note) TO 'a.csv'",
+    ]:
+        with raises_sqlstate("0A000"):
+            connection.execute(sql)
+    assert connection.execute("TABLE notes").fetchall() == [("a",)]

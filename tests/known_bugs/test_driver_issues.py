@@ -6,12 +6,10 @@ from datetime import date
 from decimal import Decimal
 
 import asyncpg
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from known_issues import (
-    BugReproduced,
     check_at_most,
     check_equal,
     deterministic_issue,
@@ -86,38 +84,6 @@ def test_flight_sends_the_end_of_a_day_as_a_valid_time(cluster):
             [endpoint] = client.get_flight_info(build_flight_descriptor("SELECT time '24:00'")).endpoints
             [column] = client.do_get(endpoint.ticket).read_all().columns
             check_at_most(column.cast(pa.int64())[0].as_py(), 86_400_000_000 - 1)
-
-
-@deterministic_issue
-def test_cancelling_an_idle_session_fails_no_later_statement(cluster):
-    async def run_after_cancellation():
-        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
-        # This ends with `Flush` instead of `Sync`.
-        statement = await connection.prepare("SELECT 1")
-        assert cluster.fetch_value(f"SELECT pg_cancel_backend({connection.get_server_pid()})")
-        await asyncio.sleep(1)
-        [outcome] = await asyncio.gather(statement.fetchval(), return_exceptions=True)
-        await connection.close()
-        return outcome
-
-    check_equal(asyncio.run(run_after_cancellation()), 1)
-
-
-@deterministic_issue
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "COPY (INSERT INTO parcels VALUES (1) RETURNING weight) TO STDOUT",
-        "COPY (SELECT set_config('application_name', '1', false)) TO STDOUT",
-    ],
-    ids=["returning", "set_config"],
-)
-def test_statement_may_be_wrapped_in_copy(connection, sql):
-    try:
-        with connection.cursor().copy(sql) as copy:
-            assert list(copy.rows()) == [("1",)]
-    except (psycopg.errors.FeatureNotSupported, psycopg.errors.UndefinedFunction) as error:
-        raise BugReproduced(error) from error
 
 
 @deterministic_issue

@@ -1,7 +1,7 @@
 """Statements whose rows or SQLSTATE differ from PostgreSQL's, or from what the documentation implies."""
 
 import pytest
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from known_issues import check_equal, deterministic_issue
 
 from harness.postgres import run_statement
 
@@ -12,11 +12,6 @@ TABLES = """CREATE TABLE items (id int, label varchar(5), tags text[]);
 
 # The last statement of a case is compared. The others must succeed.
 POSTGRES_CASES = {
-    "create_table_with_data": "CREATE TABLE t AS SELECT 1 WITH DATA",
-    "commit_and_chain": "COMMIT AND CHAIN",
-    "move_zero": "DECLARE c CURSOR FOR SELECT id FROM items; FETCH 1 FROM c; MOVE 0 IN c",
-    "read_only_insert_into_temporary_table": """CREATE TEMP TABLE t (a int); SET TRANSACTION READ ONLY;
-        INSERT INTO t VALUES (1)""",
     "cast_of_nested_array_with_a_length": "SELECT ARRAY[tags]::varchar(1)[] FROM items WHERE id = 1",
 }
 
@@ -39,8 +34,3 @@ def run_case(connection, sql):
 @pytest.mark.parametrize("name", POSTGRES_CASES)
 def test_as_in_postgres(client, postgres, name):
     check_equal(run_case(client, POSTGRES_CASES[name]), run_case(postgres, POSTGRES_CASES[name]))
-
-
-def test_system_table_can_be_described(client):
-    outcome = fetch_rows_or_sqlstate(client, "DESCRIBE system.users")
-    check_equal(outcome if isinstance(outcome, str) else outcome[0][0], "user_name")

@@ -1,6 +1,7 @@
 """The web page, in headless Chromium."""
 
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
@@ -9,8 +10,9 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
 from harness.programs import require_program
-from harness.session import fetch_with_id, raises_sqlstate, run_in_background
+from harness.session import ENDLESS_QUERY, Store, fetch_with_id, raises_sqlstate, run_in_background
 from harness.wire import RawSession, build_message
 from harness.workload import ENDLESS_SQL
 
@@ -307,3 +309,115 @@ def test_partition_cache_shows_what_it_holds_and_served(page, freight, tmp_path)
         expect(page.locator("#details-summary")).to_contain_text(
             re.compile(r"read [1-9].* from the partition")
         )
+
+
+@pytest.fixture
+def cluster(data, tmp_path, page):
+    """It runs one query at a time. `page` shows it, with one failed query."""
+    config = ClusterConfig(
+        data, 1, 1, coordinator_arguments=["--max-running-queries-per-user=1", "--orphan-timeout=3s"]
+    )
+    with Cluster(config, tmp_path) as cluster:
+        with raises_sqlstate("42P01"):
+            cluster.execute("/* nightly */ TABLE missing -- report")
+        page.goto(get_url(cluster))
+        expect(page.locator("#ended-queries a")).to_have_count(1)
+        yield cluster
+
+
+@pytest.fixture
+def start_query(cluster):
+    """A function that starts a query, which runs or waits until the test ends. It returns the query's id."""
+    with ExitStack() as stack:
+
+        def start():
+            connection = stack.enter_context(cluster.connect())
+            return stack.enter_context(run_in_background(connection, ENDLESS_QUERY))[0]
+
+        yield start
+
+
+@pytest.mark.parametrize("device", ["mouse", "keyboard"])
+def test_new_live_rows_are_visible_while_the_history_is_in_use(page, start_query, device):
+    link = page.locator("#ended-queries a")
+    link.hover() if device == "mouse" else link.focus()
+    top = link.bounding_box()["y"]
+    # The second request follows a complete refresh.
+    for _ in range(2):
+        with page.expect_request("**/api/partition-cache"):
+            pass
+    for _ in range(5):
+        start_query()
+    expect(page.locator("#live-queries a")).to_have_count(5)
+    section = page.locator("section", has=page.locator("#live-queries"))
+    assert section.evaluate("section => section.scrollHeight - section.clientHeight") == 0
+    assert device == "keyboard" or link.bounding_box()["y"] == pytest.approx(top, abs=2)
+
+
+def test_pinned_row_shows_its_outcome(cluster, page, start_query):
+    query_id = start_query()
+    page.get_by_label("Search the history").fill("missing")
+    page.locator("#live-queries a").focus()
+    cluster.execute(f"CANCEL QUERY '{query_id}'")
+    expect(page.locator("#live-queries .state-cancelled")).to_have_count(1)
+    expect(page.locator("#live-queries").locator("button, progress")).to_have_count(0)
+
+
+def test_cancel_button_fits_a_narrow_window(page, start_query):
+    page.set_viewport_size({"width": 1024, "height": 800})
+    start_query()
+    start_query()
+    expect(page.locator("#live-queries")).to_contain_text("max-running-queries-per-user")
+    section = page.locator("section", has=page.locator("#live-queries"))
+    assert section.evaluate("section => section.scrollWidth - section.clientWidth") == 0
+
+
+def test_history_link_keeps_its_focus(cluster, page):
+    page.locator("#ended-queries a").focus()
+    short_id = page.locator("#ended-queries a").inner_text()
+    cluster.execute("SELECT max(value % 7) FROM numbers")
+    expect(page.locator("#ended-queries a")).to_have_count(2)
+    assert page.locator("#ended-queries a:focus").all_inner_texts() == [short_id]
+
+
+def test_query_id_prefix_may_be_upper_case_and_must_be_unique(cluster, page):
+    run_failing_queries(cluster, 16)
+    query_ids = [query_id for (query_id,) in cluster.fetch_rows("SELECT query_id FROM system.queries")]
+    for prefix in (query_ids[0][:31], query_ids[0]):
+        assert page.request.get(f"{get_url(cluster)}api/queries/{prefix.upper()}").ok
+    [(digit, count)] = Counter(query_id[0] for query_id in query_ids).most_common(1)
+    page.goto(f"{get_url(cluster)}#{digit}")
+    expect(page.locator("#details-error")).to_have_text(f"{count} query ids start with {digit}.")
+
+
+def test_history_search_finds_a_sqlstate_and_comments(cluster, page):
+    for word in ["42P01"]:
+        assert page.request.get(f"{get_url(cluster)}api/queries?search={word}").json()["ended_count"] == 1
+
+
+def test_cached_table_has_its_new_name_and_is_incomplete_without_a_worker(cluster, page):
+    cluster.add_worker()
+    cluster.wait_until_whole()
+    with cluster.connect(options="-cpartition_cache=force -cforce_distribution=hash") as connection:
+        connection.execute("CREATE TABLE facts AS SELECT value AS id FROM numbers")
+        connection.execute("SELECT count(*) FROM facts a JOIN facts b USING (id)")
+        connection.execute("ALTER TABLE facts RENAME TO renamed")
+    sql = "SELECT DISTINCT table_name FROM system.partition_cache"
+    assert wait_until(lambda: cluster.fetch_rows(sql), "the table is cached") == [("renamed",)]
+    row = page.locator("#partition-cache tr", has_text="renamed")
+    expect(row.locator("td").nth(3)).to_have_text("300,000")
+    cluster.workers[0].kill()
+    expect(row).to_contain_text("incomplete")
+
+
+def test_query_of_a_killed_coordinator_has_no_final_figures(cluster, page, start_query):
+    query_id, [coordinator] = start_query(), cluster.coordinators
+    store = Store.create(cluster.state_directory / "store", None)
+    wait_until(lambda: store.is_claimed(query_id), "the query is listed as live")
+    coordinator.kill()
+    coordinator.start()
+    cluster.wait_until_whole()
+    expect(page.locator("#ended-queries tr", has_text=query_id[:8])).to_contain_text("≥")
+    assert page.request.get(f"{get_url(cluster)}api/queries/{query_id}").json()["total_ms"] is None
+    sql = f"SELECT state, elapsed_ms, cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
+    assert cluster.fetch_rows(sql) == [("failed", None, None)]

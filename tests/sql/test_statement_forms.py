@@ -80,7 +80,35 @@ SELECT coalesce(rate, 1) / 2 FROM (VALUES (1)) v
 CREATE TABLE deliveries AS SELECT ARRAY['express'] AS delivery_options
 SELECT o FROM deliveries, pg_catalog.unnest(delivery_options) o, pg_namespace WHERE nspname = 'public'
 """
+OPTIONAL_CLAUSES = """
+CREATE TABLE filled AS SELECT 1 AS id WITH DATA
+CREATE TABLE refilled AS TABLE filled WITH DATA
+TABLE refilled
+BEGIN
+COMMIT AND NO CHAIN
+BEGIN
+ROLLBACK WORK AND NO CHAIN
+ROLLBACK AND NO CHAIN TO SAVEPOINT earlier
+"""
+CURSOR_POSITIONS = """
+BEGIN
+DECLARE ids CURSOR FOR SELECT * FROM generate_series(1, 3)
+MOVE 0 IN ids
+FETCH 1 FROM ids
+MOVE 0 IN ids
+MOVE 0 IN ids
+MOVE 2 IN ids
+MOVE FORWARD 0 IN ids
+FETCH 1 FROM ids
+MOVE 0 IN ids
+DECLARE other_ids CURSOR FOR SELECT * FROM generate_series(1, 3)
+FETCH ALL FROM other_ids
+MOVE 0 IN other_ids
+COMMIT
+"""
 SCRIPTS = {
+    "optional_clauses": OPTIONAL_CLAUSES,
+    "cursor_positions": CURSOR_POSITIONS,
     "ignored_statements": IGNORED_STATEMENTS,
     "with_clauses": WITH_CLAUSES,
     "returning_lists": RETURNING_LISTS,
@@ -112,6 +140,16 @@ def test_script_has_the_outcomes_of_postgres(connection, postgres, name):
             "precision",
         ),
         ("SET DateStyle = 'ISO, DMY'; CREATE VIEW refused AS SELECT '{03/04/2026}'::date[]", "MDY"),
+        ("COMMIT AND CHAIN", "AND CHAIN"),
+        ("ROLLBACK TRANSACTION AND CHAIN", "AND CHAIN"),
+        (
+            """WITH RECURSIVE types AS (
+                SELECT oid, typelem FROM pg_type WHERE oid = 1007
+                UNION ALL SELECT element.oid, element.typelem FROM pg_type element, types
+                WHERE element.oid = types.typelem
+            ) SELECT oid FROM types""",
+            "RECURSIVE",
+        ),
     ],
 )
 def test_absent_feature_is_refused(connection, sql, fragment):

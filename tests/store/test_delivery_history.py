@@ -205,3 +205,17 @@ def test_delivery_that_a_shutdown_has_recorded_as_failed_is_not_confirmed(data, 
             assert proxy.has_request.wait(30)
             with pytest.raises(flight.FlightError):
                 reader.read_all()
+
+
+def test_long_delivery_stays_in_the_history(cluster, connection):
+    with closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(build_message(b"Q", f"COPY ({LARGE_QUERY}) TO STDOUT\0".encode()))
+        assert any(tag == b"d" for tag, _ in session.read_replies())
+        for _ in range(1050):
+            with pytest.raises(psycopg.errors.SyntaxError):
+                connection.execute("SELEC")
+        assert session.exchange_messages(b"") == []
+    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE starts_with(sql, 'COPY')") == [
+        ("finished",)
+    ]
+    assert cluster.fetch_value("SELECT count(*) FROM system.queries") == 1000

@@ -134,7 +134,6 @@ impl Registry {
     fn add_ended(&mut self, info: QueryInfo) {
         let is_delivering = |info: &QueryInfo| info.delivery_state == DeliveryState::InProgress;
         if let Some(oldest) = push_bounded(&mut self.ended, info).filter(is_delivering) {
-            self.evicted.retain(is_delivering);
             push_bounded(&mut self.evicted, oldest);
         }
     }
@@ -146,6 +145,28 @@ impl Registry {
     fn find_delivery(&mut self, query_id: QueryId, state: DeliveryState) -> Option<&mut QueryInfo> {
         let found = self.evicted.iter_mut().chain(&mut self.ended).rfind(|info| info.query_id == query_id);
         found.filter(|info| info.delivery_state == state)
+    }
+
+    /// Returns the query's final entry, which becomes the newest of those that have ended.
+    fn close_delivery(&mut self, query_id: QueryId, now: Duration) -> Option<QueryInfo> {
+        let mut info = [&mut self.ended, &mut self.evicted].into_iter().find_map(|queries| {
+            let is_match = |info: &QueryInfo| {
+                info.query_id == query_id && info.delivery_state == DeliveryState::InProgress
+            };
+            queries.remove(queries.iter().rposition(is_match)?)
+        })?;
+        info.delivery_state = DeliveryState::Closed;
+        info.update_timeline(now, Timeline::end_span);
+        self.add_ended(info.clone());
+        Some(info)
+    }
+
+    /// Does nothing unless rows of the query are being sent.
+    fn fail_delivery(&mut self, query_id: QueryId, error: &Error, now: Duration) -> Option<QueryInfo> {
+        let info = self.find_delivery(query_id, DeliveryState::InProgress).filter(|info| info.is_sending)?;
+        info.is_sending = false;
+        info.set_outcome(Some(error.clone()));
+        self.close_delivery(query_id, now)
     }
 
     pub fn set_statistics(&mut self, query_id: QueryId, statistics: QueryStatistics) {
@@ -304,7 +325,7 @@ impl Cluster {
         })
     }
 
-    /// An `error` becomes the query's outcome. Returns the error of [`Self::fail_deliveries`] if that came first.
+    /// An `error` becomes the query's outcome. Returns the error of [`Self::fail_delivery`] if that came first.
     pub fn end_sending(&self, query_id: QueryId, error: Option<Error>) -> Option<Error> {
         if let Some(error) = &error {
             tracing::info!(%query_id, sqlstate = error.kind.get_sqlstate(), "delivery failed");
@@ -321,15 +342,18 @@ impl Cluster {
     /// Ends each delivery that is sending rows with `error`, and returns their final entries.
     pub fn fail_deliveries(&self, error: &Error) -> Vec<QueryInfo> {
         self.shared.update_state(|state, now| {
-            let queries = state.registry.evicted.iter_mut().chain(&mut state.registry.ended);
-            let fail_delivery = |info: &mut QueryInfo| {
-                (info.is_sending, info.delivery_state) = (false, DeliveryState::Closed);
-                info.set_outcome(Some(error.clone()));
-                info.update_timeline(now, Timeline::end_span);
-                info.clone()
-            };
-            queries.filter(|info| info.is_sending).map(fail_delivery).collect()
+            let sending = state.registry.list_ended().filter(|info| info.is_sending);
+            let query_ids = Vec::from_iter(sending.map(|info| info.query_id));
+            query_ids
+                .into_iter()
+                .filter_map(|query_id| state.registry.fail_delivery(query_id, error, now))
+                .collect()
         })
+    }
+
+    /// Like [`Self::fail_deliveries`], for one query.
+    pub fn fail_delivery(&self, query_id: QueryId, error: &Error) -> Option<QueryInfo> {
+        self.shared.update_state(|state, now| state.registry.fail_delivery(query_id, error, now))
     }
 
     /// Returns the records of the queries that are live or whose first delivery is in progress, oldest first.
@@ -338,7 +362,11 @@ impl Cluster {
             let Registry { live, evicted, ended, .. } = &state.registry;
             let deliveries =
                 evicted.iter().chain(ended).filter(|info| info.delivery_state == DeliveryState::InProgress);
-            live.values().chain(deliveries).map(|info| state.refresh_info(info.clone(), now).record).collect()
+            let build_record = |info: &QueryInfo| QueryRecord {
+                has_partial_figures: !info.state.has_ended(),
+                ..state.refresh_info(info.clone(), now).record
+            };
+            live.values().chain(deliveries).map(build_record).collect()
         });
         records.sort_by_key(|record| record.submitted_at);
         records
@@ -346,12 +374,7 @@ impl Cluster {
 
     /// Returns the query's final entry.
     pub fn end_delivery(&self, query_id: QueryId) -> Option<QueryInfo> {
-        self.shared.update_state(|state, now| {
-            let info = state.registry.find_delivery(query_id, DeliveryState::InProgress)?;
-            info.delivery_state = DeliveryState::Closed;
-            info.update_timeline(now, Timeline::end_span);
-            Some(info.clone())
-        })
+        self.shared.update_state(|state, now| state.registry.close_delivery(query_id, now))
     }
 
     /// Returns false if the query is neither live nor being delivered on this coordinator.

@@ -132,10 +132,12 @@ impl Coordinator {
             () = shutdown => {}
         }
         self.http.set_accepting_sql(false);
-        drop(self.sql_listener);
         draining.cancel();
         let timeout = *self.config.shutdown_timeout;
-        _ = tokio::join!(self.postgres.drain(timeout), tokio::time::timeout(timeout, flight));
+        _ = tokio::join!(
+            self.postgres.drain(self.sql_listener, timeout),
+            tokio::time::timeout(timeout, flight)
+        );
         self.service.fail_deliveries(&error!(Shutdown, "the delivery outlasted --shutdown-timeout"));
         if !matches!(
             tokio::time::timeout(FINAL_FLUSH_TIMEOUT, self.service.flush_history()).await,

@@ -61,6 +61,12 @@ impl PeerMonitor {
         }
     }
 
+    /// Returns whether the kernel holds bytes that the client has not acknowledged.
+    pub fn has_pending_output(&self) -> bool {
+        let info = read_tcp_info(self.descriptor);
+        info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0
+    }
+
     fn poll_loss(&mut self, context: &mut Context) -> Poll<io::Error> {
         loop {
             ready!(self.checks.poll_tick(context));

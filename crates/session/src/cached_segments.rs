@@ -1,6 +1,6 @@
 //! The segments of the partition cache that a user may see.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use plimsoll_coordinator::SegmentInfo;
 use plimsoll_store::{Catalog, Role};
@@ -16,15 +16,20 @@ impl Service {
     /// Only an administrator sees those of a managed table that `catalog` lacks, such as another session's temporary one.
     pub(crate) fn list_cached_segments(&self, identity: &Identity, catalog: &Catalog) -> Vec<SegmentInfo> {
         let mut segments = self.cluster.list_cached_segments();
-        if identity.role != Role::Administrator {
-            let relations = catalog.list_relations();
-            let urls =
-                HashSet::<_>::from_iter(relations.map(|(_, relation)| self.build_managed_url(relation.id)));
-            let prefix = format!("{}#", self.store.get_url());
-            segments.retain(|segment| {
-                !segment.table_url.starts_with(&prefix) || urls.contains(&segment.table_url)
-            });
-        }
+        let relations = catalog.list_relations();
+        let keys = HashMap::<_, _>::from_iter(
+            relations.map(|(key, relation)| (self.build_managed_url(relation.id), key)),
+        );
+        let prefix = format!("{}#", self.store.get_url());
+        segments.retain_mut(|segment| match keys.get(&segment.table_url) {
+            // A segment has the name under which its table was cached.
+            Some(key) => {
+                segment.table_name.clone_from(&key.name);
+                true
+            }
+            None => identity.role == Role::Administrator || !segment.table_url.starts_with(&prefix),
+        });
+        segments.sort_by(|left, right| left.table_name.cmp(&right.table_name));
         segments
     }
 }

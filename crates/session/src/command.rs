@@ -20,7 +20,41 @@ pub struct Statement {
 impl Statement {
     /// Such a statement must not commit before its rows are delivered, since the delivery can fail.
     pub fn has_returning_clause(&self) -> bool {
-        matches!(&self.command, Command::Insert(insertion) if insertion.returning.is_some())
+        match &self.command {
+            Command::Insert(insertion) => insertion.returning.is_some(),
+            Command::CopyOutput { statement, .. } => statement.has_returning_clause(),
+            _ => false,
+        }
+    }
+
+    /// Returns whether drivers and pools send it after a user's statement, to release what that has left in the session.
+    pub fn is_cleanup(&self) -> bool {
+        use ConnectionCommand::{Close, Deallocate, DiscardAll};
+        match &self.command {
+            Command::Reset(_)
+            | Command::Ignore { tag: "UNLISTEN", .. }
+            | Command::Connection(Close(_) | Deallocate(_) | DiscardAll)
+            | Command::Transaction(TransactionCommand::Commit | TransactionCommand::Rollback) => true,
+            _ => self.sql.eq_ignore_ascii_case("SELECT pg_advisory_unlock_all()"),
+        }
+    }
+
+    /// Returns whether it is `RESET ALL` or `DISCARD ALL`.
+    pub fn is_reset(&self) -> bool {
+        matches!(self.command, Command::Reset(None) | Command::Connection(ConnectionCommand::DiscardAll))
+    }
+
+    /// Returns whether it sends the rows of `other` to the client in the binary format of `COPY`.
+    pub fn is_binary_copy_of(&self, other: &Self) -> bool {
+        match (&self.command, &other.command) {
+            (Command::CopyToClient { query, format: RowFormat::BinaryCopy }, Command::Query(other)) => {
+                query.sql == other.sql
+            }
+            (Command::CopyOutput { statement, format: RowFormat::BinaryCopy }, _) => {
+                statement.sql == other.sql
+            }
+            _ => false,
+        }
     }
 }
 
@@ -31,8 +65,15 @@ pub enum Command {
         query: Query,
         is_analyzed: bool,
     },
+    /// Holds `SELECT *` of a system table or a catalog relation, which `pg_attribute` may lack.
+    DescribeBuiltin(Query),
     CopyToClient {
         query: Query,
+        format: RowFormat,
+    },
+    /// `COPY TO STDOUT` of a statement that returns rows but is no query.
+    CopyOutput {
+        statement: Arc<Statement>,
         format: RowFormat,
     },
     /// A `format` of `None` is Parquet.
@@ -267,6 +308,7 @@ impl Command {
             | Self::CallSettings(_)
             | Self::Transaction(_)
             | Self::CopyToClient { .. }
+            | Self::CopyOutput { .. }
             | Self::CopyFromClient { .. } => true,
             Self::Insert(insertion) => insertion.returning.is_some(),
             Self::CreateTable { target, .. }
@@ -281,6 +323,7 @@ impl Command {
     /// Returns the highest `n` among the statement's `$n`.
     pub(crate) fn count_parameters(&self) -> usize {
         match self {
+            Self::CopyOutput { statement, .. } => statement.command.count_parameters(),
             Self::CallSettings(calls) => calls.iter().map(SettingCall::count_parameters).max().unwrap_or(0),
             Self::Insert(Insertion { query, returning: Some(returning), .. }) => {
                 query.parameter_count.max(returning.parameter_count)
@@ -297,7 +340,8 @@ impl Command {
             | Self::CopyToFile { query, .. }
             | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
-            Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
+            Self::CopyOutput { statement, .. }
+            | Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
             _ => None,
         }
     }

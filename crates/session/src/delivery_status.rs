@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
 use plimsoll_store::SpanKind;
+use tokio::sync::SetOnce;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::maintenance::ListedState;
@@ -60,6 +62,22 @@ pub struct SendingGuard {
     interrupt: Interrupt,
 }
 
+/// Passes a cancellation to `interrupt`, at once if it has already happened. The future returns the reason of either.
+fn forward_cancellation(
+    cancellation: Arc<SetOnce<Error>>,
+    interrupt: &Interrupt,
+) -> impl Future<Output = Error> + use<> {
+    cancellation.get().into_iter().for_each(|reason| interrupt.trigger(reason.clone()));
+    let interrupt = interrupt.clone();
+    async move {
+        tokio::select! {
+            reason = cancellation.wait() => interrupt.trigger(reason.clone()),
+            _ = interrupt.wait_for_reason() => {}
+        }
+        interrupt.wait_for_reason().await
+    }
+}
+
 impl RowStream {
     /// Moves past the next `row_limit` rows, or all that remain, and returns their count. The last ends the delivery.
     pub async fn skip_rows(&mut self, row_limit: Option<u64>) -> u64 {
@@ -70,26 +88,22 @@ impl RowStream {
         skipped_rows.end - skipped_rows.start
     }
 
-    /// Until the guard ends, cancelling the rows' query triggers `interrupt`, and the reverse.
+    /// Until the guard ends, cancelling the rows' query triggers `interrupt`, and an interrupt ends the query,
+    /// even if the client has stopped reading.
     pub fn begin_sending(&self, interrupt: &Interrupt) -> SendingGuard {
         let delivery = self.delivery_guard.clone().and_then(|guard| {
             let cancellation = guard.service.cluster.begin_sending(guard.query_id)?;
-            cancellation.get().into_iter().for_each(|reason| interrupt.trigger(reason.clone()));
-            let interrupt = interrupt.clone();
-            let forwarding = tokio::spawn(async move {
-                tokio::select! {
-                    reason = cancellation.wait() => interrupt.trigger(reason.clone()),
-                    reason = interrupt.wait_for_reason() => drop(cancellation.set(reason)),
-                }
-            });
-            Some((guard, AbortOnDropHandle::new(forwarding)))
+            let (service, query_id) = (guard.service.clone(), guard.query_id);
+            let forwarding = forward_cancellation(cancellation, interrupt)
+                .map(move |reason| service.record_query(service.cluster.fail_delivery(query_id, &reason)));
+            Some((guard, AbortOnDropHandle::new(tokio::spawn(forwarding))))
         });
         SendingGuard { delivery, interrupt: interrupt.clone() }
     }
 }
 
 impl SendingGuard {
-    /// Records `outcome` as that of the query, and returns it unless a shutdown has already recorded a failure.
+    /// Records `outcome` as that of the query, and returns it unless an interrupt or a shutdown has already recorded a failure.
     ///
     /// If the query's rows have been dropped, the delivery is complete, and the caller may confirm it once this returns.
     pub async fn finish<T>(mut self, outcome: Result<T>) -> Result<T> {

@@ -59,11 +59,11 @@ use plimsoll_budget::{Account, Charge};
 use plimsoll_pgformat::{Parameter, RowFormat};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::CatalogTransaction;
+use plimsoll_store::{CatalogTransaction, SchemaId};
 use tokio::sync::mpsc;
 
-use self::command::TransactionCommand;
 pub use self::command::{Command, ConnectionCommand, Statement};
+use self::command::{Insertion, TransactionCommand};
 pub use self::delivery::Delivery;
 pub use self::delivery_status::SendingGuard;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
@@ -113,6 +113,8 @@ pub struct Session {
     id: u64,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
+    /// The name under which the client has connected to the one database.
+    pub database_name: String,
     /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
     pub omits_saved_rows: bool,
     default_settings: Settings,
@@ -151,6 +153,7 @@ impl Session {
             identity,
             id: rand::random(),
             backend_pid: 0,
+            database_name: CATALOG_NAME.into(),
             omits_saved_rows: false,
             default_settings: settings,
             settings: ScopedSettings::default(),
@@ -187,6 +190,9 @@ impl Session {
         self.service.refresh_identity(&self.identity)?;
         Ok(match &statement.command {
             Command::Query(query) => Some(self.describe_query(query, parameters).await?),
+            Command::DescribeBuiltin(query) => {
+                Some(self.describe_query(&self.build_column_query(query).await?, &[]).await?)
+            }
             Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
             Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
             Command::CallSettings(calls) => Some(setting_calls::build_setting_row(calls, &[])?.schema),
@@ -197,6 +203,22 @@ impl Session {
 
     /// Runs a statement. Stop it through `interrupt`: a future that is dropped leaves its outcome unknown.
     pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Parameter],
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        let (statement, copy_format) = match &statement.command {
+            Command::CopyOutput { statement, format } => (&**statement, Some(format.clone())),
+            _ => (statement, None),
+        };
+        Ok(match (self.execute_command(statement, parameters, interrupt).await?, copy_format) {
+            (Response::Rows { rows, .. }, Some(format)) => Response::Copy { rows, format },
+            (response, _) => response,
+        })
+    }
+
+    async fn execute_command(
         &mut self,
         statement: &Statement,
         parameters: &[Parameter],
@@ -257,10 +279,18 @@ impl Session {
             Command::Connection(_) | Command::CancelBackend { .. } => {
                 bail!(Unsupported, "this statement needs the PostgreSQL protocol")
             }
+            Command::DescribeBuiltin(query) => {
+                let command = Command::Query(interrupt.run(Box::pin(self.build_column_query(query))).await?);
+                let statement = Statement { sql: statement.sql.clone(), command };
+                return Box::pin(self.execute_data_statement(&statement, &[], interrupt)).await;
+            }
             Command::Query(_) | Command::Explain { .. } | Command::CopyToClient { .. } => {
                 return self.execute_data_statement(statement, parameters, interrupt).await;
             }
-            _ if self.get_settings().is_read_only() => {
+            command
+                if self.get_settings().is_read_only()
+                    && !interrupt.run(Box::pin(self.is_temporary_insertion(command))).await? =>
+            {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
             Command::User(command) => interrupt.run(self.change_user(command)).await?,
@@ -271,6 +301,16 @@ impl Session {
             }
         };
         Ok(Response::Done(tag.into()))
+    }
+
+    /// As in PostgreSQL, a read-only transaction may add rows to a temporary table.
+    async fn is_temporary_insertion(&self, command: &Command) -> Result<bool> {
+        let (Command::Insert(Insertion { target, .. }) | Command::CopyFromClient { target, .. }) = command
+        else {
+            return Ok(false);
+        };
+        let key = self.read_namespace().await?.find_relation(&target.table).await?;
+        Ok(key.is_some_and(|key| key.schema_id == SchemaId::TEMPORARY))
     }
 
     fn show_settings(&self, name: Option<&str>) -> Result<RowStream> {

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
 use futures::FutureExt;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
-use plimsoll_pgformat::Parameter;
+use plimsoll_pgformat::{Parameter, get_postgres_type};
 use plimsoll_planner::{
     format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
     reopen_tables, run_planning_task,
@@ -22,6 +22,7 @@ use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
 use crate::local::LOCAL_SHAPE;
 use crate::maintenance::ListedState;
+use crate::parser::parse_query;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
 use crate::rows::has_numeric_column;
@@ -58,6 +59,20 @@ impl Session {
             return Ok(self.read_manifest(query_id).await?.schema.clone());
         }
         get_result_schema(&resolver.state, &resolver.plan_query(query).await?).await
+    }
+
+    /// Returns a query of the names and types of the columns of `query`.
+    pub(crate) async fn build_column_query(&self, query: &Query) -> Result<Query> {
+        let schema = self.describe_query(query, &[]).await?;
+        let rows = schema.fields().iter().enumerate().map(|(index, field)| {
+            let type_id = get_postgres_type(field.data_type()).oid();
+            format!("({index}, '{}', {type_id})", field.name().replace('\'', "''"))
+        });
+        parse_query(&format!(
+            "SELECT column_name, format_type(type_id, -1) AS column_type FROM (VALUES {}) AS v (column_index, column_name, type_id) \
+             ORDER BY column_index",
+            Vec::from_iter(rows).join(", ")
+        ))
     }
 
     pub(crate) async fn execute_data_statement(

@@ -12,7 +12,7 @@ use plimsoll_budget::PlanningBudget;
 use plimsoll_coordinator::{QueryInfo, SegmentInfo, WorkerInfo};
 use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_modifier};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Column, Definition};
+use plimsoll_store::{Column, Definition, QueryRecord};
 
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
@@ -191,6 +191,11 @@ fn list_segment_columns(segments: &[SegmentInfo]) -> Columns {
 
 fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
     let queries = &Vec::from_iter(entries.iter().map(|entry| &entry.record));
+    let build_final_figures = |get_value: fn(&QueryRecord) -> u64| -> ArrayRef {
+        let values =
+            queries.iter().map(|query| (!query.has_partial_figures).then(|| get_value(query) as i64));
+        Arc::new(Int64Array::from_iter(values))
+    };
     let submission_times = queries.iter().map(|query| query.submitted_at as i64);
     Ok(vec![
         ("query_id", build_text(queries, |query| query.query_id.clone())),
@@ -198,10 +203,10 @@ fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
         ("sql", build_shared_text(queries.iter().map(|query| query.sql.clone()))?),
         ("state", build_text(entries, |entry| entry.state.get_name().to_owned())),
         ("attempt_count", build_integers(queries, |query| query.statistics.attempt_count.into())),
-        ("queued_ms", build_integers(queries, |query| query.statistics.queued_ms)),
-        ("elapsed_ms", build_integers(queries, |query| query.elapsed_ms)),
-        ("peak_memory_bytes", build_integers(queries, |query| query.statistics.peak_memory_bytes)),
-        ("spilled_bytes", build_integers(queries, |query| query.statistics.spilled_bytes)),
+        ("queued_ms", build_final_figures(|query| query.statistics.queued_ms)),
+        ("elapsed_ms", build_final_figures(|query| query.elapsed_ms)),
+        ("peak_memory_bytes", build_final_figures(|query| query.statistics.peak_memory_bytes)),
+        ("spilled_bytes", build_final_figures(|query| query.statistics.spilled_bytes)),
         ("error", build_text(queries, |query| query.error.as_ref().map(|error| error.message.clone()))),
         (
             "sqlstate",
@@ -211,7 +216,7 @@ fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
             "submitted_at",
             Arc::new(TimestampMicrosecondArray::from_iter_values(submission_times).with_timezone("UTC")),
         ),
-        ("cpu_ms", build_integers(queries, |query| query.statistics.cpu_ms)),
+        ("cpu_ms", build_final_figures(|query| query.statistics.cpu_ms)),
         (
             "progress",
             Arc::new(Float64Array::from_iter_values(queries.iter().map(|query| query.statistics.progress))),
@@ -220,10 +225,10 @@ fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
         ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
         ("timeline", build_text(queries, |query| serde_json::to_string(&query.timeline).ok())),
         ("shared_with_count", build_integers(queries, |query| query.statistics.shared_with_count.into())),
-        ("shuffled_bytes", build_integers(queries, |query| query.statistics.shuffled_bytes)),
+        ("shuffled_bytes", build_final_figures(|query| query.statistics.shuffled_bytes)),
         (
             "partition_cache_read_bytes",
-            build_integers(queries, |query| query.statistics.partition_cache_read_bytes),
+            build_final_figures(|query| query.statistics.partition_cache_read_bytes),
         ),
     ])
 }

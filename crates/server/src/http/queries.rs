@@ -27,11 +27,13 @@ pub struct QueryEntry {
     state: QueryState,
     submitted_at_ms: u64,
     elapsed_ms: u64,
-    /// Unlike `elapsed_ms`, it includes the delivery.
-    total_ms: u64,
+    /// Unlike `elapsed_ms`, it includes the delivery. It is unknown if the query's coordinator was lost while it ran,
+    /// and the other figures are then lower bounds.
+    total_ms: Option<u64>,
     is_delivering: bool,
     #[serde(flatten)]
     statistics: QueryStatistics,
+    sqlstate: Option<&'static str>,
     error: Option<String>,
     plan: Option<Arc<str>>,
     timeline: Option<Arc<Timeline>>,
@@ -41,7 +43,8 @@ impl From<QueryInfo> for QueryEntry {
     fn from(QueryInfo { state, record, .. }: QueryInfo) -> Self {
         let last_span = record.timeline.spans.last();
         Self {
-            total_ms: last_span.map_or(0, |span| span.end_us / 1000).max(record.elapsed_ms),
+            total_ms: (!record.has_partial_figures)
+                .then(|| last_span.map_or(0, |span| span.end_us / 1000).max(record.elapsed_ms)),
             is_delivering: !state.has_ended()
                 && last_span.is_some_and(|span| span.kind == SpanKind::Delivery),
             query_id: record.query_id,
@@ -51,6 +54,7 @@ impl From<QueryInfo> for QueryEntry {
             submitted_at_ms: record.submitted_at / 1000,
             elapsed_ms: record.elapsed_ms,
             statistics: record.statistics,
+            sqlstate: record.error.as_ref().map(|error| error.kind.get_sqlstate()),
             error: record.error.map(|error| error.message),
             plan: record.plan_text,
             timeline: Some(record.timeline),
@@ -73,7 +77,7 @@ pub struct QueryList {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct HistorySelection {
-    /// Words that must each occur in the id, user, state, SQL or error, in any letter case.
+    /// Words that must each occur in the id, user, state and its marks, SQL, SQLSTATE or error, in any letter case.
     search: String,
     offset: usize,
 }
@@ -81,7 +85,16 @@ pub struct HistorySelection {
 impl HistorySelection {
     fn matches_query(&self, query: &QueryEntry) -> bool {
         let error = query.error.as_deref().unwrap_or_default();
-        let texts = [&*query.query_id, &query.user_name, query.state.get_name(), error, &query.sql];
+        let texts = [
+            &*query.query_id,
+            &query.user_name,
+            query.state.get_name(),
+            if query.statistics.retry_reason.is_some() { "retried" } else { "" },
+            if query.statistics.shared_with_count > 0 { "shared" } else { "" },
+            query.sqlstate.unwrap_or_default(),
+            error,
+            &query.sql,
+        ];
         let mut words = self.search.split_whitespace().map(str::to_lowercase);
         words.all(|word| texts.iter().any(|text| text.to_lowercase().contains(&word)))
     }
@@ -99,7 +112,7 @@ pub async fn list_queries(
     let queries = server.service.list_queries(&identity).into_iter().map(QueryEntry::from);
     let (mut ended, live): (Vec<_>, Vec<_>) = queries.partition(|query| query.state.has_ended());
     ended.retain(|query| selection.matches_query(query));
-    ended.sort_by_key(|query| query.submitted_at_ms + query.total_ms);
+    ended.sort_by_key(|query| query.submitted_at_ms + query.total_ms.unwrap_or(query.elapsed_ms));
     Json(QueryList {
         live: live.into_iter().map(summarize).collect(),
         ended_count: ended.len(),
@@ -119,11 +132,19 @@ pub async fn describe_query(
     Extension(identity): Extension<Identity>,
     Path(mut query_id): Path<String>,
 ) -> ApiResult<QueryEntry> {
+    query_id.make_ascii_lowercase();
     if query_id.len() < QUERY_ID_LENGTH {
         let mut queries = server.service.list_queries(&identity);
         queries.retain(|query| query.record.query_id.starts_with(&query_id));
-        if let [query] = &queries[..] {
-            query_id.clone_from(&query.record.query_id);
+        match &queries[..] {
+            [] => {}
+            [query] => query_id.clone_from(&query.record.query_id),
+            _ => {
+                return Err((
+                    StatusCode::CONFLICT,
+                    format!("{} query ids start with {query_id}.", queries.len()),
+                ));
+            }
         }
     }
     convert_result(

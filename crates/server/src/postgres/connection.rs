@@ -12,8 +12,7 @@ use plimsoll_budget::Charge;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
-    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope, TransactionStatus,
-    run_with_observer,
+    Interrupt, Notice, Response, Session, Statement, TransactionScope, TransactionStatus, run_with_observer,
 };
 use tokio::sync::mpsc;
 
@@ -21,6 +20,7 @@ use super::copy_input::forward_copy_input;
 use super::delivery::Description;
 use super::extended::PreparedStatement;
 use super::portals::{Portal, PortalState};
+use super::startup::Login;
 use super::wire::{Reader, RefusedMessage, Writer};
 use super::{Registration, build_shutdown_error};
 
@@ -37,6 +37,12 @@ pub(super) struct Connection {
     pub interrupt: Interrupt,
     reported_settings: HashMap<&'static str, String>,
     phase: Phase,
+    /// Whether the current request found the session idle during a shutdown. It may then only clean up.
+    is_closing: bool,
+    /// Whether the client sent the current request before it had the reply to the previous one.
+    is_pipelined: bool,
+    /// Whether the latest statements only reset the session, as a pool does last.
+    is_reset: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +50,8 @@ enum Phase {
     Idle,
     /// Extended-protocol messages have arrived, and their `Sync` has not.
     Unsynchronized,
+    /// The last of them was a `Flush`.
+    Flushed,
     /// One of them failed, so the rest are discarded.
     Failed,
 }
@@ -71,15 +79,11 @@ pub async fn run_while_connected<T>(
 }
 
 impl Connection {
-    pub fn new(
-        registration: Registration,
-        identity: Identity,
-        settings: Settings,
-        reader: Reader,
-        writer: Writer,
-    ) -> Self {
+    pub fn new(login: Login, reader: Reader, writer: Writer) -> Self {
+        let Login { registration, identity, settings, database_name } = login;
         let (mut session, notices) = Session::new(registration.server.service.clone(), identity, settings);
         session.backend_pid = registration.backend_pid;
+        session.database_name = database_name.unwrap_or(session.database_name);
         let (statements, portals, reported_settings) = Default::default();
         Self {
             registration,
@@ -92,6 +96,9 @@ impl Connection {
             interrupt: Interrupt::default(),
             reported_settings,
             phase: Phase::Idle,
+            is_closing: false,
+            is_pipelined: false,
+            is_reset: false,
         }
     }
 
@@ -112,15 +119,28 @@ impl Connection {
                 && self.portals.is_empty()
                 && self.session.get_transaction_status() == TransactionStatus::Idle;
             let is_waiting = !self.reader.has_buffered_message();
+            // A client that has all its replies runs no statement, so a cancellation during this wait has no target.
+            let is_paused = self.phase == Phase::Flushed && is_waiting && self.interrupt.check().is_ok();
+            let server = &self.registration.server;
+            let idle_shutdown = async {
+                server.draining.cancelled().await;
+                if !self.is_reset {
+                    self.writer.wait_for_cleanup_timeout().await;
+                }
+            };
             let request = tokio::select! {
                 biased;
-                () = self.registration.server.draining.cancelled(), if is_idle => return Err(build_shutdown_error()),
-                () = self.registration.server.terminating.cancelled() => return Err(build_shutdown_error()),
+                () = server.terminating.cancelled() => return Err(build_shutdown_error()),
                 request = self.reader.read_request() => request?,
+                () = idle_shutdown, if is_idle => return Err(build_shutdown_error()),
             };
+            if self.phase == Phase::Idle {
+                self.is_closing = is_idle && server.draining.is_cancelled();
+                self.is_pipelined = !is_waiting;
+            }
             // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
             let timeout = self.session.get_settings().get_statement_timeout();
-            if self.phase == Phase::Idle {
+            if self.phase == Phase::Idle || is_paused {
                 self.interrupt = self.registration.start_request(timeout);
             } else if is_waiting {
                 self.interrupt = self.interrupt.derive_next(timeout);
@@ -138,7 +158,12 @@ impl Connection {
                 _ if self.phase == Phase::Failed => {}
                 // A client may end its data before it learns that `COPY FROM STDIN` has failed.
                 Request::CopyDone(_) | Request::CopyFail(_) => {}
-                Request::Flush(_) => self.writer.flush().await?,
+                Request::Flush(_) => {
+                    if self.phase == Phase::Unsynchronized {
+                        self.phase = Phase::Flushed;
+                    }
+                    self.writer.flush().await?;
+                }
                 Request::Query(_) => {
                     self.handle_request(request).await?;
                     self.send_ready().await?;
@@ -190,23 +215,44 @@ impl Connection {
         run_while_connected(&mut self.reader, &self.interrupt, self.session.parse_statements(sql)).await
     }
 
+    /// Ends an idle session of a coordinator that is shutting down, unless `statements` only clean up after earlier
+    /// ones. An empty request is a health check, which must fail.
+    pub async fn admit_statements(&mut self, statements: &[&Statement]) -> Result<()> {
+        let is_cleanup = !statements.is_empty() && statements.iter().all(|statement| statement.is_cleanup());
+        self.is_reset = is_cleanup && statements.last().is_some_and(|statement| statement.is_reset());
+        if !self.is_closing || is_cleanup {
+            return Ok(());
+        }
+        // Closing a socket that has unread input discards the replies that are not sent yet.
+        if self.is_pipelined || self.writer.has_pending_output() {
+            self.writer.wait_for_cleanup_timeout().await;
+        }
+        Err(build_shutdown_error())
+    }
+
     async fn run_simple_query(&mut self, sql: &str) -> Result<()> {
         self.statements.remove("");
         let (statements, _charge) = self.parse_statements(sql).await?;
+        self.admit_statements(&Vec::from_iter(&statements)).await?;
         self.close_portal("").await;
         if statements.is_empty() {
             self.writer.queue_message(EmptyQueryResponse::new())?;
         }
-        let is_block = statements.len() > 1;
-        for statement in statements {
-            if is_block {
+        let statement_count = statements.len();
+        for (statement, position) in statements.into_iter().zip(1..) {
+            if statement_count > 1 {
                 self.session.begin_transaction(TransactionScope::Message);
             } else if statement.has_returning_clause() {
                 self.session.begin_transaction(TransactionScope::Pipeline);
             }
             let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
             self.portals.insert(String::new(), Portal::new(state, Vec::new()));
-            self.execute_portal("", None, Description::RowsOnly).await?;
+            let tag = self.execute_portal("", None, Description::RowsOnly).await?;
+            // As in PostgreSQL, the last tag confirms the commit of the whole message.
+            if position == statement_count {
+                self.session.end_implicit_transaction(&self.interrupt).await?;
+            }
+            self.queue_tag(tag)?;
             self.writer.flush_if_full().await?;
         }
         self.portals.remove("");

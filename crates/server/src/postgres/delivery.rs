@@ -92,8 +92,8 @@ impl Connection {
         self.writer.queue_message(RowDescription::new(fields.collect()))
     }
 
-    pub fn queue_tag(&mut self, tag: impl Into<String>) -> Result<()> {
-        self.writer.queue_message(CommandComplete::new(tag.into()))
+    pub fn queue_tag(&mut self, tag: Option<String>) -> Result<()> {
+        tag.map_or(Ok(()), |tag| self.writer.queue_message(CommandComplete::new(tag)))
     }
 
     /// Returns the count of rows sent.

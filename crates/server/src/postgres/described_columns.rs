@@ -19,6 +19,8 @@ pub struct DescribedColumns {
     /// Shared by a statement and its portals: JDBC reuses the description of one portal for the later ones.
     statement_hash: Arc<Mutex<Option<u64>>>,
     portal_hash: Option<u64>,
+    /// For a `COPY`, which has no description: that of its query, if the client has just asked for it.
+    copied_hash: Option<u64>,
     /// Their precision and scale are not sent.
     parameterized_columns: ParameterizedColumns,
 }
@@ -41,20 +43,39 @@ impl DescribedColumns {
         Self { portal_hash: *self.statement_hash.lock(), ..self.clone() }
     }
 
-    /// Records `schema` if the client is told of it. Otherwise fails if the client was told of other columns.
-    pub fn record_or_verify(&mut self, description: Description, schema: Option<&Schema>) -> Result<()> {
+    pub fn expect_copied_columns(&mut self, query_columns: &Self) {
+        self.copied_hash = *query_columns.statement_hash.lock();
+    }
+
+    /// Fails if the client was told of other columns for the query of this `COPY`.
+    pub fn verify_copied_columns(&self, schema: &Schema) -> Result<()> {
+        verify_hash(self.copied_hash, self.compute_hash(Some(schema)))
+    }
+
+    fn compute_hash(&self, schema: Option<&Schema>) -> u64 {
         let mut hasher = DefaultHasher::new();
         for (index, field) in schema.iter().flat_map(|schema| schema.fields()).enumerate() {
             let modifier = self.get_modifier(index, field);
             (field.name(), get_postgres_type(field.data_type()).oid(), modifier).hash(&mut hasher);
         }
-        let hash = hasher.finish();
-        if description != Description::Omitted {
-            self.portal_hash = Some(hash);
-            *self.statement_hash.lock() = Some(hash);
-        } else if self.portal_hash.is_some_and(|described_hash| described_hash != hash) {
-            bail!(Unsupported, "{CHANGED_RESULT_MESSAGE}");
+        hasher.finish()
+    }
+
+    /// Records `schema` if the client is told of it. Otherwise fails if the client was told of other columns.
+    pub fn record_or_verify(&mut self, description: Description, schema: Option<&Schema>) -> Result<()> {
+        let hash = self.compute_hash(schema);
+        if description == Description::Omitted {
+            return verify_hash(self.portal_hash, hash);
         }
+        self.portal_hash = Some(hash);
+        *self.statement_hash.lock() = Some(hash);
         Ok(())
     }
+}
+
+fn verify_hash(described_hash: Option<u64>, hash: u64) -> Result<()> {
+    if described_hash.is_some_and(|described_hash| described_hash != hash) {
+        bail!(Unsupported, "{CHANGED_RESULT_MESSAGE}");
+    }
+    Ok(())
 }

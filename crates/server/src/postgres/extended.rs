@@ -76,14 +76,14 @@ impl Connection {
     async fn handle_execute(&mut self, request: Request, description: Description) -> Result<()> {
         let Request::Execute(execute) = request else { bail!(ProtocolViolation, "unexpected message type") };
         let row_limit = u64::try_from(execute.max_rows).ok().filter(|&row_limit| row_limit > 0);
-        self.execute_portal(&execute.name.unwrap_or_default(), row_limit, description).await
+        let tag = self.execute_portal(&execute.name.unwrap_or_default(), row_limit, description).await?;
+        self.queue_tag(tag)
     }
 
     async fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
-        if name.is_empty() {
-            self.statements.remove("");
-        } else if self.statements.contains_key(&name) {
+        let replaced = name.is_empty().then(|| self.statements.remove("")).flatten();
+        if self.statements.contains_key(&name) {
             bail!(DuplicateStatement, "prepared statement \"{name}\" already exists");
         }
         let (mut statements, mut charge) = self.parse_statements(&parse.query).await?;
@@ -91,6 +91,7 @@ impl Connection {
             bail!(Syntax, "cannot insert multiple commands into a prepared statement");
         }
         let statement = statements.pop().map(Arc::new);
+        self.admit_statements(statement.as_deref().as_slice()).await?;
         let parameter_count = statement.as_ref().map_or(0, |statement| statement.count_parameters());
         let parameterized_columns = statement.as_deref().map(Statement::get_parameterized_columns);
         let mut parameter_types: Vec<_> =
@@ -108,12 +109,20 @@ impl Connection {
         }
         charge.add_bytes(byte_count - parse.query.len())?;
         self.check_headroom(&name)?;
+        let mut described_columns = DescribedColumns::new(parameterized_columns.unwrap_or_default());
+        // ADBC describes a query, and then decodes a binary `COPY` of it with those types.
+        if let Some(replaced) = replaced
+            && let Some((copy, described)) = statement.as_ref().zip(replaced.statement)
+            && copy.is_binary_copy_of(&described)
+        {
+            described_columns.expect_copied_columns(&replaced.described_columns);
+        }
         self.statements.insert(
             name,
             PreparedStatement {
                 statement,
                 parameter_types,
-                described_columns: DescribedColumns::new(parameterized_columns.unwrap_or_default()),
+                described_columns,
                 byte_count,
                 charge: Arc::new(charge),
             },
@@ -143,6 +152,7 @@ impl Connection {
         let name = bind.portal_name.unwrap_or_default();
         self.check_new_portal(&name)?;
         let mut prepared = self.find_statement(&bind.statement_name.unwrap_or_default())?;
+        self.admit_statements(prepared.statement.as_deref().as_slice()).await?;
         let (supplied_count, required_count) = (bind.parameters.len(), prepared.parameter_types.len());
         if supplied_count != required_count {
             bail!(

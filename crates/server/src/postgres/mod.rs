@@ -24,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::CoordinatorConfig;
 use crate::connection_limits::ConnectionLimits;
@@ -48,10 +49,14 @@ pub struct PostgresServer {
     limits: ConnectionLimits,
     /// By the process id that the client was told, which is random.
     backends: Mutex<HashMap<i32, Backend>>,
+    connection_permits: Arc<Semaphore>,
     draining: CancellationToken,
+    /// Fires when the drain has closed the port.
+    listener_closed: CancellationToken,
     /// Fires when the timeout of the drain has passed.
     terminating: CancellationToken,
     tasks: TaskTracker,
+    sessions: TaskTracker,
 }
 
 /// A session's entry in [`PostgresServer::backends`].
@@ -59,6 +64,7 @@ struct Registration {
     server: Arc<PostgresServer>,
     backend_pid: i32,
     secret: i32,
+    _session_token: TaskTrackerToken,
 }
 
 impl Registration {
@@ -96,16 +102,18 @@ impl PostgresServer {
             is_tls_required: config.is_tls_required(),
             limits,
             backends: Mutex::default(),
+            connection_permits: Arc::new(Semaphore::new(limits.session_count + limits.login_count)),
             draining: CancellationToken::new(),
+            listener_closed: CancellationToken::new(),
             terminating: CancellationToken::new(),
             tasks: TaskTracker::new(),
+            sessions: TaskTracker::new(),
         }
     }
 
     pub async fn accept_clients(self: &Arc<Self>, listener: &TcpListener) {
-        let permits = Arc::new(Semaphore::new(self.limits.session_count + self.limits.login_count));
         loop {
-            let permit = permits.clone().acquire_owned().await;
+            let permit = self.connection_permits.clone().acquire_owned().await;
             match listener.accept().await {
                 Ok((socket, _)) => {
                     self.tasks.spawn(startup::serve_client(self.clone(), socket).map(|_| drop(permit)));
@@ -119,10 +127,24 @@ impl PostgresServer {
     }
 
     /// Closes each connection when it is idle outside a transaction, and interrupts the statements that outlast `timeout`.
-    pub async fn drain(&self, timeout: Duration) {
+    ///
+    /// A cancel request needs a new connection, so `listener` stays open while a session exists. Logins are refused.
+    pub async fn drain(self: &Arc<Self>, listener: TcpListener, timeout: Duration) {
         self.draining.cancel();
+        self.sessions.close();
         self.tasks.close();
-        if tokio::time::timeout(timeout, self.tasks.wait()).await.is_err() {
+        let wait_for_connections = async {
+            // Closing the port resets the connections in its backlog, so those are accepted first.
+            tokio::select! {
+                biased;
+                () = self.accept_clients(&listener) => {}
+                () = self.sessions.wait() => {}
+            }
+            drop(listener);
+            self.listener_closed.cancel();
+            self.tasks.wait().await;
+        };
+        if tokio::time::timeout(timeout, wait_for_connections).await.is_err() {
             self.terminating.cancel();
             self.backends
                 .lock()
@@ -145,7 +167,7 @@ impl PostgresServer {
             backend_pid,
             Backend { secret, identity: identity.clone(), interrupt: Interrupt::default() },
         );
-        Ok(Registration { server: self.clone(), backend_pid, secret })
+        Ok(Registration { server: self.clone(), backend_pid, secret, _session_token: self.sessions.token() })
     }
 
     /// Returns whether the session exists and `is_permitted` accepts it.

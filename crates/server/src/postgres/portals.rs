@@ -28,6 +28,8 @@ pub(super) struct Portal {
     pub described_columns: DescribedColumns,
     /// Whether it outlives its transaction.
     is_held: bool,
+    /// Whether it has a current row: it is neither before the first nor after the last.
+    is_on_row: bool,
     pub charges: Vec<Arc<Charge>>,
 }
 
@@ -50,6 +52,7 @@ impl Portal {
             format_codes,
             described_columns: DescribedColumns::default(),
             is_held: false,
+            is_on_row: false,
             charges: Vec::new(),
         }
     }
@@ -165,15 +168,16 @@ impl Connection {
         Ok(())
     }
 
+    /// Returns the command tag, which the caller sends, unless the statement is empty or the portal is suspended.
     pub async fn execute_portal(
         &mut self,
         name: &str,
         row_limit: Option<u64>,
         description: Description,
-    ) -> Result<()> {
-        self.run_portal(name, row_limit, description).await?;
+    ) -> Result<Option<String>> {
+        let tag = self.run_portal(name, row_limit, description).await?;
         self.interrupt = self.interrupt.derive_next(self.session.get_settings().get_statement_timeout());
-        Ok(())
+        Ok(tag)
     }
 
     async fn run_portal(
@@ -181,7 +185,7 @@ impl Connection {
         name: &str,
         row_limit: Option<u64>,
         mut description: Description,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let (mut portal, interrupt) = (self.take_portal(name)?, self.interrupt.clone());
         let response = match portal.state {
             PortalState::Open { rows, tag } => {
@@ -190,7 +194,7 @@ impl Connection {
             }
             PortalState::Bound { statement: None, .. } => {
                 self.queue_description(description, None, &[])?;
-                return self.writer.queue_message(EmptyQueryResponse::new());
+                return self.writer.queue_message(EmptyQueryResponse::new()).map(|()| None);
             }
             PortalState::Bound { statement: Some(statement), parameters } => match &statement.command {
                 &Command::CancelBackend { function_name, backend_pid } => {
@@ -210,8 +214,10 @@ impl Connection {
                         }
                     }
                     let output = (description, &portal.format_codes[..]);
-                    let tag = self.run_connection_command(command, &parameters, output, &interrupt).await?;
-                    return self.queue_tag(tag);
+                    return self
+                        .run_connection_command(command, &parameters, output, &interrupt)
+                        .await
+                        .map(Some);
                 }
                 Command::Transaction(_) => {
                     let response = self.run_statement(&statement, &[], &interrupt).await?;
@@ -232,13 +238,16 @@ impl Connection {
         let (mut rows, tag) = match response {
             Response::Rows { rows, tag } => (rows, tag),
             Response::Done(tag) => {
-                return self.queue_description(description, None, &[]).and_then(|()| self.queue_tag(tag));
+                return self.queue_description(description, None, &[]).map(|()| Some(tag));
             }
             Response::Copy { rows, format } => {
                 self.queue_description(description, None, &[])?;
                 let guard = rows.begin_sending(&interrupt);
-                let row_count = guard.finish(self.send_copy(rows, format, &interrupt).await).await?;
-                return self.queue_tag(format!("COPY {row_count}"));
+                let sending = async {
+                    portal.described_columns.verify_copied_columns(&rows.schema)?;
+                    self.send_copy(rows, format, &interrupt).await
+                };
+                return Ok(Some(format!("COPY {}", guard.finish(sending.await).await?)));
             }
         };
         let guard = rows.begin_sending(&interrupt);
@@ -252,12 +261,11 @@ impl Connection {
             self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await
         };
         let row_count = guard.finish(sending.await).await?;
-        self.portals
-            .insert(name.into(), Portal { state: PortalState::Open { rows, tag: tag.clone() }, ..portal });
-        match tag {
-            _ if Some(row_count) == row_limit => self.writer.queue_message(PortalSuspended::new()),
-            Some(tag) => self.queue_tag(tag),
-            None => self.queue_tag(format!("SELECT {row_count}")),
+        let (state, is_on_row) = (PortalState::Open { rows, tag: tag.clone() }, Some(row_count) == row_limit);
+        self.portals.insert(name.into(), Portal { state, is_on_row, ..portal });
+        match is_on_row {
+            true => self.writer.queue_message(PortalSuspended::new()).map(|()| None),
+            false => Ok(Some(tag.unwrap_or_else(|| format!("SELECT {row_count}")))),
         }
     }
 
@@ -334,13 +342,17 @@ impl Connection {
         let PortalState::Open { rows, .. } = &mut cursor.state else { return Err(build_missing_error(name)) };
         let codes = if description == Description::RowsOnly { &cursor.format_codes } else { requested_codes };
         self.queue_description(description, (!is_move).then_some(&rows.schema), codes)?;
-        let tag = if is_move {
-            format!("MOVE {}", rows.skip_rows(row_limit).await)
+        let row_count = if row_limit == Some(0) {
+            // `MOVE 0` counts the current row.
+            cursor.is_on_row.into()
+        } else if is_move {
+            rows.skip_rows(row_limit).await
         } else {
             let guard = rows.begin_sending(interrupt);
-            format!("FETCH {}", guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await).await?)
+            guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await).await?
         };
+        cursor.is_on_row = row_limit.is_some_and(|row_limit| row_count >= row_limit.max(1));
         self.portals.insert(name.into(), cursor);
-        Ok(tag)
+        Ok(format!("{} {row_count}", if is_move { "MOVE" } else { "FETCH" }))
     }
 }

@@ -42,7 +42,7 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let acceptor = certificate.as_ref().map(|certificate| certificate.build_acceptor("postgresql"));
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, acceptor));
     let drain_deadline = async {
-        server.draining.cancelled().await;
+        server.listener_closed.cancelled().await;
         tokio::time::sleep(FINAL_MESSAGE_TIMEOUT).await;
     };
     let framed = tokio::select! {
@@ -54,13 +54,20 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
         split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
     let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(certificate.as_deref().filter(|_| is_secure))).await.ok()? {
-        Ok(Some((registration, identity, settings))) => {
+        Ok(Some(login)) => {
             reader.set_authenticated();
-            Connection::new(registration, identity, settings, reader, writer).run().await;
+            Connection::new(login, reader, writer).run().await;
         }
         outcome => writer.close(outcome.map(drop)).await,
     }
     Some(())
+}
+
+pub(super) struct Login {
+    pub registration: Registration,
+    pub identity: Identity,
+    pub settings: Settings,
+    pub database_name: Option<String>,
 }
 
 struct Handshake<'a> {
@@ -71,10 +78,7 @@ struct Handshake<'a> {
 
 impl Handshake<'_> {
     /// Returns `None` if the connection only carried a cancellation. It has a `certificate` if it uses TLS.
-    async fn log_in(
-        &mut self,
-        certificate: Option<&Certificate>,
-    ) -> Result<Option<(Registration, Identity, Settings)>> {
+    async fn log_in(&mut self, certificate: Option<&Certificate>) -> Result<Option<Login>> {
         let startup = match self.reader.read_message().await? {
             PgWireFrontendMessage::Startup(startup) => startup,
             PgWireFrontendMessage::CancelRequest(request) => {
@@ -84,6 +88,7 @@ impl Handshake<'_> {
             }
             _ => bail!(ProtocolViolation, "expected a start-up message"),
         };
+        self.check_not_draining()?;
         if self.server.is_tls_required && certificate.is_none() {
             bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
         }
@@ -97,10 +102,7 @@ impl Handshake<'_> {
             Some(identity) => identity,
             None => self.authenticate(user_name, certificate).await?,
         };
-        // This SQLSTATE, unlike a closed connection, makes libpq try its next host.
-        if self.server.draining.is_cancelled() {
-            bail!(CannotConnectNow, "the coordinator is shutting down");
-        }
+        self.check_not_draining()?;
         let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
         let registration = self.server.register_session(&identity)?;
         self.writer.queue_message(Authentication::Ok)?;
@@ -112,7 +114,17 @@ impl Handshake<'_> {
             registration.backend_pid,
             SecretKey::I32(registration.secret),
         ))?;
-        Ok(Some((registration, identity, settings)))
+        let database_name = startup.parameters.get("database").filter(|name| !name.is_empty()).cloned();
+        Ok(Some(Login { registration, identity, settings, database_name }))
+    }
+
+    /// This SQLSTATE, unlike a closed connection, makes libpq try its next host. `pg_isready` sees it only if it
+    /// precedes the authentication.
+    fn check_not_draining(&self) -> Result<()> {
+        if self.server.draining.is_cancelled() {
+            bail!(CannotConnectNow, "the coordinator is shutting down");
+        }
+        Ok(())
     }
 
     fn negotiate_version(&mut self, startup: &Startup) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::os::fd::RawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
@@ -12,6 +13,7 @@ use pgwire::tokio::server::MaybeTls;
 use plimsoll_budget::{Account, Charge};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::time::{Instant, sleep};
 
 use super::described_columns::CHANGED_RESULT_MESSAGE;
 use crate::peer_monitor::PeerMonitor;
@@ -23,6 +25,10 @@ const READ_BYTES: usize = 8 << 10;
 const COPY_READ_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 5;
 const WRITE_BYTES: usize = 16 << 10;
+/// How long a shutdown lets a client read its last reply and clean up the session. A driver reports a failure of
+/// either as that of the statement.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// `descriptor` is that of `socket`.
 pub fn split_socket(
@@ -47,7 +53,8 @@ pub fn split_socket(
         is_disconnected: false,
     };
     let monitor = PeerMonitor::new(descriptor);
-    (reader, Writer { output, monitor, buffer: BytesMut::new(), charge: account.create_charge() })
+    let (buffer, charge) = (BytesMut::new(), account.create_charge());
+    (reader, Writer { output, monitor, buffer, charge, last_output_time: Instant::now() })
 }
 
 fn build_connection_error(cause: impl std::fmt::Display) -> Error {
@@ -254,6 +261,8 @@ pub struct Writer {
     monitor: PeerMonitor,
     buffer: BytesMut,
     charge: Charge,
+    /// When bytes were last written, or seen to be unacknowledged.
+    last_output_time: Instant,
 }
 
 impl Writer {
@@ -312,7 +321,25 @@ impl Writer {
             .map_err(build_connection_error)?;
         self.buffer = BytesMut::new();
         self.charge.resize(0)?;
-        self.monitor.run_io(self.output.flush()).await.map_err(build_connection_error)
+        self.monitor.run_io(self.output.flush()).await.map_err(build_connection_error)?;
+        self.last_output_time = Instant::now();
+        Ok(())
+    }
+
+    pub fn has_pending_output(&self) -> bool {
+        self.monitor.has_pending_output()
+    }
+
+    /// Completes once the client has had all output for [`CLEANUP_TIMEOUT`]. Cancel-safe.
+    pub async fn wait_for_cleanup_timeout(&mut self) {
+        loop {
+            if self.has_pending_output() {
+                self.last_output_time = Instant::now();
+            } else if self.last_output_time.elapsed() >= CLEANUP_TIMEOUT {
+                return;
+            }
+            sleep(OUTPUT_POLL_INTERVAL).await;
+        }
     }
 
     /// Reports why the connection ends, if the client is still there to read it.

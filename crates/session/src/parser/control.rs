@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use plimsoll_protocol::{Result, bail};
 
 use super::parse_query;
 use super::tokens::Tokens;
 use crate::command::{Command, ConnectionCommand, Statement, TransactionCommand};
+use crate::pg_catalog::is_builtin_relation;
 use crate::search_path::format_search_path;
 
 const VERBS: &[&str] = &[
@@ -94,8 +96,13 @@ fn parse_describe(tokens: &mut Tokens) -> Result<Command> {
         bail!(Unsupported, "DESCRIBE of a query is not supported: name a table or a view");
     }
     tokens.take_words("table");
-    let quote = |part: String| format!("\"{}\"", part.replace('"', "\"\"").replace('\'', "''"));
-    let name = Vec::from_iter(tokens.parse_qualified_name()?.into_iter().map(quote)).join(".");
+    let parts = tokens.parse_qualified_name()?;
+    let name =
+        Vec::from_iter(parts.iter().map(|part| format!("\"{}\"", part.replace('"', "\"\"")))).join(".");
+    if is_builtin_relation(&TableReference::parse_str(&name)) {
+        return parse_query(&format!("SELECT * FROM {name}")).map(Command::DescribeBuiltin);
+    }
+    let name = name.replace('\'', "''");
     let sql = format!(
         "SELECT attname AS column_name, format_type(atttypid, atttypmod) AS column_type FROM pg_catalog.pg_attribute \
          WHERE attrelid = '{name}'::regclass AND attnum > 0 ORDER BY attnum"
@@ -150,6 +157,15 @@ fn parse_transaction_modes(tokens: &mut Tokens, prefix: &str) -> Result<Vec<(Str
 
 fn parse_transaction(tokens: &mut Tokens, verb: &str) -> Result<TransactionCommand> {
     tokens.take_any(&["work", "transaction"]);
+    if ["commit", "end", "rollback", "abort"].contains(&verb) {
+        match tokens.take_any(&["and chain", "and no chain"]) {
+            Some("and chain") => {
+                bail!(Unsupported, "AND CHAIN is not supported; start the next transaction with BEGIN")
+            }
+            Some(_) => tokens.expect_end()?,
+            None => {}
+        }
+    }
     let parse_savepoint = |tokens: &mut Tokens| {
         tokens.take_words("savepoint");
         tokens.parse_identifier()

@@ -6,9 +6,9 @@ use plimsoll_pgformat::input::{DelimitedInput, InputFormat, TextEncoding};
 use plimsoll_pgformat::{DelimitedFormat, RowFormat};
 use plimsoll_protocol::{Result, bail};
 
-use super::tokens::Tokens;
-use super::{check_not_repeated, parse_query};
-use crate::command::{Command, TargetName};
+use super::tokens::{Tokens, split_statements};
+use super::{check_not_repeated, insertion, parse_query, setting_calls};
+use crate::command::{Command, Insertion, Statement, TargetName};
 use crate::export_name::ExportName;
 use crate::namespace::{RelationName, quote_name};
 use crate::settings::parse_boolean;
@@ -37,12 +37,35 @@ pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
         (options, column_options) if column_options.is_empty() => build_format(options, location.as_deref())?,
         _ => bail!(Unsupported, "COPY TO does not support the FORCE options"),
     };
+    if let Some(statement) = parse_wrapped_statement(&sql)? {
+        return match (location, format) {
+            (None, Some(format)) => Ok(Command::CopyOutput { statement: statement.into(), format }),
+            _ => bail!(Unsupported, "COPY to a location or to Parquet takes only a query"),
+        };
+    }
     let query = parse_query(&sql)?;
     match (location, format) {
         (Some(location), format) => Ok(Command::CopyToFile { query, location, format }),
         (None, Some(format)) => Ok(Command::CopyToClient { query, format }),
         (None, None) => bail!(Unsupported, "COPY TO STDOUT does not support Parquet; copy to a location"),
     }
+}
+
+/// Returns `None` unless `sql` is an `INSERT` or calls `set_config`. ADBC wraps each statement with rows in a `COPY`.
+fn parse_wrapped_statement(sql: &str) -> Result<Option<Statement>> {
+    let Some(mut tokens) = split_statements(sql)?.pop() else { return Ok(None) };
+    for parse in [insertion::parse_command, setting_calls::parse_command] {
+        match parse(&mut tokens)? {
+            Some(Command::Insert(Insertion { returning: None, .. })) => {
+                bail!(Unsupported, "COPY query must have a RETURNING clause")
+            }
+            Some(command) => {
+                return tokens.expect_end().map(|()| Some(Statement { sql: sql.into(), command }));
+            }
+            None => tokens.rewind(),
+        }
+    }
+    Ok(None)
 }
 
 fn quote_names(names: Vec<String>, separator: &str) -> String {

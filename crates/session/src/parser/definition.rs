@@ -133,10 +133,14 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         target.column_names = tokens.parse_list(Tokens::parse_identifier)?;
     }
     tokens.expect_words("as")?;
-    let sql = tokens.take_until(if kind == "table" { &["with no data"] } else { &[] });
+    let sql = tokens.take_until(if kind == "table" { &["with data", "with no data"] } else { &[] });
     let query = parse_query(sql)?;
     Ok(Some(match kind {
-        "table" => Command::CreateTable { target, query, has_data: !tokens.take_words("with no data") },
+        "table" => Command::CreateTable {
+            target,
+            query,
+            has_data: tokens.take_any(&["with data", "with no data"]) != Some("with no data"),
+        },
         _ => Command::CreateView { target, query },
     }))
 }

@@ -10,13 +10,14 @@ pub mod spelling;
 pub mod tables;
 pub mod tokens;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::sqlparser::ast;
 use plimsoll_budget::{Charge, PlanningBudget, check_budget};
 use plimsoll_planner::parse_sql;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use regex::Regex;
 
 use self::tokens::Tokens;
 use crate::binding::{count_parameters, has_repeated_parameter};
@@ -44,6 +45,7 @@ impl Session {
 
     /// Lists `sql` as a failed query, without its literals, any of which may be a password. Quotes may be unbalanced, so
     /// the text ends at the first. A statement about a user is not listed, since its password may lack quotes.
+    /// One of an unknown kind may be a misspelling of that.
     fn record_syntax_error(&self, sql: &str, error: &Error) {
         let mut words = sql.split(|character: char| !character.is_alphanumeric() && character != '_');
         let is_user_keyword = |word: &str| {
@@ -54,10 +56,10 @@ impl Session {
         if error.kind != ErrorKind::Syntax || words.any(is_user_keyword) {
             return;
         }
-        match sql.split_once(QUOTE_CHARACTERS) {
+        match sql.find(QUOTE_CHARACTERS).into_iter().chain(find_unknown_arguments(sql)).min() {
             // The message can repeat a literal.
-            Some((prefix, _)) => {
-                self.record_failure(&format!("{prefix}..."), &error!(Syntax, "syntax error"))
+            Some(length) => {
+                self.record_failure(&format!("{}...", &sql[..length]), &error!(Syntax, "syntax error"))
             }
             None => self.record_failure(sql, error),
         }
@@ -69,6 +71,27 @@ impl Session {
         let handle = self.service.cluster.register_query(user_name, *created_at, sql);
         self.service.record_query(handle.finish(Err(error)));
     }
+}
+
+/// Returns the offset of the fourth word of the first statement that is neither a query nor about a relation. A password
+/// follows at least a verb, the word `USER` and a name.
+fn find_unknown_arguments(sql: &str) -> Option<usize> {
+    const KNOWN_WORDS: [&str; 10] =
+        ["select", "with", "values", "from", "insert", "copy", "explain", "table", "view", "replace"];
+    static WORD_OR_COMMENT: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?s)--[^\n]*|/\*.*?\*/|;|\w+").expect("the pattern is valid"));
+    let (mut word_count, mut is_known) = (0, false);
+    for found in WORD_OR_COMMENT.find_iter(sql).filter(|found| !found.as_str().starts_with(['-', '/'])) {
+        match found.as_str() {
+            ";" => (word_count, is_known) = (0, false),
+            _ if word_count == 3 && !is_known => return Some(found.start()),
+            word => {
+                is_known |= KNOWN_WORDS.iter().any(|known_word| word.eq_ignore_ascii_case(known_word));
+                word_count += 1;
+            }
+        }
+    }
+    None
 }
 
 fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
@@ -91,7 +114,7 @@ pub(crate) fn parse_tree(sql: &str) -> Result<Box<ast::Query>> {
     bail!(Unsupported, "the statement \"{} ...\" is not supported", words.join(" "))
 }
 
-fn parse_query(sql: &str) -> Result<Query> {
+pub(crate) fn parse_query(sql: &str) -> Result<Query> {
     if let Some((_, rest)) =
         sql.split_once(char::is_whitespace).filter(|(word, _)| word.eq_ignore_ascii_case("table"))
     {

@@ -71,6 +71,9 @@ pub struct QueryRecord {
     /// Empty in the records of earlier builds.
     #[serde(default)]
     pub timeline: Arc<Timeline>,
+    /// Whether its times and sizes were saved while it ran. They remain so if its coordinator is lost.
+    #[serde(default)]
+    pub has_partial_figures: bool,
 }
 
 #[derive(Serialize, Deserialize)]

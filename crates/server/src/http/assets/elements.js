@@ -24,7 +24,10 @@ export function renderTable(id, columns, items, emptyText) {
   const rows = items.map((item) => createRow("td", ([, format]) => format(item)));
   const emptyRow = createElement("tr", {}, createElement("td", { className: "empty" }, emptyText));
   const table = createElement("table", { id }, ...(items.length ? [createRow("th", ([title]) => title), ...rows] : [emptyRow]));
+  const focusedLink = getElement(id).querySelector("a:focus");
   updateNode(getElement(id), table);
+  // The link's item may now be in another row.
+  if (focusedLink && !focusedLink.isConnected) getElement(id).querySelector(`a[href="${focusedLink.hash}"]`)?.focus({ preventScroll: true });
 }
 
 /** Replaces only the cells that changed, so that focus, selection and a click in progress survive a refresh. */

@@ -13,6 +13,7 @@ const MIN_SHOWN_SAMPLE_COUNT = 15;
 const formatState = ({ state }) => createElement("span", { className: `state-${state}` }, state);
 const formatWeight = ({ weight }) => createElement("span", { className: weight < 1 ? "reduced" : "" }, weight.toFixed(2));
 
+const isLive = ({ state }) => ["queued", "running"].includes(state);
 const listMarks = (query) => [query.retry_reason ? ", retried" : "", query.shared_with_count ? ", shared" : ""];
 
 async function request(path, options) {
@@ -24,6 +25,19 @@ async function request(path, options) {
 }
 
 const createSizeColumn = (title, field) => [title, (item) => formatSize(item[field]), "number"];
+
+/** A query whose coordinator was lost has only the figures that were saved while it ran. */
+const markBound = (query, text) => (query.total_ms === null ? `≥ ${text}` : text);
+const formatQuerySize = (query, field) => markBound(query, formatSize(query[field]));
+const formatQueuedTime = (query) => markBound(query, formatDuration(query.queued_ms));
+const formatTotalTime = (query) => markBound(query, formatDuration(query.total_ms ?? query.elapsed_ms));
+const createQuerySizeColumn = (title, field) => [title, (query) => formatQuerySize(query, field), "number"];
+
+function formatActivity(query) {
+  if (!isLive(query)) return "";
+  if (query.is_delivering) return "sending rows";
+  return query.wait_reason ? createElement("span", { title: query.wait_reason }, query.wait_reason) : createElement("progress", { value: query.progress });
+}
 
 const WORKER_COLUMNS = [
   ["Worker", (worker) => worker.address],
@@ -37,12 +51,13 @@ const WORKER_COLUMNS = [
   createSizeColumn("Cache", "partition_cache_bytes"),
 ];
 const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
+const isComplete = (segment) => segment.complete_column_count > 0;
 /** A row is the segments of one table and key. */
 const CACHE_COLUMNS = [
   ["Table", ([segment]) => segment.table_name],
   ["Key", ([segment]) => segment.key_names.join(", ")],
   ["Segments", (segments) => `${segments.length}`, "number"],
-  ["Rows", (segments) => sumField(segments, "row_count").toLocaleString(), "number"],
+  ["Rows", (segments) => `${sumField(segments, "row_count").toLocaleString()}${segments.every(isComplete) ? "" : " (incomplete)"}`, "number"],
   ["On disk", (segments) => formatSize(sumField(segments, "disk_bytes")), "number"],
 ];
 const QUERY_COLUMNS = [
@@ -50,16 +65,16 @@ const QUERY_COLUMNS = [
   ["User", (query) => createElement("span", { title: query.user_name }, query.user_name), "user"],
   ["State", (query) => createElement("span", { title: query.retry_reason ?? "" }, formatState(query), ...listMarks(query))],
   ["SQL", (query) => query.sql, "sql"],
-  ["Queued", (query) => formatDuration(query.queued_ms), "number"],
-  ["Elapsed", (query) => formatDuration(query.total_ms), "number"],
-  createSizeColumn("Peak memory", "peak_memory_bytes"),
-  createSizeColumn("Spilled", "spilled_bytes"),
-  createSizeColumn("From cache", "partition_cache_read_bytes"),
+  ["Queued", formatQueuedTime, "number"],
+  ["Elapsed", formatTotalTime, "number"],
+  createQuerySizeColumn("Peak memory", "peak_memory_bytes"),
+  createQuerySizeColumn("Spilled", "spilled_bytes"),
+  createQuerySizeColumn("From cache", "partition_cache_read_bytes"),
 ];
 const LIVE_COLUMNS = [
   ...QUERY_COLUMNS,
-  ["Progress", (query) => (query.is_delivering ? "sending rows" : (query.wait_reason ?? createElement("progress", { value: query.progress })))],
-  ["", (query) => (query.has_ended ? "" : createElement("button", { value: query.query_id, onclick: () => cancelQuery(query) }, "Cancel"))],
+  ["Progress", formatActivity, "activity"],
+  ["", (query) => (isLive(query) ? createElement("button", { value: query.query_id, onclick: () => cancelQuery(query) }, "Cancel") : "")],
 ];
 const ENDED_COLUMNS = [...QUERY_COLUMNS, ["Submitted", (query) => new Date(query.submitted_at_ms).toLocaleString()]];
 
@@ -67,7 +82,9 @@ const ENDED_COLUMNS = [...QUERY_COLUMNS, ["Submitted", (query) => new Date(query
 let shownLiveQueries = [];
 let historyOffset = 0;
 
-const isInUse = (id) => getElement(id).matches(":hover, :focus-within");
+const findQuery = (queries, { query_id }) => queries.find((query) => query.query_id === query_id);
+/** While the table of live queries has the pointer or the focus, a query that ends keeps its row, so that no button moves. */
+const listPinnedQueries = () => (getElement("live-queries").matches(":hover, :focus-within") ? shownLiveQueries : []);
 const formatHistorySelection = () => `${new URLSearchParams({ search: getElement("history-search").value, offset: historyOffset })}`;
 
 function showHistoryPage(offset) {
@@ -75,12 +92,18 @@ function showHistoryPage(offset) {
   refreshPage();
 }
 
-/** While a table of queries is in use, the sections above it keep their heights, so that its rows do not move. */
-function fixSectionHeights() {
-  const usedId = ["ended-queries", "live-queries"].find(isInUse);
+/** Keeps a table of queries that has the pointer in its place. The sections above it do not shrink, and the page scrolls if they grow. */
+function renderUnderPointer(render) {
+  const table = document.querySelector("#live-queries:hover, #ended-queries:hover");
   const sections = [...document.querySelectorAll("main section")];
-  const usedIndex = sections.indexOf(usedId && getElement(usedId).closest("section"));
-  sections.forEach((section, index) => (section.style.height = index < usedIndex ? getComputedStyle(section).height : ""));
+  const tableIndex = sections.indexOf(table?.closest("section"));
+  sections.forEach((section, index) => (section.style.minHeight = index < tableIndex ? getComputedStyle(section).height : ""));
+  const previousTop = table?.getBoundingClientRect().top;
+  render();
+  if (!table) return;
+  const targetY = scrollY + table.getBoundingClientRect().top - previousTop;
+  document.body.style.minHeight = `calc(100vh + ${targetY}px)`;
+  scrollTo(scrollX, targetY);
 }
 
 async function cancelQuery({ query_id, user_name, sql }) {
@@ -111,11 +134,23 @@ function renderWorkers({ workers, sample_count, period_seconds }) {
     matches.length > SHOWN_WORKER_COUNT ? `The ${SHOWN_WORKER_COUNT} of ${matches.length} workers that are not active, or nearest their cap.` : "";
 }
 
-function renderQueries({ live, ended, ended_count }) {
-  // While the table has the pointer or the focus, a query that ends keeps its row, so that no button moves.
-  const pinned = isInUse("live-queries") ? shownLiveQueries : [];
-  const findQuery = (queries, { query_id }) => queries.find((query) => query.query_id === query_id);
-  const refreshQuery = (query) => findQuery(live, query) ?? { ...query, state: "ended", ...findQuery(ended, query), has_ended: true };
+/** Returns `null` if the coordinator does not know the query. */
+const fetchQuery = (queryId) =>
+  request(`api/queries/${encodeURIComponent(queryId)}`).catch((error) => {
+    if (error.status !== 404) throw error;
+    return null;
+  });
+
+/** Returns the entries of the pinned queries that have just ended, whichever page or search the history shows. */
+async function fetchOutcomes({ live, ended }) {
+  const queries = listPinnedQueries().filter((query) => isLive(query) && !findQuery(live, query));
+  const fetchOutcome = async (query) => findQuery(ended, query) ?? (await fetchQuery(query.query_id)) ?? { ...query, state: "ended" };
+  return Promise.all(queries.map(fetchOutcome));
+}
+
+function renderQueries({ live, ended, ended_count }, outcomes) {
+  const pinned = listPinnedQueries();
+  const refreshQuery = (query) => findQuery([...live, ...outcomes, ...ended], query) ?? query;
   shownLiveQueries = [...pinned.map(refreshQuery), ...live.filter((query) => !findQuery(pinned, query))];
   renderTable("live-queries", LIVE_COLUMNS, shownLiveQueries, "No queries");
   // While the history has the pointer, only another search or page changes it.
@@ -133,16 +168,16 @@ function renderQueries({ live, ended, ended_count }) {
 
 function describeMissingPlan({ state }) {
   if (state === "finished") return "This statement has no distributed plan.";
-  return ["queued", "running"].includes(state) ? "This statement has no plan yet." : "No plan was recorded for this statement.";
+  return isLive({ state }) ? "This statement has no plan yet." : "No plan was recorded for this statement.";
 }
 
 function formatDetails(query) {
   const state = query.wait_reason ? `${query.state} (${query.wait_reason})` : query.state;
   return {
     summary:
-      `${query.user_name}, ${state}, ${formatDuration(query.total_ms)} (${formatDuration(query.queued_ms)} queued), ` +
-      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}, ` +
-      `shuffled ${formatSize(query.shuffled_bytes)}, read ${formatSize(query.partition_cache_read_bytes)} from the partition cache`,
+      `${query.user_name}, ${state}, ${formatTotalTime(query)} (${formatQueuedTime(query)} queued), ` +
+      `attempts ${query.attempt_count}, peak memory ${formatQuerySize(query, "peak_memory_bytes")}, spilled ${formatQuerySize(query, "spilled_bytes")}, ` +
+      `shuffled ${formatQuerySize(query, "shuffled_bytes")}, read ${formatQuerySize(query, "partition_cache_read_bytes")} from the partition cache`,
     error: query.error ?? "",
     sql: query.sql,
     plan: query.plan ?? describeMissingPlan(query),
@@ -153,11 +188,13 @@ function formatDetails(query) {
 async function refreshDetails() {
   const queryId = location.hash.slice(1);
   if (!queryId) return getElement("details").close();
-  const query = await request(`api/queries/${encodeURIComponent(queryId)}`).catch((error) => {
-    if (error.status !== 404) throw error;
+  let errorText = "Not found on this coordinator.";
+  const query = await fetchQuery(queryId).catch((error) => {
+    if (error.status !== 409) throw error;
+    errorText = error.message;
   });
   if (queryId !== location.hash.slice(1)) return;
-  const texts = query ? formatDetails(query) : { summary: "", error: "Not found on this coordinator." };
+  const texts = query ? formatDetails(query) : { summary: "", error: errorText };
   for (const [name, text] of Object.entries({ title: `Query ${queryId}`, ...texts })) {
     const element = getElement(`details-${name}`);
     if (element.textContent !== text) element.textContent = text;
@@ -176,10 +213,12 @@ async function refreshPage() {
   try {
     const selection = formatHistorySelection();
     const [memory, queries, segments] = await Promise.all(["api/workers", `api/queries?${selection}`, "api/partition-cache"].map((path) => request(path)));
+    const outcomes = await fetchOutcomes(queries);
     if (selection !== formatHistorySelection()) return;
-    fixSectionHeights();
-    renderWorkers(memory);
-    renderQueries(queries);
+    renderUnderPointer(() => {
+      renderWorkers(memory);
+      renderQueries(queries, outcomes);
+    });
     const segmentGroups = Map.groupBy(segments, (segment) => JSON.stringify([segment.table_name, segment.key_names]));
     renderTable("partition-cache", CACHE_COLUMNS, [...segmentGroups.values()], "Empty");
     const countInState = (items, state) => items.filter((item) => item.state === state).length;

@@ -11,9 +11,9 @@ use tokio_postgres::config::SslMode;
 use tokio_postgres::error::DbError;
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use super::certificates::FileVerifier;
 
 #[derive(clap::Args)]
 pub struct ConnectionConfig {
@@ -33,16 +33,17 @@ pub struct ConnectionConfig {
 
 impl ConnectionConfig {
     pub fn load_tls_connector(&self) -> Result<MakeRustlsConnect> {
-        let mut roots = RootCertStore::empty();
-        if let Some(path) = &self.tls_ca {
-            let certificates =
-                CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            roots.add_parsable_certificates(
-                certificates.with_context(|| format!("cannot read {}", path.display()))?,
-            );
-        }
-        let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
-        let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let builder =
+            ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+        let builder = match &self.tls_ca {
+            Some(path) => {
+                let verifier = FileVerifier::load_file(path, provider)
+                    .with_context(|| format!("cannot read {}", path.display()))?;
+                builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
+            }
+            None => builder.with_root_certificates(RootCertStore::empty()),
+        };
         Ok(MakeRustlsConnect::new(builder.with_no_client_auth()))
     }
 }

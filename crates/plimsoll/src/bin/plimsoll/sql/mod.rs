@@ -1,5 +1,6 @@
 //! `plimsoll sql`: runs statements from an argument, from standard input or from an interactive shell.
 
+mod certificates;
 pub mod client;
 pub mod connection;
 pub mod output;
