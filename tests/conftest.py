@@ -33,7 +33,7 @@ SLOWEST_FILES = [
 def pytest_collection_modifyitems(items):
     """Start the slowest files first, so that no pytest worker is left with one at the end."""
     ranks = {f"test_{name}": rank for rank, name in enumerate(SLOWEST_FILES)}
-    items.sort(key=lambda item: ranks.get(item.path.stem, len(ranks)))
+    items.sort(key=lambda item: ranks.get(item.path.resolve().stem, len(ranks)))
 
 
 @pytest.fixture(scope="session")

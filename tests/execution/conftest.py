@@ -1,4 +1,7 @@
-"""Keeps the partition cache out of the tests that need every query to shuffle its own rows."""
+"""Keeps the partition cache out of the tests that need every query to shuffle its own rows.
+
+The symbolic links `test_NAME_with_cache.py` run a module again with the default cache.
+"""
 
 import pytest
 

@@ -71,8 +71,8 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
     barrier = threading.Barrier(len(queries))
 
     def check_query(query):
-        # A query that may share waits for its turn in a pass, whatever the memory.
-        options = "-csharing=off -cpriority=low" if do_all_fit else ""
+        # A query may wait for its turn in a pass, or for a fill, whatever the memory.
+        options = "-csharing=off -cpartition_cache=off -cpriority=low" if do_all_fit else ""
         with cluster.connect("burst", options=options) as connection:
             barrier.wait(60)
             assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])

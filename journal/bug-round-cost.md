@@ -1,0 +1,19 @@
+# What the bug round's fixes cost
+
+3760657 against c218ada8, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran
+`scripts/bench solo --repeats 1 --skip-duckdb` and `scripts/bench varied --burst --skip-duckdb` on new clusters, at scale 0.05 and with an empty partition cache.
+All 37 answers of each round were right, and no worker passed its cap. The fixes after c218ada8 are not timed.
+
+| Seconds, each run | 3760657 | c218ada8 | Ratio of the medians |
+|---|---|---|---|
+| `route_day` | 2.32, 2.21, 2.37 | 2.51, 2.42, 2.46 | 1.06 |
+| `parcel_rollup` | 3.93, 3.58, 3.80 | 4.02, 3.62, 3.79 | 1.00 |
+| `undelivered` | 0.98, 0.95, 0.97 | 0.94, 0.98, 0.99 | 1.01 |
+| `top_customers` | 0.58, 0.50, 0.56 | 0.56, 0.62, 0.58 | 1.04 |
+| `depot_week` | 0.176, 0.141, 0.169 | 0.176, 0.168, 0.172 | 1.02 |
+| `depot_day` | 0.013, 0.011, 0.013 | 0.012, 0.013, 0.013 | 1.00 |
+| The `varied` burst | 25.5, 22.1, 28.5 | 22.1, 18.5, 17.4 | 0.73 |
+| Its `depot_day`, median | 0.050, 0.045, 0.055 | 0.060, 0.064, 0.059 | 1.20 |
+
+`route_day` and the burst's `depot_day` are slower in every run. Neither was traced to a fix. Nor was the burst's gain, which no change aimed at.
+S3, Delta and Iceberg were not timed, and most added requests are there.

@@ -1,0 +1,1 @@
+test_hot_keys.py

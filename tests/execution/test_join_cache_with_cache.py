@@ -1,0 +1,1 @@
+test_join_cache.py

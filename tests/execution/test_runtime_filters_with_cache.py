@@ -1,0 +1,1 @@
+test_runtime_filters.py

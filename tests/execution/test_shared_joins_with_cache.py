@@ -1,0 +1,1 @@
+test_shared_joins.py

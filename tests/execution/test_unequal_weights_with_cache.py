@@ -1,0 +1,1 @@
+test_unequal_weights.py

@@ -1,0 +1,1 @@
+test_wide_cluster.py
