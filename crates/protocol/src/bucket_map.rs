@@ -13,7 +13,7 @@ use crate::partition_map::Weight;
 pub const BUCKET_COUNT: usize = 1 << 14;
 /// Raise it with [`BUCKET_COUNT`], and whenever any key's bucket changes. What was stored under another one is ignored.
 pub const HASH_VERSION: u32 = 1;
-/// The map remembers this many buckets of absent nodes, and forgets first the node that left first.
+/// The map remembers this many buckets of absent nodes.
 const MAX_ABSENT_BUCKET_COUNT: usize = 4 * BUCKET_COUNT;
 
 pub type Bucket = u16;
@@ -131,13 +131,20 @@ impl BucketMap {
         }
     }
 
+    /// Forgets first the node that left first. But in a gradual shutdown each node has inherited buckets from earlier ones,
+    /// so before that the longest list loses its latest buckets, down to twice the length of that node's.
     fn forget_absent_nodes(&mut self) {
         self.nodes.retain(|node| node.weight > 0 || !node.buckets.is_empty());
         let mut bucket_count: usize = self.nodes.iter().map(|node| node.buckets.len()).sum();
         while bucket_count > BUCKET_COUNT + MAX_ABSENT_BUCKET_COUNT
             && let Some(index) = (0..self.nodes.len()).max_by_key(|&index| self.nodes[index].absence_count)
         {
-            bucket_count -= self.nodes.remove(index).buckets.len();
+            let min_length = 2 * self.nodes[index].buckets.len();
+            let absent = self.nodes.iter_mut().filter(|node| node.weight == 0).map(|node| &mut node.buckets);
+            match absent.max_by_key(|buckets| buckets.len()).filter(|buckets| buckets.len() > min_length) {
+                Some(buckets) => bucket_count -= buckets.drain(min_length.max(buckets.len() / 2)..).len(),
+                None => bucket_count -= self.nodes.remove(index).buckets.len(),
+            }
         }
     }
 }

@@ -163,6 +163,34 @@ fn overlapping_restarts_move_nothing() {
 }
 
 #[test]
+fn a_gradual_shutdown_moves_nothing() {
+    for (node_count, replacement_count, batch_length) in
+        [(40, 0, 1), (100, 0, 10), (100, 600, 7), (400, 0, 400)]
+    {
+        let mut cluster = Cluster::new(node_count, 0);
+        for _ in 0..replacement_count {
+            let node = cluster.choose_node();
+            cluster.set_weight(node, 0);
+            cluster.add_node();
+        }
+        let (owners, mut nodes) = (cluster.list_owners(), cluster.shuffle_nodes());
+        nodes.iter().for_each(|(node, _)| cluster.set_weight(*node, 0));
+        if replacement_count > 0 {
+            nodes.shuffle(&mut cluster.rng);
+        }
+        for batch in nodes.chunks(batch_length) {
+            cluster.weights.extend(batch.iter().copied());
+            cluster.map.rebalance_buckets(&cluster.weights);
+        }
+        assert_eq!(
+            cluster.count_moved_buckets(&owners),
+            0,
+            "{node_count} nodes in batches of {batch_length}"
+        );
+    }
+}
+
+#[test]
 fn the_map_stays_small_while_nodes_are_replaced() {
     let mut cluster = Cluster::new(4, 0);
     for _ in 0..300 {
