@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from itertools import pairwise
 from pathlib import Path
 
-from faults import matrix, release
+from faults import compound, matrix, release
 from faults.checker import Checker, Ending, list_fault_names
 from faults.rules import PASS_FAULT, compute_cancellation_seconds, count_reshared_answers
 from faults.testbed import STORE_KINDS, Testbed
@@ -51,13 +51,20 @@ def parse_options() -> argparse.Namespace:
     add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
 
     add = parser.add_argument_group("each fault of one worker on 16 workers, with long queries").add_argument
-    add("--matrix", action="store_true", help="run these cases instead")
+    add("--matrix", action="store_const", const=matrix, help="run these cases instead")
+    add(
+        "--compound",
+        action="store_const",
+        const=compound,
+        dest="matrix",
+        help="or those with two to four faulty workers, and with 80 statements in an outage of the store",
+    )
     add("--query", action="append", choices=matrix.QUERIES, help="run only this query; may be repeated")
     add("--jobs", type=int, default=8, help="how many cases run at once (default: 8)")
     options = parser.parse_args()
     if options.matrix:
         store_kinds = [options.store] if options.store else list(STORE_KINDS)
-        options.cases = matrix.list_cases(store_kinds, options.query or [], options.only or [])
+        options.cases = options.matrix.list_cases(store_kinds, options.query or [], options.only or [])
         known_names = {case.fault_name for case in options.cases}
     else:
         options.store = options.store or "directory"
@@ -173,7 +180,12 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as data_directory:
         if options.matrix:
             failure_count = matrix.run_matrix(
-                options.cases, Path(data_directory), directory, options.seed, options.jobs
+                options.matrix.__name__,
+                options.cases,
+                Path(data_directory),
+                directory,
+                options.seed,
+                options.jobs,
             )
             print(json.dumps({"case_count": len(options.cases), "failure_count": failure_count}))
         else:

@@ -13,7 +13,7 @@ StoreFault = Callable[[Testbed], Injection]
 
 
 def hang_store(testbed: Testbed) -> Injection:
-    if testbed.minio:
+    if testbed.minio and testbed.store_kind == "s3":
         return injection.pause_process(testbed.minio)
     return injection.freeze_disk(testbed.store_disk, None)
 

@@ -5,6 +5,7 @@ to the scheduler. The queries are long because S3 delivers their table slowly, s
 """
 
 import json
+import math
 import random
 import re
 import signal
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import astuple, dataclass
@@ -104,6 +106,8 @@ class CaseRunner:
         self.exclusion_seconds: Counter[str] = Counter()
         self.requests: list[Request] = []
         self.violations: list[str] = []
+        self.permitted_error: str | None = None
+        """A pattern for the errors of queries that are no violation."""
 
     def run_case(self) -> None:
         self.finish_query(self.start_query())
@@ -120,7 +124,9 @@ class CaseRunner:
         self.faulty_workers = []
         self.check_release()
         self.cluster.check_memory_cap()
-        if (seconds := min(each.get_seconds() for each in self.requests)) < MIN_QUERY_SECONDS:
+        if (
+            seconds := min((each.get_seconds() for each in self.requests), default=math.inf)
+        ) < MIN_QUERY_SECONDS:
             self.violations.append(f"a query took only {seconds:.1f} s")
         for name, seconds in self.exclusion_seconds.items():
             if seconds > MAX_EXCLUSION_SECONDS:
@@ -182,7 +188,10 @@ class CaseRunner:
             self.refresh_exclusions()
             if time.monotonic() > max([request.start_time, *request.attempt_times]) + RECOVERY_SECONDS:
                 raise TimeoutError(f"not ended or retried for {RECOVERY_SECONDS} s: {request}")
-        if request.error:
+        if request.error and self.permitted_error and re.search(self.permitted_error, request.error):
+            print(f"A query has used all its attempts: {request.error}", flush=True)
+            self.requests.remove(request)
+        elif request.error:
             self.violations.append(f"a query failed with {request.sqlstate}: {request.error}")
         elif request.digest != self.expected_digest:
             self.violations.append(f"wrong answer: {request}")
@@ -203,14 +212,16 @@ def list_cases(store_kinds: list[str], query_names: list[str], fault_names: list
     ]
 
 
-def run_matrix(cases: list[Case], data_directory: Path, directory: Path, seed: int, job_count: int) -> int:
-    """Run each case in a process and namespaces of its own. Return the number that have failed."""
+def run_matrix(
+    module: str, cases: list[Case], data_directory: Path, directory: Path, seed: int, job_count: int
+) -> int:
+    """Run each case through `module`, in namespaces of its own. Return the number that have failed."""
 
     def run_subprocess(case: Case) -> bool:
         case_directory = directory / re.sub(r"\W+", "-", str(case))
         case_directory.mkdir(parents=True)
         arguments = [*astuple(case), data_directory, case_directory, seed]
-        command = [*NAMESPACE_COMMAND, sys.executable, "-m", "faults.matrix", *map(str, arguments)]
+        command = [*NAMESPACE_COMMAND, sys.executable, "-m", module, *map(str, arguments)]
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         (case_directory / "case.log").write_text(result.stdout)
         last_line = result.stdout.strip().rpartition("\n")[2]
@@ -223,11 +234,12 @@ def run_matrix(cases: list[Case], data_directory: Path, directory: Path, seed: i
         return sum(executor.map(run_subprocess, longest_first))
 
 
-def main() -> int:
+def main(select_runner: Callable[[Case], type[CaseRunner]] = lambda _: CaseRunner) -> int:
     *names, data_directory, directory, seed = sys.argv[1:]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
-        runner = CaseRunner(Case(*names), Path(data_directory), Path(directory), int(seed), stack)
+        case = Case(*names)
+        runner = select_runner(case)(case, Path(data_directory), Path(directory), int(seed), stack)
         try:
             runner.run_case()
         except TimeoutError as error:
