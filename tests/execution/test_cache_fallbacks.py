@@ -4,6 +4,7 @@ import io
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
 import pyarrow as pa
@@ -177,3 +178,31 @@ def test_fill_that_a_pass_has_started_ends_when_its_members_are_cancelled(tmp_pa
             # The fill may start only once the pass has released its slots.
             time.sleep(2)
             cluster.wait_until_released()
+
+
+def test_queries_that_wait_for_a_fill_add_their_columns(tmp_path):
+    """The fourth run of the narrow join spends the credit on its fills, which an endless query holds up."""
+    (data := tmp_path / "data").mkdir()
+    keys = np.random.default_rng(1).permutation(6_000_000)
+    columns = {"key": keys, **{name: keys % 20 for name in "wxyz"}}
+    pq.write_table(pa.table(columns), data / "a.parquet", row_group_size=200_000)
+    (data / "b.parquet").hardlink_to(data / "a.parquet")
+    narrow_sql = "SELECT count(*) FROM a JOIN b USING (key) WHERE a.w > 0"
+    wide_sql = "SELECT count(*) FROM a JOIN b USING (key) WHERE b.w + b.x + b.y + b.z > 0"
+    endless_sql = "SELECT max(md5(repeat(key::text, 100000))) FROM a"
+    with Cluster(ClusterConfig(data, 2, 1), tmp_path / "state") as cluster, ExitStack() as stack:
+        for _ in range(3):
+            cluster.execute(narrow_sql)
+        futures = []
+        with cluster.connect(options="-cforce_group_size=1") as other, run_in_background(other, endless_sql):
+            wait_until(lambda: fetch_latest(cluster, endless_sql, "cpu_ms > 0")[0], "the endless query runs")
+            for sql in (narrow_sql, wide_sql):
+                connection = stack.enter_context(cluster.connect(options="-cpriority=low"))
+                futures.append(stack.enter_context(run_in_background(connection, sql))[1])
+                wait_until(
+                    lambda sql=sql: fetch_latest(cluster, sql, "wait_reason LIKE '%to be filled'")[0],
+                    "the query waits for a fill",
+                )
+        assert [future.result().fetchall() for future in futures] == [[(5_700_000,)]] * 2
+        count_sql = "SELECT complete_column_count FROM system.partition_cache WHERE table_name = 'b'"
+        assert set(cluster.fetch_rows(count_sql)) == {(5,)}
