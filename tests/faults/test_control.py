@@ -17,6 +17,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.mounts import replace_with_file
 from harness.process import read_cpu_seconds, wait_until
 from harness.proxy import Proxy, add_proxied_worker, add_worker_with_s3_proxy
 from harness.reference import assert_same_rows
@@ -153,7 +154,7 @@ def test_cut_between_two_workers(config, expected_rows, tmp_path):
 def test_failed_spill_disk_moves_queries_to_other_workers(config, expected_rows, tmp_path):
     with Cluster(config, tmp_path) as cluster:
         with run_load(cluster, expected_rows):
-            (tmp_path / "spill" / "worker-1").rmdir()
+            replace_with_file(tmp_path / "spill" / "worker-1")
             wait_until_retried(cluster, "worker-1")
         cluster.wait_until_released()
 

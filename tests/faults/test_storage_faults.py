@@ -6,6 +6,7 @@ import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,7 +14,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace, run_in_namespace
+from harness.mounts import (
+    hang_directory,
+    replace_with_file,
+    require_mount_namespace,
+    restart_in_namespace,
+    run_in_namespace,
+)
 from harness.process import wait_until
 from harness.proxy import Proxy, add_worker_with_s3_proxy, forward_bytes, start_thread
 from harness.reference import connect_duckdb
@@ -69,8 +76,22 @@ def count_staged_files(cluster):
 @pytest.mark.parametrize("sql", [WIDE_SQL, f"CREATE TABLE totals AS {WIDE_SQL}"], ids=["result", "table"])
 def test_failing_staging_disk_restarts_without_its_worker(s3_config, data, tmp_path, sql):
     with Cluster(s3_config, tmp_path) as cluster:
-        shutil.rmtree(tmp_path / "spill/worker-0")
+        replace_with_file(tmp_path / "spill/worker-0")
         check_fault_is_hidden(cluster, data, "cannot stage", sql)
+
+
+@pytest.mark.parametrize("use", ["spilling"])
+def test_removed_spill_directory_is_created_again(s3_config, data, tmp_path, use):
+    config = replace(s3_config, worker_count=1, worker_arguments=["--spill-quota=1GB"])
+    if use == "spilling":
+        config = ClusterConfig(data, 1, worker_arguments=["--spill-quota=1GB", "--refusal-probability=1"])
+    expected_row_count = len(connect_duckdb(data).execute(WIDE_SQL).fetchall())
+    with Cluster(config, tmp_path) as cluster:
+        # A disk that is mounted late hides the directory likewise.
+        shutil.rmtree(tmp_path / "spill")
+        assert len(cluster.fetch_rows(WIDE_SQL)) == expected_row_count
+        assert cluster.fetch_value("SELECT attempt_count FROM system.queries") == 1
+        assert (tmp_path / "spill/worker-0").is_dir()
 
 
 def test_damaged_staged_part_is_not_published(s3_config, tmp_path):

@@ -59,13 +59,3 @@ def test_damage_before_checksums_is_noticed(tmp_path):
     path.write_bytes(path.read_bytes()[:100] + b"\x7f" + path.read_bytes()[101:])
     if (outcome := fetch_from_store(tmp_path, "SELECT sum(n) FROM series")) != "XX001":
         check_equal(outcome, [(5050,)])
-
-
-@deterministic_issue
-def test_removed_spill_directory_is_created_again(data, tmp_path):
-    config = ClusterConfig(data, 1, worker_arguments=["--spill-quota=1GB"])
-    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
-        # A disk that is mounted late hides the directory likewise.
-        shutil.rmtree(tmp_path / "spill")
-        sql = "SELECT count(*) FROM (SELECT DISTINCT repeat(value::text, 100) FROM numbers) q"
-        check_equal(fetch_rows_or_sqlstate(connection, sql), [(300_000,)])

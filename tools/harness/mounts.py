@@ -3,13 +3,13 @@
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.process import Process, run_command
+from harness.process import Process, run_command, wait_until
 
 # A FUSE mount with no server never answers, like a hard NFS mount whose server is down.
 HANGING_SCRIPT = """
@@ -56,3 +56,15 @@ def hang_directory(process: Process, directory: Path) -> Iterator[None]:
     with subprocess.Popen([*command, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
         assert server.stdout and server.stdout.readline()
         yield
+
+
+def replace_with_file(directory: Path) -> None:
+    """Make every access to the empty `directory` fail. A worker would create a missing one again."""
+
+    def try_replacement() -> bool:
+        directory.rmdir()
+        with suppress(IsADirectoryError):
+            directory.write_bytes(b"")
+        return directory.is_file()
+
+    wait_until(try_replacement, f"{directory} is a file")

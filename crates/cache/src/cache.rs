@@ -13,7 +13,9 @@ use plimsoll_protocol::cache::piece::{CacheStatus, EncodedManifest, SegmentId};
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, ErrorKind, Result};
-use plimsoll_spill::{Reclaimable, SpillDirectory, find_memory_file_system, measure_free_bytes};
+use plimsoll_spill::{
+    DiskCounters, Reclaimable, SpillDirectory, find_memory_file_system, measure_free_bytes,
+};
 
 use crate::cache_error;
 use crate::catalog::{Catalog, StoredHolding, Subscriber};
@@ -151,6 +153,10 @@ impl PartitionCache {
     /// Sets how long one access may take, instead of [`plimsoll_spill::DISK_OUTAGE_TIMEOUT`]. It is for tests.
     pub fn set_timeout(&self, timeout: Duration) {
         *self.directory.disk.timeout.lock() = timeout;
+    }
+
+    pub fn get_counters(&self) -> DiskCounters {
+        self.directory.meter.get_counters()
     }
 
     pub fn get_status(&self) -> CacheStatus {

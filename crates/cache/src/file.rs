@@ -16,6 +16,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::Result;
+use plimsoll_spill::DiskMeter;
 
 use crate::disk::Disk;
 use crate::format::{ALIGNMENT, FORMAT_VERSION, compute_checksum, verify_record};
@@ -25,6 +26,8 @@ const NAME_PREFIX: &str = "pieces-";
 pub struct Directory {
     pub path: PathBuf,
     pub disk: Disk,
+    /// It measures only the reads and writes of pieces.
+    pub meter: DiskMeter,
     page_cache_bytes: u64,
     /// The size of all files that a writer, a reader or the catalog refers to.
     pub used_bytes: AtomicU64,
@@ -38,8 +41,8 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(path: PathBuf, disk: Disk, page_cache_bytes: u64) -> Arc<Self> {
-        let (used_bytes, is_closed, unused_numbers, deleter) = Default::default();
-        Arc::new(Self { path, disk, page_cache_bytes, used_bytes, is_closed, unused_numbers, deleter })
+        let (meter, used_bytes, is_closed, unused_numbers, deleter) = Default::default();
+        Arc::new(Self { path, disk, meter, page_cache_bytes, used_bytes, is_closed, unused_numbers, deleter })
     }
 
     fn get_file_path(&self, number: u64) -> PathBuf {
@@ -119,23 +122,31 @@ impl CacheFile {
     pub fn write_buffer(&self, mut buffer: WriteBuffer) -> io::Result<()> {
         buffer.append_trailer(&[]);
         let file = self.open_file(File::options().write(true).create(true), true)?;
-        file.write_all_at(buffer.bytes.get_content(), buffer.offset)
+        let (meter, content) = (&self.directory.meter, buffer.bytes.get_content());
+        meter.time_access(|| file.write_all_at(content, buffer.offset))?;
+        meter.record_transfer(content.len());
+        Ok(())
     }
 
     pub fn fill_buffer(&self, mut buffer: ReadBuffer) -> io::Result<ReadBuffer> {
         let is_direct = self.directory.used_bytes.load(Relaxed) > self.directory.page_cache_bytes;
         let (file, bytes) =
             (self.open_file(File::options().read(true), is_direct)?, &mut buffer.bytes.allocation);
-        for range in &buffer.ranges {
-            let length = (range.end - range.start) as usize;
-            let (content, _) =
-                rustix::io::pread(&file, &mut bytes.spare_capacity_mut()[..length], range.start)?;
-            if content.len() < length {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        let meter = &self.directory.meter;
+        meter.time_access(|| {
+            for range in &buffer.ranges {
+                let length = (range.end - range.start) as usize;
+                let (content, _) =
+                    rustix::io::pread(&file, &mut bytes.spare_capacity_mut()[..length], range.start)?;
+                if content.len() < length {
+                    return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+                }
+                // SAFETY: the read has initialized `length` bytes of the spare capacity.
+                unsafe { bytes.set_len(bytes.len() + length) };
+                meter.record_transfer(length);
             }
-            // SAFETY: the read has initialized `length` bytes of the spare capacity.
-            unsafe { bytes.set_len(bytes.len() + length) };
-        }
+            Ok(())
+        })?;
         Ok(buffer)
     }
 

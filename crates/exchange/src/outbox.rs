@@ -169,6 +169,11 @@ impl Outbox {
         Ok(state.staging.list_row_counts())
     }
 
+    /// Fails if the outbox has, as when a destination is unreachable. A producer without rows would not notice that.
+    pub fn check_failure(&self) -> Result<()> {
+        self.state.status.check_failure()
+    }
+
     /// Returns what has been sent to other workers so far.
     pub fn get_traffic(&self) -> Traffic {
         self.state.endpoint.update_state(|endpoint| endpoint.get_traffic(self.state.exchange_id))

@@ -212,6 +212,8 @@ pub struct ScratchDemand {
     pub spill_index_share: u32,
     /// Whether other queries left no room for it.
     pub is_contended: bool,
+    /// Whether the query's own request for scratch may have done so instead.
+    pub is_contended_by_itself: bool,
 }
 
 impl ScratchDemand {
@@ -221,6 +223,7 @@ impl ScratchDemand {
             condition_bytes: self.condition_bytes.max(other.condition_bytes),
             spill_index_share: self.spill_index_share.max(other.spill_index_share),
             is_contended: self.is_contended || other.is_contended,
+            is_contended_by_itself: self.is_contended_by_itself || other.is_contended_by_itself,
         }
     }
 }

@@ -13,11 +13,9 @@ use parking_lot::{Condvar, Mutex};
 use plimsoll_protocol::execution::FULL_SPILL_INDEX_SHARE;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::access::AccessTracker;
 
 use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
-use crate::run_queue::measure_run_queue_delay;
-use crate::{DiskShare, Reclaimable, find_memory_file_system};
+use crate::{DiskCounters, DiskMeter, DiskShare, Reclaimable, find_memory_file_system};
 
 pub const DISK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A query's quota is divided into this many files, so that space returns while it runs.
@@ -26,18 +24,6 @@ const FILES_PER_QUOTA: u64 = 128;
 const INDEX_SPILL_DIVISOR: u64 = 4;
 /// A query may keep this fraction of [`SpillConfig::max_extent_count`] in memory, whatever the others keep.
 const INDEX_GUARANTEE_DIVISOR: u64 = 64;
-
-/// Totals since the worker started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DiskCounters {
-    /// The time in which at least one access was in progress.
-    pub busy_duration: Duration,
-    /// The sum over all accesses of the time in which the thread waited for a CPU, and not for the disk.
-    pub run_queue_delay: Duration,
-    /// The reads and writes that have completed, and their bytes.
-    pub access_count: u64,
-    pub byte_count: u64,
-}
 
 pub struct SpillConfig {
     pub path: PathBuf,
@@ -58,11 +44,7 @@ pub struct SpillDirectory {
     reclaimable: OnceLock<Arc<dyn Reclaimable>>,
     used_bytes: AtomicU64,
     extent_count: AtomicU64,
-    accesses: AccessTracker,
-    /// The part of the accesses in which their threads waited for a CPU.
-    run_queue_microseconds: AtomicU64,
-    transfer_count: AtomicU64,
-    transferred_bytes: AtomicU64,
+    meter: DiskMeter,
     /// Closing a large file takes long, so a background thread does it.
     closer: mpsc::Sender<(File, DiskCharge)>,
 }
@@ -83,10 +65,7 @@ impl SpillDirectory {
             reclaimable: OnceLock::new(),
             used_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
-            accesses: AccessTracker::default(),
-            run_queue_microseconds: AtomicU64::new(0),
-            transfer_count: AtomicU64::new(0),
-            transferred_bytes: AtomicU64::new(0),
+            meter: DiskMeter::default(),
             closer,
         };
         if directory.config.query_quota_bytes == 0 {
@@ -101,7 +80,6 @@ impl SpillDirectory {
             );
         }
         directory.access_disk(|| {
-            DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
             directory.create_file()?;
             directory.measure_disk(0)?;
             std::thread::Builder::new()
@@ -127,17 +105,11 @@ impl SpillDirectory {
 
     /// Whether an access has outlasted [`DISK_OUTAGE_TIMEOUT`]. That access is the probe: its return ends the outage.
     pub fn has_outage(&self) -> bool {
-        self.accesses.get_stall_duration() > DISK_OUTAGE_TIMEOUT
+        self.meter.accesses.get_stall_duration() > DISK_OUTAGE_TIMEOUT
     }
 
     pub fn get_counters(&self) -> DiskCounters {
-        let run_queue_delay = Duration::from_micros(self.run_queue_microseconds.load(Relaxed));
-        DiskCounters {
-            busy_duration: self.accesses.get_busy_duration(),
-            run_queue_delay,
-            access_count: self.transfer_count.load(Relaxed),
-            byte_count: self.transferred_bytes.load(Relaxed),
-        }
+        self.meter.get_counters()
     }
 
     /// Creates the space for one query attempt.
@@ -155,7 +127,10 @@ impl SpillDirectory {
     fn measure_disk(&self, spilled_bytes: u64) -> io::Result<()> {
         let own_bytes =
             spilled_bytes + self.reclaimable.get().map_or(0, |files| files.get_reclaimable_bytes());
-        self.disk_share.iter().try_for_each(|share| share.measure_disk(&self.config.path, own_bytes))
+        let measure = |share: &DiskShare| {
+            access_spill_directory(&self.config.path, |path| share.measure_disk(path, own_bytes))
+        };
+        self.disk_share.iter().try_for_each(measure)
     }
 
     /// Repeats `access` while the disk is full and space can be reclaimed.
@@ -203,16 +178,15 @@ impl SpillDirectory {
         // Direct I/O keeps spilled data out of the page cache, which a cgroup charges to the worker.
         let flags = libc::O_TMPFILE | libc::O_DIRECT;
         self.retry_while_full(|| {
-            OpenOptions::new().read(true).write(true).mode(0o600).custom_flags(flags).open(&self.config.path)
+            access_spill_directory(&self.config.path, |path| {
+                OpenOptions::new().read(true).write(true).mode(0o600).custom_flags(flags).open(path)
+            })
         })
     }
 
     fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
         (self.config.before_io)();
-        let _access = self.accesses.start_access();
-        let (result, delay) = measure_run_queue_delay(access);
-        self.run_queue_microseconds.fetch_add(delay.unwrap_or_default().as_micros() as u64, Relaxed);
-        result.map_err(|source| self.convert_error(source))
+        self.meter.time_access(access).map_err(|source| self.convert_error(source))
     }
 
     fn convert_error(&self, source: io::Error) -> Error {
@@ -221,6 +195,21 @@ impl SpillDirectory {
             return error!(DiskFull, "spill directory {path} is full");
         }
         error!(SpillFailure, "I/O error in spill directory {path}: {source}")
+    }
+}
+
+/// Calls `access` on the spill directory at `path`, which is created if it does not exist. It may have been removed, or
+/// hidden by a mount, since the last access.
+pub fn access_spill_directory<T>(path: &Path, access: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+    match access(path) {
+        Err(source) if source.kind() == io::ErrorKind::NotFound => {
+            if let Some(name) = find_memory_file_system(path) {
+                return Err(io::Error::other(format!("it is missing, and would be created on {name}")));
+            }
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            access(path)
+        }
+        result => result,
     }
 }
 
@@ -373,8 +362,7 @@ impl SpillFile {
         let directory = &self.query.directory;
         let descriptor = self.descriptor.as_ref().expect("a live file is open");
         directory.access_disk(|| directory.retry_while_full(|| access(descriptor)))?;
-        directory.transfer_count.fetch_add(1, Relaxed);
-        directory.transferred_bytes.fetch_add(length as u64, Relaxed);
+        directory.meter.record_transfer(length);
         Ok(())
     }
 }

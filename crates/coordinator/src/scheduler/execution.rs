@@ -1,6 +1,6 @@
 //! One plan on a set of workers, for one or more queries, from the request for its slots to its end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,10 +63,10 @@ impl Unit {
     }
 }
 
-/// A worker's report that it cannot reach a peer. It is held for a tick, in which a crash of that peer would show.
+/// The first report that a worker cannot reach a peer. It is held for a tick, in which a crash of that peer would show.
 pub struct LinkFailure {
-    pub reporter: ConnectionId,
-    pub peer_id: WorkerId,
+    /// The reporter and the peer of that report, and of each one since.
+    pub links: BTreeSet<(ConnectionId, WorkerId)>,
     pub error: Error,
     pub reported_at: Duration,
 }
@@ -77,6 +77,8 @@ pub struct Run {
     /// By partition.
     pub metrics: Vec<ExecutionMetrics>,
     pub cpu_time: Duration,
+    /// That time when a costly member was last evicted. It is no overrun of the others.
+    pub eviction_cpu_time: Duration,
     /// When it started, or was last known to use a CPU.
     pub last_active_time: Duration,
     pub stragglers: StragglerMonitor,
@@ -89,6 +91,7 @@ impl Run {
             driver,
             metrics: vec![ExecutionMetrics::default(); partition_count],
             cpu_time: Duration::ZERO,
+            eviction_cpu_time: Duration::ZERO,
             last_active_time: now,
             stragglers: StragglerMonitor::default(),
             link_failure: None,
@@ -258,7 +261,8 @@ impl Execution {
             member_count,
             worker_count: self.connections.len(),
             is_narrowed: self.requirements.halving_count > 0
-                || !self.requirements.failed_worker_ids.is_empty(),
+                || !self.requirements.failed_worker_ids.is_empty()
+                || self.requirements.link_failure_time.is_some(),
             is_quarantined: self.is_quarantined(),
             cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),
             duration: self.run.as_ref().map_or(Duration::ZERO, |run| run.get_duration(now)),

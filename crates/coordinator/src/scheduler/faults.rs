@@ -1,7 +1,10 @@
 //! The reported faults of each worker's resources, and the workers that they exclude from new executions.
 //!
-//! A fault between two workers is attributed to the one that has failed to talk to more others, and on a tie to the one
-//! that was reported. Faults whose exclusion has ended still count as evidence, because a query may need much
+//! A fault between two workers is attributed to the one that has failed to talk to others at more times, then to the one
+//! with more such others, and on a tie to the one that was reported. If several cut workers send to one, the first
+//! attempt thus excludes the receiver, and the second the senders.
+//!
+//! Faults whose exclusion has ended still count as evidence, because a query may need much
 //! longer than an exclusion to meet its fault again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +39,10 @@ fn get_pair((worker_id, component): FaultKey) -> [WorkerId; 2] {
         worker_id,
         if let Component::Resource(Resource::Peer(peer_id)) = component { peer_id } else { worker_id },
     ]
+}
+
+fn is_link(pair: [WorkerId; 2]) -> bool {
+    pair[0] != pair[1]
 }
 
 struct Fault {
@@ -94,9 +101,8 @@ impl FaultLog {
     fn insert_fault(&mut self, key: FaultKey, reports: Option<Vec<Vec<QueryId>>>, now: Duration) {
         let pair = get_pair(key);
         let faulty_id = self.attribute_fault(pair, |_| true);
-        let is_recurrence = |other: [WorkerId; 2]| {
-            other.contains(&faulty_id) && (other[0] == other[1]) == (pair[0] == pair[1])
-        };
+        let is_recurrence =
+            |other: [WorkerId; 2]| other.contains(&faulty_id) && is_link(other) == is_link(pair);
         let min_duration = MIN_EXCLUSION * if key.1 == Component::Speed { EXCLUSION_FACTOR } else { 1 };
         let duration = (self.faults.iter())
             .filter(|(other, fault)| is_recurrence(get_pair(**other)) && fault.is_recent(now))
@@ -139,13 +145,17 @@ impl FaultLog {
     }
 
     /// Returns at most `max_count` healthy workers, and if possible enough that no active fault lies within the rest.
-    /// The newest fault goes first, and slowness last.
+    /// The newest fault goes first, and slowness last. The faults of links since `link_failure_time` count as active.
     pub fn list_excluded(
         &self,
         max_count: usize,
+        link_failure_time: Option<Duration>,
         is_healthy: impl Fn(WorkerId) -> bool,
     ) -> BTreeSet<WorkerId> {
-        let mut active = Vec::from_iter(self.faults.iter().filter(|(_, fault)| fault.is_active));
+        let mut active = Vec::from_iter(self.faults.iter().filter(|(key, fault)| {
+            fault.is_active
+                || is_link(get_pair(**key)) && link_failure_time.is_some_and(|time| fault.reported_at >= time)
+        }));
         active.sort_by_key(|((_, component), fault)| (*component != Component::Speed, fault.reported_at));
         let mut excluded = BTreeSet::new();
         for pair in active.into_iter().rev().map(|(key, _)| get_pair(*key)) {
@@ -157,12 +167,15 @@ impl FaultLog {
         excluded
     }
 
-    /// Only the other reports between two workers that are `is_usable` count.
+    /// Only the reports between two workers that are `is_usable` count.
     fn attribute_fault(&self, pair: [WorkerId; 2], is_usable: impl Fn(WorkerId) -> bool) -> WorkerId {
         let count_reports = |worker_id: &WorkerId| {
-            let pairs = self.faults.keys().copied().map(get_pair);
-            let reports = pairs.filter(|other| other[0] != other[1] && other.contains(worker_id));
-            reports.filter(|other| *other != pair && other.iter().copied().all(&is_usable)).count()
+            let reports = self.faults.iter().map(|(key, fault)| (get_pair(*key), fault.reported_at));
+            let own = reports.filter(|(other, _)| {
+                is_link(*other) && other.contains(worker_id) && other.iter().copied().all(&is_usable)
+            });
+            let times = Vec::from_iter(own.map(|(_, time)| time));
+            (BTreeSet::from_iter(&times).len(), times.len())
         };
         std::cmp::max_by_key(pair[0], pair[1], count_reports)
     }

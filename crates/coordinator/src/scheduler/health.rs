@@ -116,10 +116,12 @@ impl WorkerHealth {
     }
 
     /// Returns the healthy workers that are `is_suitable`, in ascending order, less those with a fault or without the store.
-    /// At least half stay, because a fault that so many workers share is not theirs.
+    /// At least half stay, because a fault that so many workers share is not theirs. The faults of links since
+    /// `link_failure_time` count as active.
     pub fn list_reliable(
         &self,
         membership: &Membership,
+        link_failure_time: Option<Duration>,
         is_suitable: impl Fn(&Member) -> bool,
     ) -> Vec<ConnectionId> {
         let mut healthy = Vec::from_iter(
@@ -130,7 +132,7 @@ impl WorkerHealth {
         if healthy.iter().copied().filter(has_store).count() >= min_count {
             healthy.retain(has_store);
         }
-        let excluded = self.faults.list_excluded(healthy.len() - min_count, |worker_id| {
+        let excluded = self.faults.list_excluded(healthy.len() - min_count, link_failure_time, |worker_id| {
             let connection = membership.find_connection(worker_id);
             connection
                 .is_some_and(|connection| healthy.binary_search_by_key(&connection, |entry| entry.0).is_ok())

@@ -164,7 +164,7 @@ impl Scheduler {
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
         let mut workers =
-            self.membership.list_workers(&self.health.list_reliable(&self.membership, |_| true));
+            self.membership.list_workers(&self.health.list_reliable(&self.membership, None, |_| true));
         let bucket_counts = self.buckets.map.count_buckets();
         for worker in workers.iter_mut().filter(|worker| worker.state != WorkerState::Lost) {
             worker.bucket_count = bucket_counts.get(&worker.node_id).map_or(0, |&count| count as u64);
@@ -435,7 +435,7 @@ impl Scheduler {
         let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
         let Some(run) = &mut execution.run else { return };
         run.record_metrics(partition, metrics, now);
-        if execution.unit.priority_state.demote_on_overrun(run.cpu_time).is_some() {
+        if execution.unit.priority_state.demote_on_overrun(run.cpu_time - run.eviction_cpu_time).is_some() {
             let update = execution.build_priority_update();
             self.workload.effects.push(update);
         }

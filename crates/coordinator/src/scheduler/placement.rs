@@ -72,6 +72,9 @@ pub struct Requirements {
     pub failed_worker_ids: BTreeSet<WorkerId>,
     /// Each was denied an access of the query, which waits for any other healthy worker while their faults are active.
     pub denied_worker_ids: BTreeSet<WorkerId>,
+    /// When a link between two workers first failed for the query. The faults of links since then exclude workers from it after
+    /// their exclusion too, since its attempts may be much longer than that.
+    pub link_failure_time: Option<Duration>,
     /// How often the candidates are *narrowed* to the half that started last. A rolling restart reaches those last, and a
     /// crash that the query does not cause is less likely to hit it.
     pub halving_count: u32,
@@ -88,6 +91,7 @@ impl Default for Requirements {
             resources: BTreeSet::new(),
             failed_worker_ids: BTreeSet::new(),
             denied_worker_ids: BTreeSet::new(),
+            link_failure_time: None,
             halving_count: 0,
             quarantine_cpu_time: None,
         }
@@ -98,6 +102,7 @@ impl Requirements {
     fn restricts_workers(&self) -> bool {
         !self.insufficient_capacities.is_empty()
             || !self.resources.is_empty()
+            || self.link_failure_time.is_some()
             || self.halving_count > 0
             || self.quarantine_cpu_time.is_some()
     }
@@ -134,10 +139,10 @@ impl Candidates {
         let is_suitable = |member: &Member| {
             member.meets_requirements(requirements) && (is_permitted(member) || !has_permitted_worker)
         };
-        let mut connections = health.list_reliable(membership, |_| true);
+        let mut connections = health.list_reliable(membership, requirements.link_failure_time, |_| true);
         connections.retain(|connection| is_suitable(&membership[*connection]));
         if connections.is_empty() {
-            connections = health.list_reliable(membership, is_suitable);
+            connections = health.list_reliable(membership, requirements.link_failure_time, is_suitable);
         }
         let has_not_failed = |connection: &ConnectionId| {
             !requirements.failed_worker_ids.contains(&membership[*connection].get_id())

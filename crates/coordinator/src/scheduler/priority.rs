@@ -128,6 +128,13 @@ impl PriorityState {
         }
     }
 
+    /// Ranks a query that has held up the pass of `group` no higher than that, once its origin is later.
+    pub fn demote_on_eviction(&mut self, group: &Self) {
+        self.class = self.class.max(group.class);
+        self.duration = self.duration.max(group.duration);
+        self.duration_limit = self.duration_limit.max(group.duration_limit);
+    }
+
     /// Assumes that a query that has overrun its limit needs several times as much, and so again each time that
     /// its CPU time doubles. Returns the new priority, if there is one.
     pub fn demote_on_overrun(&mut self, cpu_time: Duration) -> Option<Priority> {

@@ -9,7 +9,7 @@ use plimsoll_protocol::failure::{Cause, Failure, Resource};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::speed::RESOURCE_NAMES;
-use plimsoll_protocol::{Error, error};
+use plimsoll_protocol::{Error, ErrorKind, error};
 
 use super::Scheduler;
 use super::execution::{Execution, LinkFailure, Run, Unit};
@@ -151,7 +151,7 @@ impl Scheduler {
                         age,
                         now,
                     );
-                    self.avoid_workers(&[connection], &silence, |run| {
+                    self.avoid_workers(&[[connection; 2]], &silence, |run| {
                         age >= run.compute_work_at_risk(age, now).min(LEASE_DURATION)
                     });
                 }
@@ -163,7 +163,7 @@ impl Scheduler {
                         age,
                         now,
                     );
-                    self.avoid_workers(&[connection], &slowness, |run| {
+                    self.avoid_workers(&[[connection; 2]], &slowness, |run| {
                         age >= run.compute_work_at_risk(age, now).min(MAX_DETECTION_DURATION)
                     });
                 }
@@ -191,7 +191,7 @@ impl Scheduler {
             age,
             now,
         );
-        self.avoid_workers(&[connection], &slowness, |run| {
+        self.avoid_workers(&[[connection; 2]], &slowness, |run| {
             age >= outlier.compute_timeout(run.compute_work_at_risk(age, now))
         });
     }
@@ -213,16 +213,23 @@ impl Scheduler {
     }
 
     fn handle_link_failure(&mut self, execution_id: ExecutionId, failure: LinkFailure, now: Duration) {
-        let LinkFailure { reporter, peer_id, mut error, reported_at } = failure;
+        let LinkFailure { links, mut error, reported_at } = failure;
         let mut interruption = Interruption::new(Symptom::Unreachable, error.clone(), now);
         if !interruption.age.is_zero() {
             interruption.age += now - reported_at;
         }
         self.interrupt_members(execution_id, MemberSet::MAX, interruption.clone());
-        let Some(peer) = self.membership.find_connection(peer_id) else { return };
-        let has_network_failed =
-            self.health.record_link_failure(self.membership[reporter].get_id(), &self.membership[peer], now);
-        self.avoid_workers(&[reporter, peer], &interruption, |_| true);
+        let (mut pairs, mut has_network_failed) = (Vec::new(), false);
+        for (reporter, peer_id) in links {
+            let Some(peer) = self.membership.find_connection(peer_id) else { continue };
+            has_network_failed = self.health.record_link_failure(
+                self.membership[reporter].get_id(),
+                &self.membership[peer],
+                now,
+            );
+            pairs.push([reporter, peer]);
+        }
+        self.avoid_workers(&pairs, &interruption, |_| true);
         if has_network_failed {
             error.message +=
                 &format!("; no query has completed in {MAX_DETECTION_DURATION:?} of repeated faults");
@@ -236,10 +243,11 @@ impl Scheduler {
         }
     }
 
-    /// Interrupts each execution on all of `workers` that `is_due`, if its next attempt would leave out one of those.
+    /// Interrupts each execution on both workers of one of `pairs` that `is_due`, if its next attempt would leave out one
+    /// of those. The fault of a single worker pairs it with itself.
     fn avoid_workers(
         &mut self,
-        workers: &[ConnectionId],
+        pairs: &[[ConnectionId; 2]],
         interruption: &Interruption,
         is_due: impl Fn(&Run) -> bool,
     ) {
@@ -247,10 +255,13 @@ impl Scheduler {
             interruption.symptom != Symptom::Slowness || query.get_history().may_leave_slow_worker()
         };
         for execution_id in self.workload.find_executions(|execution| {
-            workers.iter().all(|worker| execution.is_running_on(*worker))
+            let is_used =
+                |pair: &&[ConnectionId; 2]| pair.iter().all(|worker| execution.is_running_on(*worker));
+            let workers = Vec::from_iter(pairs.iter().filter(is_used).flatten().copied());
+            !workers.is_empty()
                 && execution.run.as_deref().is_some_and(&is_due)
                 && self.workload.iterate_members(&execution.unit).all(may_leave)
-                && is_avoidable(&self.membership, &self.health, &execution.requirements, workers)
+                && is_avoidable(&self.membership, &self.health, &execution.requirements, &workers)
         }) {
             self.interrupt_members(execution_id, MemberSet::MAX, interruption.clone());
         }
@@ -313,13 +324,24 @@ impl Scheduler {
         }
         let (mut owners, is_shared) =
             (stage.map_or(MemberSet::MAX, |stage| run.driver.get_members(stage)), unit.is_shared());
+        if is_shared && error.kind == ErrorKind::InsufficientResources {
+            run.eviction_cpu_time = run.cpu_time;
+            for query_id in unit.select_members(owners) {
+                let query = self.workload.queries.get_mut(&query_id).expect("a member has not ended");
+                query
+                    .priority_state
+                    .iter_mut()
+                    .for_each(|state| state.demote_on_eviction(&unit.priority_state));
+            }
+        }
         let reads_cache = !unit.plan.decoded.cached_inputs.is_empty();
         let symptom = match (error.get_failure(), reporter) {
             (None, Some(_)) if reads_cache && !is_shared && is_caused_by_rows(&error) => {
                 Symptom::CachedQueryError
             }
             (Some(Failure { resource: Resource::Peer(peer_id), .. }), Some(reporter)) => {
-                run.link_failure.get_or_insert(LinkFailure { reporter, peer_id, error, reported_at: now });
+                let first_failure = LinkFailure { links: BTreeSet::new(), error, reported_at: now };
+                run.link_failure.get_or_insert(first_failure).links.insert((reporter, peer_id));
                 return;
             }
             (Some(failure), Some(reporter)) => {
@@ -527,7 +549,7 @@ impl Scheduler {
             !candidates.contains_all(&[connection])
                 && self
                     .health
-                    .list_reliable(&self.membership, |member| {
+                    .list_reliable(&self.membership, None, |member| {
                         member.meets_requirements(query.get_requirements())
                     })
                     .binary_search(&connection)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
-use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
+use plimsoll_protocol::speed::{DISK_INDEXES, RESOURCE_NAMES, Speeds};
 
 use super::retry::{FAULT_TIMEOUT, MAX_DETECTION_DURATION};
 
@@ -16,9 +16,9 @@ const SLOW_RATIO: f64 = 0.6;
 const OUTLIER_RATIO: f64 = 0.3;
 /// A worker is slow if most of this many last samples were. A pause affects only one.
 const SAMPLE_COUNT: usize = 5;
-/// The least median of a resource that only one of several workers has used. Beside it, a spill disk is an outlier if
+/// The least median of a disk that at most half of the workers have used. Beside it, a disk is an outlier if
 /// an access of 256 KiB takes over 0.1 s.
-const NOMINAL_RATES: Rates = [0.0, (16 << 20) as f64, 0.0];
+const NOMINAL_DISK_RATE: f64 = (16 << 20) as f64;
 
 /// By resource. 0 stands for an unknown rate.
 pub type Rates = [f64; RESOURCE_NAMES.len()];
@@ -37,8 +37,12 @@ impl Outlier {
     /// it is, the longer that takes, so that passing noise restarts nothing.
     pub fn compute_timeout(self, work_duration: Duration) -> Duration {
         let timeout = work_duration.max(MAX_DETECTION_DURATION.mul_f64(self.ratio / OUTLIER_RATIO));
-        // A slow spill disk is a fault, and has its deadline.
-        if self.resource_index == SPILL_DISK_INDEX { timeout.min(MAX_DETECTION_DURATION) } else { timeout }
+        // A slow disk is a fault, and has its deadline.
+        if DISK_INDEXES.contains(&self.resource_index) {
+            timeout.min(MAX_DETECTION_DURATION)
+        } else {
+            timeout
+        }
     }
 }
 
@@ -118,8 +122,8 @@ pub fn compute_median_rates<'a>(
         let mut rates =
             Vec::from_iter(samples.filter(|(_, time)| now < *time + FAULT_TIMEOUT).map(|(rate, _)| rate));
         rates.sort_unstable_by(f64::total_cmp);
-        let is_incomparable = rates.len() == 1 && monitors.clone().nth(1).is_some();
-        let min_median = if is_incomparable { NOMINAL_RATES[index] } else { 0.0 };
+        let is_incomparable = DISK_INDEXES.contains(&index) && 2 * rates.len() <= monitors.clone().count();
+        let min_median = if is_incomparable { NOMINAL_DISK_RATE } else { 0.0 };
         rates.get(rates.len() / 2).map_or(0.0, |median| median.max(min_median))
     })
 }
@@ -134,8 +138,8 @@ mod tests {
     fn list_weights(rates: &[f64], is_saturated: bool) -> Vec<Weight> {
         let mut monitor = SpeedMonitor::default();
         let record = |&rate| {
-            let speeds = [None, Some(Speed { rate, is_saturated }), None];
-            monitor.record_speeds(speeds, [0.0, 1.0, 0.0], Duration::ZERO).map_or(monitor.weight, |_| 0)
+            let speeds = [None, Some(Speed { rate, is_saturated }), None, None];
+            monitor.record_speeds(speeds, [0.0, 1.0, 0.0, 0.0], Duration::ZERO).map_or(monitor.weight, |_| 0)
         };
         rates.iter().map(record).collect()
     }
@@ -148,11 +152,15 @@ mod tests {
 
     #[test]
     fn a_slow_disk_is_an_outlier_although_no_other_worker_spills() {
-        for (worker_count, spilling_count, rate, is_expected) in
-            [(3, 1, 1e6, true), (3, 1, 50e6, false), (3, 2, 1e6, false), (1, 1, 1e6, false)]
-        {
+        for (worker_count, spilling_count, rate, is_expected) in [
+            (3, 1, 1e6, true),
+            (3, 1, 50e6, false),
+            (3, 2, 1e6, false),
+            (4, 2, 1e6, true),
+            (1, 1, 1e6, false),
+        ] {
             let mut monitors = Vec::from_iter((0..worker_count).map(|_| SpeedMonitor::default()));
-            let speeds = [None, Some(Speed { rate, is_saturated: true }), None];
+            let speeds = [None, Some(Speed { rate, is_saturated: true }), None, None];
             let mut outlier_count = 0;
             for _ in 0..SAMPLE_COUNT {
                 let medians = compute_median_rates(monitors.iter(), Duration::ZERO);

@@ -91,6 +91,18 @@ fn a_cut_sender_is_left_out_however_long_an_attempt_takes_to_notice() {
     }
 }
 
+#[test]
+fn several_cut_senders_are_left_out_however_long_an_attempt_takes_to_notice() {
+    for (seconds, cut_count) in [(1, 4), (40, 2), (150, 2), (150, 4), (700, 3)] {
+        let mut world = start_world(1, 20);
+        (0..cut_count).for_each(|index| world.inject_fault(Fault::CutSender(12 + index), 10 * HOUR));
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(seconds))[0];
+        world.run_for(Duration::from_secs(4 * seconds + 60));
+        let record = &world.records[&query_id];
+        assert_eq!(record.response, Some(Ok(())), "{cut_count} senders, {seconds} s: {:?}", record.starts);
+    }
+}
+
 pub fn delay_planning(world: &mut World, is_delayed: bool) {
     world.coordinators[0].as_mut().unwrap().is_planning_delayed = is_delayed;
 }

@@ -188,7 +188,7 @@ impl Worker {
         if environment.has_fault(Fault::StallDisk(self.index)) {
             return;
         }
-        let slowdowns = [0, 1, 2].map(|resource| {
+        let slowdowns = [0, 1, 2, 3].map(|resource| {
             if environment.has_fault(Fault::SlowResource { worker: self.index, resource }) {
                 SLOWDOWN_FACTOR
             } else if resource == 0 && environment.has_fault(Fault::ShareCpu(self.index)) {

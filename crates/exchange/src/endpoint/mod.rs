@@ -188,6 +188,8 @@ struct Connection {
     silent_tick_count: u32,
     /// The connections that the peer accepts from this worker.
     peer_stripe_count: u8,
+    /// Whether no message has arrived since [`Endpoint::probe_destinations`] pinged the peer.
+    is_probed: bool,
 
     /// Announcements that the peer has yet to answer.
     open_announcement_count: usize,
@@ -254,7 +256,10 @@ impl Connection {
     }
 
     fn is_awaiting_reply(&self) -> bool {
-        self.open_announcement_count > 0 || self.awaits_acknowledgement || !self.issued_grants.is_empty()
+        self.open_announcement_count > 0
+            || self.awaits_acknowledgement
+            || !self.issued_grants.is_empty()
+            || self.is_probed
     }
 }
 
@@ -393,7 +398,7 @@ impl Endpoint {
         message: Message,
     ) -> Result<Option<MemoryLease>> {
         let (connection, effects) = self.get_connection(handle)?;
-        (connection.idle_tick_count, connection.silent_tick_count) = (0, 0);
+        (connection.idle_tick_count, connection.silent_tick_count, connection.is_probed) = (0, 0, false);
         let queue_length = connection.output.get(QueryClass::Short).len() + connection.pending_request_count;
         if queue_length > MAX_QUEUE_LENGTH {
             bail!(ProtocolViolation, "the peer has more than {MAX_QUEUE_LENGTH} open requests");
@@ -448,11 +453,14 @@ impl Endpoint {
                 _ => {}
             }
         }
+        // An outbox reports only its first failure. Each worker has another order, so together they name every cut peer.
+        silent_handles.sort_by_key(|handle| handle.id.worker_id.0 ^ self.worker_id.0);
         for handle in silent_handles {
             self.close_connection(&handle, &error!(ConnectionFailure, "the peer does not respond"));
         }
         while self.try_close_unused_connection(IDLE_TICK_COUNT) {}
         self.abandon_unused_dials();
+        self.probe_destinations();
     }
 
     /// Ends the queued dials that no open outbox can use. Those to lost workers would each hold up others for a timeout.
@@ -504,6 +512,7 @@ impl Endpoint {
             idle_tick_count: 0,
             silent_tick_count: 0,
             peer_stripe_count: 1,
+            is_probed: false,
             open_announcement_count: 0,
             send_budget: self.send_budget.create_share(&self.limits),
             awaits_acknowledgement: false,

@@ -9,10 +9,11 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use super::channel::Channel;
 use super::{
     ByClass, Connection, ConnectionHandle, ConnectionId, ConnectionPhase, Effects, Endpoint, MAX_FRAME_BYTES,
-    StagedPages, Status, compute_frame_cost, get_open_connection,
+    StagedPages, Status, TIMEOUT_TICK_COUNT, compute_frame_cost, get_open_connection,
 };
 use crate::ExchangeId;
 use crate::segment::Segment;
+use crate::staging::rotate_indexes;
 use crate::wire::{ChannelId, FrameHeader, Message, Outgoing};
 
 pub(super) struct OutboxState {
@@ -26,6 +27,8 @@ pub(super) struct OutboxState {
     /// See [`Self::piggyback_announcement`].
     staged_pages: Option<Weak<dyn StagedPages>>,
     traffic: Traffic,
+    /// The ticks since it was opened.
+    tick_count: u32,
 }
 
 impl OutboxState {
@@ -113,6 +116,7 @@ impl Endpoint {
                 local_destination,
                 staged_pages: None,
                 traffic: Traffic::default(),
+                tick_count: 0,
             },
         );
         Ok(())
@@ -170,11 +174,51 @@ impl Endpoint {
         }
     }
 
+    /// Returns the handle of a connection that must be dialed, unless it exists or would exceed the limit.
+    fn add_missing_connection(&mut self, connection_id: ConnectionId) -> Option<ConnectionHandle> {
+        let is_new = !self.connections.contains_key(&connection_id);
+        is_new.then(|| self.try_add_connection(connection_id, ConnectionPhase::Queued)).flatten()
+    }
+
+    /// Once in each timeout, pings those destinations of an outbox from which nothing has arrived for a timeout. A cut is
+    /// thus noticed although the outbox has no rows for them yet.
+    pub(super) fn probe_destinations(&mut self) {
+        let mut peers = Vec::new();
+        for outbox in self.outboxes.values_mut() {
+            outbox.tick_count += 1;
+            if !outbox.tick_count.is_multiple_of(TIMEOUT_TICK_COUNT) || outbox.status.failure.get().is_some()
+            {
+                continue;
+            }
+            for index in rotate_indexes(outbox.channels.len(), self.worker_id.0 as usize) {
+                let channel = &outbox.channels[index];
+                let connection_id = channel.get_connection_id();
+                let is_silent = (self.connections.get(&connection_id))
+                    .is_none_or(|connection| connection.idle_tick_count >= TIMEOUT_TICK_COUNT);
+                if is_silent
+                    && !channel.is_closed
+                    && connection_id.stripe == 0
+                    && connection_id.worker_id != self.worker_id
+                {
+                    peers.push(channel.peer.clone());
+                }
+            }
+        }
+        for peer in peers {
+            let connection_id = peer.worker_id.into();
+            let dial = self.add_missing_connection(connection_id).map(|handle| (peer, handle));
+            self.effects.dials.extend(dial);
+            if let Some(connection) = self.connections.get_mut(&connection_id)
+                && !std::mem::replace(&mut connection.is_probed, true)
+            {
+                connection.send_control(Message::Ping, &mut self.effects);
+            }
+        }
+    }
+
     /// Opens the connection if necessary.
     fn announce_backlog(&mut self, channel_id: ChannelId, connection_id: ConnectionId) {
-        let is_new = !self.connections.contains_key(&connection_id);
-        let handle =
-            is_new.then(|| self.try_add_connection(connection_id, ConnectionPhase::Queued)).flatten();
+        let handle = self.add_missing_connection(connection_id);
         let outbox = self.outboxes.get_mut(&channel_id.exchange_id).expect("the outbox is open");
         let channel = outbox.find_channel(channel_id.destination, connection_id).expect("the channel exists");
         self.effects.dials.extend(handle.map(|handle| (channel.peer.clone(), handle)));
@@ -266,8 +310,11 @@ impl Endpoint {
     ) {
         let mut repeated_ids = Vec::new();
         for (&exchange_id, outbox) in &mut self.outboxes {
+            let has_probed = connection.is_probed && outbox.tick_count >= TIMEOUT_TICK_COUNT;
             for (destination, channel) in outbox.iterate_destinations().zip(&mut outbox.channels) {
-                if channel.get_connection_id() != connection_id || channel.count_open_frames() == 0 {
+                if channel.get_connection_id() != connection_id
+                    || channel.count_open_frames() == 0 && !has_probed
+                {
                     continue;
                 }
                 if channel.grant_count == 0 && connection.may_be_stale() {

@@ -99,6 +99,12 @@ impl QueryMemory {
             <= pool.capacity_bytes
     }
 
+    /// Whether the query has a request for scratch that is not granted yet.
+    pub fn is_awaiting_scratch(&self) -> bool {
+        let ledger = self.handle.pool.ledger.lock();
+        ledger.scratch_entries.iter().any(|entry| !entry.is_granted && entry.account_id == self.handle.id)
+    }
+
     /// Records that the query fails for lack of `demand`, which a retry can ask for in advance.
     pub fn record_refused_scratch(&self, demand: ScratchDemand) {
         self.update_account(|account| {

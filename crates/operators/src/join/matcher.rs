@@ -274,7 +274,12 @@ impl<'a> Matcher<'a> {
                         "a join condition needs {bytes} bytes to process, but the worker has {available_bytes}"
                     );
                 }
-                let demand = ScratchDemand { condition_bytes: bytes as u64, is_contended, ..Default::default() };
+                let demand = ScratchDemand {
+                    condition_bytes: bytes as u64,
+                    is_contended,
+                    is_contended_by_itself: is_contended && memory.is_awaiting_scratch(),
+                    ..Default::default()
+                };
                 memory.record_refused_scratch(demand);
                 bail!(
                     OutOfMemory,

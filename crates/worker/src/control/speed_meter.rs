@@ -17,6 +17,8 @@ const MIN_PERIOD: Duration = Duration::from_millis(750);
 const MIN_BUSY_DURATION: Duration = Duration::from_millis(50);
 /// The work of a disk access, in addition to its bytes. It makes small and large accesses comparable.
 const ACCESS_OVERHEAD_BYTES: u64 = 256 << 10;
+/// The partition cache's disk counts as no faster than this, since some workers read it through the page cache.
+const MAX_CACHE_DISK_RATE: f64 = (64 << 20) as f64;
 
 /// The time and the counters of a resource's last sample.
 struct Period<Counters>(Instant, Counters);
@@ -44,11 +46,25 @@ impl<Counters> Period<Counters> {
     }
 }
 
+impl Period<DiskCounters> {
+    fn measure_disk(&mut self, current: DiskCounters) -> Option<Speed> {
+        let previous = self.1;
+        let busy_duration = (current.busy_duration.saturating_sub(previous.busy_duration))
+            .saturating_sub(current.run_queue_delay - previous.run_queue_delay);
+        let work_bytes = current.byte_count - previous.byte_count
+            + (current.access_count - previous.access_count) * ACCESS_OVERHEAD_BYTES;
+        self.take_sample(current, busy_duration, busy_duration, |_| {
+            work_bytes as f64 / busy_duration.as_secs_f64()
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct SpeedMeter {
     cpu: Period<CpuCounters>,
     disk: Period<DiskCounters>,
     link: Period<TransportMetrics>,
+    cache_disk: Period<DiskCounters>,
 }
 
 impl SpeedMeter {
@@ -58,8 +74,16 @@ impl SpeedMeter {
         cpu: CpuCounters,
         disk: DiskCounters,
         link: TransportMetrics,
+        cache_disk: DiskCounters,
     ) -> Speeds {
-        [self.measure_cpu(cpu, thread_count), self.measure_disk(disk), self.measure_link(link)]
+        let cache_speed = (self.cache_disk.measure_disk(cache_disk))
+            .map(|speed| Speed { rate: speed.rate.min(MAX_CACHE_DISK_RATE), ..speed });
+        [
+            self.measure_cpu(cpu, thread_count),
+            self.disk.measure_disk(disk),
+            self.measure_link(link),
+            cache_speed,
+        ]
     }
 
     /// The rate is a core's speed, times the share of the time in which a task that wanted a core had one. It is
@@ -70,17 +94,6 @@ impl SpeedMeter {
         let busy_duration = held_time / thread_count;
         self.cpu.take_sample(current, busy_duration, busy_duration, |_| {
             cpu_time.div_duration_f64(held_time) / time_fixed_work().as_secs_f64()
-        })
-    }
-
-    fn measure_disk(&mut self, current: DiskCounters) -> Option<Speed> {
-        let previous = self.disk.1;
-        let busy_duration = (current.busy_duration.saturating_sub(previous.busy_duration))
-            .saturating_sub(current.run_queue_delay - previous.run_queue_delay);
-        let work_bytes = current.byte_count - previous.byte_count
-            + (current.access_count - previous.access_count) * ACCESS_OVERHEAD_BYTES;
-        self.disk.take_sample(current, busy_duration, busy_duration, |_| {
-            work_bytes as f64 / busy_duration.as_secs_f64()
         })
     }
 
@@ -120,7 +133,7 @@ mod tests {
             meter.disk.0 -= MIN_PERIOD;
             let busy_duration = MIN_PERIOD + run_queue_delay;
             let counters = DiskCounters { busy_duration, run_queue_delay, access_count: 50, byte_count: 0 };
-            meter.measure_disk(counters).unwrap().rate
+            meter.disk.measure_disk(counters).unwrap().rate
         });
         assert_eq!(contended_rate, idle_rate);
     }

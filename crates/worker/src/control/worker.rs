@@ -250,8 +250,9 @@ impl Worker {
             executor.get_cpu_counters(),
             self.spill_directory.get_counters(),
             self.transport.get_metrics(),
+            self.partition_cache.get_counters(),
         );
-        let build_speeds = |rate| [Some(Speed { rate, is_saturated: true }), None, None];
+        let build_speeds = |rate| [Some(Speed { rate, is_saturated: true }), None, None, None];
         let speeds = self.config.reported_speed.map_or(speeds, build_speeds);
         if speeds.iter().any(Option::is_some) {
             let frame = encode_message(&WorkerMessage::Speeds(speeds));

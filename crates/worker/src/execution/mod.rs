@@ -37,7 +37,7 @@ use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{DISK_OUTAGE_TIMEOUT, SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
@@ -212,9 +212,15 @@ impl Execution {
         }
     }
 
-    /// Reports [`StageEvent::Progressed`] for each stage that has advanced.
+    /// Reports [`StageEvent::Progressed`] for each stage that has advanced, and each that cannot reach a destination.
     pub fn report_progress(&self) {
         for (stage, state) in StageId::iterate_ids().zip(&self.state.stages) {
+            let failure = state.outbox.lock().as_ref().and_then(|outbox| outbox.check_failure().err());
+            if let Some(error) = failure.filter(|error| error.kind == ErrorKind::ConnectionFailure)
+                && !state.closed.is_cancelled()
+            {
+                self.state.report_failure(error, Some(stage));
+            }
             // The stage takes this lock before it reports its end.
             let mut reporter = state.progress.lock();
             if let Some(nodes) = reporter.take_update() {

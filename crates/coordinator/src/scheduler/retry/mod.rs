@@ -23,8 +23,8 @@ use super::placement::{Capacity, Requirements};
 pub const MAX_FAILURE_COUNT: usize = 4;
 /// The faults of any kind at which a query fails.
 const MAX_FAULT_COUNT: usize = 16;
-/// The interruptions for a lack of memory, spill quota or cached rows at which a query fails.
-const MAX_SHORTAGE_COUNT: usize = 64;
+/// The [futile](Interruption::is_futile) interruptions at which a query fails.
+const MAX_FUTILE_COUNT: usize = 64;
 /// The most retries on a new snapshot, and the most with more scratch.
 const MAX_REVISION_COUNT: usize = 8;
 /// The reports of a changed file at which a query avoids a worker. One that lacks the table's mount makes one on each snapshot.
@@ -179,6 +179,21 @@ impl Interruption {
         matches!(self.symptom, Symptom::Crash(_))
     }
 
+    fn is_link_failure(&self) -> bool {
+        matches!(self.error.get_failure(), Some(Failure { resource: Resource::Peer(_), .. }))
+    }
+
+    /// Whether it is retried although nothing shows that the query, or one that it waits for, has come closer to its end.
+    fn is_futile(&self, earlier: &[Self]) -> bool {
+        match self.symptom {
+            Symptom::Shortage(scratch, _) if scratch.is_contended => scratch.is_contended_by_itself,
+            Symptom::Shortage(_, Some(_)) | Symptom::Refusal(Some(_)) => {
+                earlier.iter().any(|entry| entry.symptom == self.symptom)
+            }
+            symptom => !symptom.causes_restart() && symptom != Symptom::Preemption,
+        }
+    }
+
     /// Whether the query lacked memory or spill quota on a part of the usable workers.
     fn needs_all_workers(&self) -> bool {
         matches!(self.symptom, Symptom::Shortage(scratch, _) if scratch == ScratchDemand::default())
@@ -228,11 +243,12 @@ impl History {
         if let Some(count) = find_reached_limit(faults, MAX_FAULT_COUNT) {
             return fail_with(format!("faults have interrupted the query {count} times"));
         }
-        // Drains, slow workers and preemptions never fail a query. Nothing else is retried without a limit.
-        let shortage_count = self
-            .count_entries(|entry| !entry.symptom.causes_restart() && entry.symptom != Symptom::Preemption);
-        if shortage_count >= MAX_SHORTAGE_COUNT {
-            return fail_after(shortage_count);
+        // Drains, slow workers and the needs of other queries never fail a query. Nothing else is retried without a limit.
+        let entries = self.interruptions.iter().enumerate();
+        let futile_count =
+            entries.filter(|(index, entry)| entry.is_futile(&self.interruptions[..*index])).count();
+        if futile_count >= MAX_FUTILE_COUNT {
+            return fail_after(futile_count);
         }
         match last.symptom {
             Symptom::Storage { .. } if !last.is_storage_error() => restart_after(Duration::ZERO),
@@ -322,6 +338,10 @@ impl History {
         requirements.resources =
             self.interruptions.iter().filter_map(|entry| entry.symptom.get_resource()).collect();
         requirements.failed_worker_ids = self.list_failed_workers();
+        requirements.link_failure_time = self.interruptions[self.find_narrowing_offset()..]
+            .iter()
+            .find(|entry| entry.is_link_failure())
+            .map(|entry| entry.noticed_at);
         let denials = self.iterate_storage_errors().filter(|entry| entry.error.has_cause(Cause::Denied));
         requirements.denied_worker_ids = denials.filter_map(Interruption::get_storage_reporter).collect();
         requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
@@ -338,7 +358,7 @@ impl History {
     /// [`MAX_CHANGE_REPORT_COUNT`] reports of a changed file. The errors before a shortage on the other workers do not count.
     fn list_failed_workers(&self) -> BTreeSet<WorkerId> {
         let snapshot_offset = self.snapshot_offsets.last().copied().unwrap_or(0);
-        let first_index = self.interruptions.iter().rposition(Interruption::needs_all_workers).unwrap_or(0);
+        let first_index = self.find_narrowing_offset();
         let (mut failed_ids, mut seen_ids, mut change_counts) =
             (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for (index, entry) in self.interruptions.iter().enumerate().skip(first_index) {
@@ -354,6 +374,11 @@ impl History {
             }
         }
         failed_ids
+    }
+
+    /// Returns the index of the first interruption that may still keep the query off a worker.
+    fn find_narrowing_offset(&self) -> usize {
+        self.interruptions.iter().rposition(Interruption::needs_all_workers).unwrap_or(0)
     }
 
     /// Whether the query's next crash fails it.

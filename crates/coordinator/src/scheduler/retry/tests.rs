@@ -28,7 +28,12 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
         "corrupted" => build_storage(location, Cause::Corrupted),
         "memory" => Symptom::Shortage(ScratchDemand::default(), capacity),
         "scratch" => Symptom::Shortage(
-            ScratchDemand { task_bytes: 1, is_contended: has_modifier("contended"), ..Default::default() },
+            ScratchDemand {
+                task_bytes: 1,
+                is_contended: has_modifier("contended"),
+                is_contended_by_itself: has_modifier("itself"),
+                ..Default::default()
+            },
             capacity,
         ),
         "refusal" => Symptom::Refusal(capacity),
@@ -122,7 +127,9 @@ fn decides_each_retry_from_the_history() {
         ("8*scratch", "requeue, demoted"),
         ("9*scratch", "fail: scratch"),
         ("50*scratch/contended", "requeue, demoted"),
-        ("64*scratch/contended", "fail: scratch; the query has failed 64 times and is not retried"),
+        ("100*scratch/contended", "requeue, demoted"),
+        ("65*refusal/larger", "fail: refusal; the query has failed 64 times and is not retried"),
+        ("64*scratch/contended/itself", "fail: scratch; the query has failed 64 times and is not retried"),
         ("64*cache/shared", "fail: cache; the query has failed 64 times and is not retried"),
         ("100*preemption 100*drain cache", "requeue"),
         ("refusal", "fail: refusal"),

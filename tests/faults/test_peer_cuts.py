@@ -1,8 +1,7 @@
-"""Cut links that fail a query although enough workers are healthy, or that are noticed too late."""
+"""Cuts between workers are noticed in time, and fail no query while enough workers reach each other."""
 
 import ctypes
 import random
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from dataclasses import replace
 
@@ -10,10 +9,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import check_equal, check_within, fetch_rows_or_sqlstate, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import find_free_port, run_command
+from harness.process import find_free_port, run_command, wait_until
 from harness.proxy import Proxy, add_proxied_worker
 from harness.session import run_in_background
 
@@ -35,7 +33,6 @@ def config(minio, tmp_path_factory):
     )
 
 
-@intermittent_issue
 def test_peer_cut_is_noticed_during_a_scan(config, minio, tmp_path):
     with Proxy(minio.port) as s3_proxy, Cluster(config, tmp_path) as cluster, ExitStack() as stack:
         s3_proxy.reply_rate = FILE_ROW_COUNT * 8 // 90
@@ -48,7 +45,7 @@ def test_peer_cut_is_noticed_during_a_scan(config, minio, tmp_path):
         for proxy in proxies:
             proxy.cut()
         sql = f"SELECT attempt_count > 1 FROM system.queries WHERE query_id = '{query_id}'"
-        check_within(lambda: future.done() or cluster.fetch_value(sql), "the query restarts or ends", 60)
+        wait_until(lambda: future.done() or cluster.fetch_value(sql), "the query restarts or ends", 60)
 
 
 @pytest.fixture
@@ -65,8 +62,7 @@ def network_namespace():
             assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
-@intermittent_issue
-def test_short_cut_of_a_rack_fails_no_query(network_namespace, tmp_path):
+def test_cut_of_a_rack_fails_no_query(network_namespace, tmp_path):
     (data := tmp_path / "data").mkdir()
     ids = np.random.default_rng(1).integers(1 << 62, size=9_600_000)
     pq.write_table(pa.table({"id": ids}), data / "scans.parquet", row_group_size=100_000)
@@ -74,7 +70,7 @@ def test_short_cut_of_a_rack_fails_no_query(network_namespace, tmp_path):
     ports = [find_free_port() for _ in range(48)]
     # The packet rules recognize a rack's workers by their group id.
     racks = {60_001: ports[:12], 60_002: ports[12:]}
-    with Cluster(ClusterConfig(data, 0, 1), tmp_path) as cluster, ThreadPoolExecutor() as executor:
+    with Cluster(ClusterConfig(data, 0, 1), tmp_path) as cluster:
         for group_id, rack_ports in racks.items():
             for port in rack_ports:
                 worker = cluster.add_worker(f"--exchange-port={port}", "--partition-cache-size=0")
@@ -91,8 +87,4 @@ def test_short_cut_of_a_rack_fails_no_query(network_namespace, tmp_path):
                     f"add rule ip racks output meta skgid {group_id} tcp dport {{ {others} }} ct mark set 1\n"
                 )
             run_command("nft", "-f", "-", stdin=f"{rules}add rule ip racks output ct mark 1 drop")
-            future = executor.submit(fetch_rows_or_sqlstate, connection, sql)
-            # 08006 is documented after 40 s.
-            wait([future], 38)
-            run_command("nft", "delete table ip racks")
-            check_equal(future.result(), [(len(ids),)])
+            assert connection.execute(sql).fetchall() == [(len(ids),)]

@@ -1,14 +1,14 @@
-"""Slow disks of workers that break the promise of 60 seconds."""
+"""A query leaves the workers whose spill or cache disks are slow, within the promised 60 seconds."""
 
 from contextlib import ExitStack
 from dataclasses import replace
 
 import duckdb
 import pytest
-from known_issues import check_within, intermittent_issue
 
 from harness.cgroup import can_create_cgroups
 from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
 from harness.session import run_in_background
 
 SQL = "SELECT count(*), sum(total) FROM (SELECT id, sum(grams) AS total FROM scans GROUP BY 1) AS parcels"
@@ -33,17 +33,15 @@ def check_restart_with_slow_disks(cluster, connection, slow_count):
             stack.enter_context(worker.cgroup.limit_disk(cluster.state_directory, 500_000))
         query_id, future = stack.enter_context(run_in_background(connection, SQL))
         sql = f"SELECT attempt_count > 1 FROM system.queries WHERE query_id = '{query_id}'"
-        check_within(lambda: future.done() or cluster.fetch_value(sql), "the query restarts or ends", 60)
+        wait_until(lambda: future.done() or cluster.fetch_value(sql), "the query restarts or ends", 60)
 
 
-@intermittent_issue
 def test_cached_query_leaves_a_slow_disk(config, tmp_path):
     with Cluster(config, tmp_path) as cluster, cluster.connect(options="-cpartition_cache=force") as client:
         client.execute(SQL)
         check_restart_with_slow_disks(cluster, client, 1)
 
 
-@intermittent_issue
 def test_query_leaves_two_slow_disks(config, tmp_path):
     with Cluster(
         replace(config, worker_count=2, thread_count=1, memory_cap_bytes=150_000_000), tmp_path
