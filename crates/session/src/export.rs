@@ -1,5 +1,6 @@
 //! Writes rows as one file, through the coordinator and in bounded memory.
 
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -12,6 +13,7 @@ use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_planner::{convert_error, run_planning_task, type_null_columns};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
+use tokio::sync::mpsc;
 
 use crate::command::Query;
 use crate::export_name::{Compressor, ExportName};
@@ -20,6 +22,9 @@ use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::saved_result::make_names_unique;
 use crate::{RowStream, Service};
+
+/// The size at which a Parquet encoder's output is passed to its upload.
+const PIECE_BYTES: usize = 1 << 20;
 
 pub fn is_parquet_type(data_type: &DataType) -> bool {
     let has_repeated_name = |part: &SqlType| matches!(part, SqlType::Struct(fields) if std::collections::HashSet::<_>::from_iter(fields.iter().map(|field| &field.0)).len() < fields.len());
@@ -158,30 +163,68 @@ pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
     ParquetEncoder::<Vec<u8>>::estimate_footer_bytes(&rows.schema, rows.count_remaining_rows())
 }
 
+/// A Parquet encoder's sink. It blocks while the upload lags, since a row group of `numeric`s can have gigabytes of text.
+struct PieceSender {
+    piece: Vec<u8>,
+    sender: mpsc::Sender<Vec<u8>>,
+}
+
+impl Write for PieceSender {
+    /// The first write after a flush never blocks, so an encoder may then be dropped on any thread.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.piece.len() >= PIECE_BYTES {
+            self.flush()?;
+        }
+        self.piece.write(&bytes[..bytes.len().min(PIECE_BYTES)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        match std::mem::take(&mut self.piece) {
+            piece if piece.is_empty() => Ok(()),
+            piece => self.sender.blocking_send(piece).map_err(io::Error::other),
+        }
+    }
+}
+
 /// Returns the row count. `reservation` grows if the encoder needs more.
 pub async fn write_parquet(
     upload: &mut FileUpload,
     rows: RowStream,
-    mut reservation: FileWriterMemory,
+    reservation: FileWriterMemory,
 ) -> Result<u64> {
-    let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
+    let (sender, mut pieces) = mpsc::channel(1);
+    let uploading = async {
+        while let Some(piece) = pieces.recv().await {
+            upload.write(piece).await?;
+        }
+        Ok(())
+    };
+    let encoding = encode_parquet(PieceSender { piece: Vec::new(), sender }, rows, reservation);
+    tokio::try_join!(encoding, uploading).map(|((row_count, _reservation), ())| row_count)
+}
+
+/// Returns the row count and `reservation`, which also covers the upload.
+async fn encode_parquet(
+    sink: PieceSender,
+    rows: RowStream,
+    mut reservation: FileWriterMemory,
+) -> Result<(u64, FileWriterMemory)> {
+    let mut encoder = ParquetEncoder::new(sink, rows.schema.clone()).map_err(build_error)?;
     let (mut batches, mut row_count) = (rows.into_batches(), 0);
     while let Some(batch) = batches.try_next().await? {
         let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
         row_count += batch.row_count as u64;
         reservation.cover_encoder(encoder.bound_export_bytes(&batch)).await?;
         let encoding = tokio::task::spawn_blocking(move || {
-            encoder.buffer_batch(&batch).map(|()| (encoder, reservation))
+            encoder.buffer_batch(&batch).map_err(build_error)?;
+            encoder.get_sink().flush().map_err(build_error).map(|()| (encoder, reservation))
         });
-        (encoder, reservation) = encoding.await.map_err(build_error)?.map_err(build_error)?;
-        upload.write(std::mem::take(encoder.get_sink())).await?;
+        (encoder, reservation) = encoding.await.map_err(build_error)??;
     }
-    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows());
-    let (bytes, footer_pieces) = encoding.await.map_err(build_error)?.map_err(build_error)?;
-    for piece in [bytes].into_iter().chain(footer_pieces) {
-        upload.write(piece).await?;
-    }
-    Ok(row_count)
+    let encoding = tokio::task::spawn_blocking(move || {
+        encoder.finish().map_err(build_error)?.flush().map_err(build_error).map(|()| (row_count, reservation))
+    });
+    encoding.await.map_err(build_error)?
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

@@ -1,7 +1,8 @@
 //! Writes a Parquet file in memory that follows from the shape of its rows, so that it can be reserved beforehand.
 //!
 //! The parquet crate's `ArrowWriter` keeps an encoder for every column, and does not report all their memory. This
-//! buffers a row group as batches instead, and encodes one column at a time.
+//! buffers a row group as batches instead, and encodes one column at a time. A chunk whose size does not follow from
+//! that of its arrays goes to the file one page at a time.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use parquet::arrow::arrow_writer::{
     ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
 };
 use parquet::basic::Compression;
+use parquet::data_type::{ByteArray, ByteArrayType};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
-use parquet::schema::types::{SchemaDescPtr, TypePtr};
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, TypePtr};
 use plimsoll_expr::format::write_interval;
 use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
 use plimsoll_expr::{SqlType, convert_from_numerics};
@@ -28,7 +30,7 @@ use plimsoll_protocol::expr::{get_static_scale, is_json_type, is_nested_type, is
 use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
-use crate::results::parquet_leaves::{encode_long_values, project_leaves, project_schema};
+use crate::results::parquet_leaves::{has_expanding_text, project_leaves, project_schema, write_leaf_pages};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 pub(super) const PAGE_BYTES: usize = 128 << 10;
@@ -172,30 +174,45 @@ fn encode_leaf(
     close_writer(writer)
 }
 
-/// Each array is freed once it is encoded, which makes room for the chunk's pages.
-fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
-    let field = &get_stored_field(field);
-    let root = ArrowSchemaConverter::new().convert(&Schema::new([field.clone()]))?.root_schema_ptr();
+/// `root` is a schema whose only column is `field`. Each array is freed once it is encoded, which makes room for the
+/// chunk's pages.
+fn encode_chunk(field: &FieldRef, root: TypePtr, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
     let mut writer = create_writer(field, root, get_max_value_bytes(&arrays))?;
     let mut write_array =
         |array: ArrayRef| compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf));
     for array in arrays {
-        if !is_stored_as_text(array.data_type()) {
-            write_array(array)?;
-            continue;
-        }
-        for start in (0..array.len()).step_by(FORMATTED_ROW_COUNT) {
-            let values = array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start));
-            write_array(match values.as_primitive_opt() {
-                Some(intervals) => format_intervals(intervals),
-                None if is_json_type(values.data_type()) => {
-                    plimsoll_expr::convert_json_to_text(&values).map_err(io::Error::other)?
-                }
-                None => convert_from_numerics(&values, field.data_type()).map_err(io::Error::other)?,
-            })?;
+        match is_json_type(array.data_type()) {
+            true => slice_for_formatting(&array).try_for_each(|values| {
+                write_array(plimsoll_expr::convert_json_to_text(&values).map_err(io::Error::other)?)
+            })?,
+            false => write_array(array)?,
         }
     }
     close_writer(writer)
+}
+
+fn slice_for_formatting(array: &ArrayRef) -> impl Iterator<Item = ArrayRef> {
+    let starts = (0..array.len()).step_by(FORMATTED_ROW_COUNT);
+    starts.map(|start| array.slice(start, FORMATTED_ROW_COUNT.min(array.len() - start)))
+}
+
+/// Writes `numeric`s or intervals as the only column of `row_group`, which passes each page on as it ends.
+fn write_formatted_pages<W: Write + Send>(
+    row_group: &mut SerializedRowGroupWriter<W>,
+    arrays: Vec<ArrayRef>,
+) -> Result<()> {
+    let mut writer = row_group.next_column()?.expect("the row group has a column");
+    for values in arrays.iter().flat_map(slice_for_formatting) {
+        let texts = match values.as_primitive_opt() {
+            Some(intervals) => format_intervals(intervals),
+            None => convert_from_numerics(&values, &DataType::Utf8View).map_err(io::Error::other)?,
+        };
+        let texts = texts.as_string_view();
+        let definition_levels = Vec::from_iter(texts.iter().map(|text| i16::from(text.is_some())));
+        let texts = Vec::from_iter(texts.iter().flatten().map(ByteArray::from));
+        writer.typed::<ByteArrayType>().write_batch(&texts, Some(&definition_levels), None)?;
+    }
+    writer.close()
 }
 
 fn close_writer(writer: ArrowColumnWriter) -> Result<ArrowColumnChunk> {
@@ -295,19 +312,15 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     /// Writes the remaining rows and the footer.
-    pub fn finish(self) -> Result<W> {
-        let (mut sink, footer_pieces) = self.finish_rows()?;
-        footer_pieces.into_iter().try_for_each(|piece| sink.write_all(&piece))?;
-        Ok(sink)
-    }
-
-    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them.
-    pub fn finish_rows(mut self) -> Result<(W, Vec<Vec<u8>>)> {
+    pub fn finish(mut self) -> Result<W> {
         self.end_row_group()?;
         // Unlike `into_inner`, this keeps the type of the sink's error.
         self.file.flush()?;
         let properties = self.schema.fields().iter().filter_map(build_numeric_property).collect();
-        Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema, properties)?))
+        let (mut sink, footer_pieces) =
+            (self.file.into_inner()?, self.footer.finish(self.parquet_schema, properties)?);
+        footer_pieces.into_iter().try_for_each(|piece| sink.write_all(&piece))?;
+        Ok(sink)
     }
 
     fn add_arrays(&mut self, batch: Batch) {
@@ -320,32 +333,70 @@ impl<W: Write + Send> ParquetEncoder<W> {
         }
         let ordinal = i16::try_from(self.footer.get_row_group_count())
             .map_err(|_| ParquetError::General(format!("a file has at most {} row groups", i16::MAX)))?;
-        let (schema, properties) = (self.parquet_schema.clone(), build_properties(0));
-        let mut row_group = SerializedRowGroupWriter::new(schema, properties, &mut self.file, ordinal, None);
-        let mut descriptors = self.parquet_schema.columns().iter();
-        for (field, arrays) in self.schema.fields().iter().zip(self.columns.iter_mut().map(std::mem::take)) {
-            if !is_nested_type(field.data_type()) {
-                descriptors.next();
-                encode_chunk(field, arrays)?.append_to_row_group(&mut row_group)?;
-                continue;
-            }
-            let (sql_type, max_value_bytes) = (
-                SqlType::from_arrow(field.data_type()).map_err(io::Error::other)?,
-                get_max_value_bytes(&arrays),
-            );
-            for (leaf, descriptor) in project_leaves(&get_stored_field(field)).iter().zip(&mut descriptors) {
-                if max_value_bytes <= CONVERTED_NESTED_BYTES {
-                    let root =
-                        project_schema(&self.parquet_schema.root_schema_ptr(), descriptor.path().parts());
-                    encode_leaf(leaf, root, &sql_type, &arrays, max_value_bytes)?
-                        .append_to_row_group(&mut row_group)?;
-                } else {
-                    let (bytes, result) = encode_long_values(descriptor.clone(), leaf, &sql_type, &arrays)?;
-                    row_group.append_column(&bytes, result)?;
-                }
+        let (start_offset, mut chunks) =
+            (self.file.bytes_written(), Vec::with_capacity(self.parquet_schema.num_columns()));
+        let row_count: usize = self.columns[0].iter().map(|array| array.len()).sum();
+        for (index, field) in self.schema.clone().fields().iter().enumerate() {
+            let arrays = std::mem::take(&mut self.columns[index]);
+            match is_nested_type(field.data_type()) {
+                true => self.write_nested_chunks(field, &arrays, &mut chunks)?,
+                false => chunks.push(self.write_flat_chunk(field, arrays)?),
             }
         }
         (self.buffered_bytes, self.max_value_bytes) = (0, 0);
-        self.footer.add_row_group(Arc::unwrap_or_clone(row_group.close()?))
+        let metadata = RowGroupMetaData::builder(self.parquet_schema.clone())
+            .set_total_byte_size(chunks.iter().map(ColumnChunkMetaData::uncompressed_size).sum())
+            .set_column_metadata(chunks)
+            .set_num_rows(row_count as i64)
+            .set_ordinal(ordinal)
+            .set_file_offset(start_offset as i64);
+        self.footer.add_row_group(metadata.build()?)
+    }
+
+    fn write_flat_chunk(&mut self, field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ColumnChunkMetaData> {
+        let stored_field = &get_stored_field(field);
+        let root =
+            ArrowSchemaConverter::new().convert(&Schema::new([stored_field.clone()]))?.root_schema_ptr();
+        self.write_chunk(root.clone(), |row_group| {
+            match is_stored_as_text(field.data_type()) && !is_json_type(field.data_type()) {
+                true => write_formatted_pages(row_group, arrays),
+                false => encode_chunk(stored_field, root, arrays)?.append_to_row_group(row_group),
+            }
+        })
+    }
+
+    /// `chunks` has the metadata of the row group's earlier leaves, and gets that of each leaf of `field`.
+    fn write_nested_chunks(
+        &mut self,
+        field: &FieldRef,
+        arrays: &[ArrayRef],
+        chunks: &mut Vec<ColumnChunkMetaData>,
+    ) -> Result<()> {
+        let sql_type = &SqlType::from_arrow(field.data_type()).map_err(io::Error::other)?;
+        let max_value_bytes = get_max_value_bytes(arrays);
+        for leaf in &project_leaves(&get_stored_field(field)) {
+            let descriptor = self.parquet_schema.column(chunks.len());
+            chunks.push(if max_value_bytes > CONVERTED_NESTED_BYTES || has_expanding_text(leaf, sql_type) {
+                write_leaf_pages(&mut self.file, descriptor, leaf, sql_type, arrays)?
+            } else {
+                let root = project_schema(&self.parquet_schema.root_schema_ptr(), descriptor.path().parts());
+                let chunk = encode_leaf(leaf, root.clone(), sql_type, arrays, max_value_bytes)?;
+                self.write_chunk(root, |row_group| chunk.append_to_row_group(row_group))?
+            });
+        }
+        Ok(())
+    }
+
+    /// Gives `write` a writer of the only leaf of the schema `root`. One of all leaves would keep others from the file.
+    fn write_chunk(
+        &mut self,
+        root: TypePtr,
+        write: impl FnOnce(&mut SerializedRowGroupWriter<W>) -> Result<()>,
+    ) -> Result<ColumnChunkMetaData> {
+        let schema = Arc::new(SchemaDescriptor::new(root));
+        let mut row_group =
+            SerializedRowGroupWriter::new(schema, build_properties(0), &mut self.file, 0, None);
+        write(&mut row_group)?;
+        Ok(row_group.close()?.column(0).clone())
     }
 }

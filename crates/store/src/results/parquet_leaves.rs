@@ -1,14 +1,12 @@
 //! Divides an array, struct or map into Parquet's leaves.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef};
-use bytes::Bytes;
-use parquet::basic::{Encoding, Type};
+use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
-use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::Result;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
@@ -40,19 +38,35 @@ pub(super) fn project_schema(group: &TypePtr, path: &[String]) -> TypePtr {
     Arc::new(types::Type::GroupType { basic_info: group.get_basic_info().clone(), fields })
 }
 
-/// Encodes one of the [leaves](project_leaves) of `arrays` in pages that may end within a row. The parquet crate takes only
-/// whole rows, and needs tens of bytes for each of their elements.
-pub(super) fn encode_long_values(
+/// Returns whether `leaf` is stored as a text that can be many times the size of its value in memory.
+pub(super) fn has_expanding_text(leaf: &Field, sql_type: &SqlType) -> bool {
+    match (leaf.data_type(), sql_type) {
+        (DataType::List(element), SqlType::Array(element_type)) => has_expanding_text(element, element_type),
+        (DataType::List(entry), _) => has_expanding_text(entry, sql_type),
+        (DataType::Struct(parts), _) => find_part(sql_type, parts[0].name())
+            .is_some_and(|(_, part_type)| has_expanding_text(&parts[0], part_type)),
+        _ => matches!(sql_type, SqlType::Numeric { .. } | SqlType::Interval),
+    }
+}
+
+/// Writes one of the [leaves](project_leaves) of `arrays` to `file`, and holds only one page, which may end within a row.
+/// The parquet crate takes only whole rows, and needs tens of bytes for each of their elements.
+pub(super) fn write_leaf_pages<W: Write + Send>(
+    file: &mut TrackedWrite<W>,
     descriptor: ColumnDescPtr,
     leaf: &Field,
     sql_type: &SqlType,
     arrays: &[ArrayRef],
-) -> Result<(Bytes, ColumnCloseResult)> {
+) -> Result<ColumnChunkMetaData> {
+    let start_offset = file.bytes_written();
     let mut encoder = LeafEncoder {
         descriptor: descriptor.clone(),
-        chunk: TrackedWrite::new(Vec::new()),
+        writer: &mut SerializedPageWriter::new(file),
+        // Another leaf can have a long string, of which compression would take further copies.
+        is_compressed: has_expanding_text(leaf, sql_type),
         page: OpenPage::default(),
         entry_count: 0,
+        uncompressed_bytes: 0,
     };
     for array in arrays {
         for bytes in &unwrap_tagged_array(array) {
@@ -66,28 +80,25 @@ pub(super) fn encode_long_values(
         }
     }
     encoder.end_page()?;
-    let bytes = encoder.chunk.into_inner()?;
-    let metadata = ColumnChunkMetaData::builder(descriptor)
+    let LeafEncoder { is_compressed, entry_count, uncompressed_bytes, .. } = encoder;
+    ColumnChunkMetaData::builder(descriptor)
         .set_encodings(vec![Encoding::PLAIN, Encoding::RLE])
-        .set_num_values(encoder.entry_count)
-        .set_total_compressed_size(bytes.len() as i64)
-        .set_total_uncompressed_size(bytes.len() as i64);
-    let result = ColumnCloseResult {
-        bytes_written: bytes.len() as u64,
-        rows_written: arrays.iter().map(|array| array.len() as u64).sum(),
-        metadata: metadata.build()?,
-        bloom_filter: None,
-        column_index: None,
-        offset_index: None,
-    };
-    Ok((bytes.into(), result))
+        .set_compression(if is_compressed { Compression::SNAPPY } else { Compression::UNCOMPRESSED })
+        .set_num_values(entry_count)
+        .set_data_page_offset(start_offset as i64)
+        .set_total_compressed_size((file.bytes_written() - start_offset) as i64)
+        .set_total_uncompressed_size(uncompressed_bytes as i64)
+        .build()
 }
 
-struct LeafEncoder {
+struct LeafEncoder<'a> {
     descriptor: ColumnDescPtr,
-    chunk: TrackedWrite<Vec<u8>>,
+    writer: &'a mut dyn PageWriter,
+    is_compressed: bool,
     page: OpenPage,
+    /// This and `uncompressed_bytes` count the finished pages.
     entry_count: i64,
+    uncompressed_bytes: usize,
 }
 
 #[derive(Default)]
@@ -99,7 +110,7 @@ struct OpenPage {
     value_count: usize,
 }
 
-impl LeafEncoder {
+impl LeafEncoder<'_> {
     /// `levels` are the maximums for the value's parent. `repetition_level` is that of the value's first entry.
     fn write_value(
         &mut self,
@@ -142,7 +153,9 @@ impl LeafEncoder {
     }
 
     fn write_levels(&mut self, levels: [u8; 2]) -> Result<()> {
-        if self.page.values.len() + size_of::<(u8, u32)>() * self.page.entry_count as usize >= PAGE_BYTES {
+        // The repetition level 0 starts a row, so only a long row continues in another page.
+        let max_bytes = if levels[0] == 0 { PAGE_BYTES / 2 } else { PAGE_BYTES };
+        if self.page.values.len() + size_of::<(u8, u32)>() * self.page.entry_count as usize >= max_bytes {
             self.end_page()?;
         }
         for (runs, level) in self.page.runs.iter_mut().zip(levels) {
@@ -199,6 +212,9 @@ impl LeafEncoder {
         bytes.extend(page.values);
         self.entry_count += i64::from(page.entry_count);
         let byte_count = bytes.len();
+        if self.is_compressed {
+            bytes = snap::raw::Encoder::new().compress_vec(&bytes)?;
+        }
         let page = Page::DataPage {
             buf: bytes.into(),
             num_values: page.entry_count,
@@ -207,7 +223,9 @@ impl LeafEncoder {
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
-        SerializedPageWriter::new(&mut self.chunk).write_page(CompressedPage::new(page, byte_count)).map(drop)
+        self.uncompressed_bytes +=
+            self.writer.write_page(CompressedPage::new(page, byte_count))?.uncompressed_size;
+        Ok(())
     }
 }
 

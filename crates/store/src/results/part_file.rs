@@ -162,8 +162,8 @@ impl PartFile {
         let check_wait = &|duration| {
             if duration < CANCELLATION_TIMEOUT { Ok(()) } else { destination.check_cancellation() }
         };
+        destination.check_cancellation()?;
         if store.directory.is_some() {
-            destination.check_cancellation()?;
             store.storage.notify_before_io();
         }
         let file = match self.file.take() {
