@@ -3,8 +3,10 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from memory_fuzz.runner import AUDIT_ARGUMENT
 
 
 def write_table(directory, name, sql):
@@ -59,3 +61,55 @@ def test_only_its_quota_limits_a_spill(tmp_path):
         sql = "SELECT count(*) FROM (SELECT DISTINCT random() FROM t, generate_series(1, 60)) s"
         # About five of 300 million random values repeat.
         assert 299_999_000 < cluster.fetch_value(sql) <= 300_000_000
+
+
+WEIGHT = "round(id::numeric, 1000)"
+# Each has a query of `events`, and the aggregate by which its stored copy is compared with it.
+EXPANDING_COLUMNS = {
+    "long numeric arrays": (
+        "SELECT array_agg(round((id % 100)::numeric, 100) ORDER BY id) a FROM events GROUP BY id / 5000",
+        "count(*), sum(a[7]), sum(cardinality(a))",
+    ),
+    "short numeric arrays": (
+        f"SELECT array_agg({WEIGHT} ORDER BY id) a FROM events WHERE id < 100000 GROUP BY id / 500",
+        "count(*), sum(a[7]), sum(cardinality(a))",
+    ),
+    "numerics": (f"SELECT {WEIGHT} a FROM events", "count(*), max(a)"),
+    "fields": (
+        f"""SELECT CASE WHEN id % 3 > 0 THEN ROW(nullif({WEIGHT}, 4), id * interval '1 month 1 day 1 us')
+        END a FROM events WHERE id < 100000""",
+        "count(a), count((a).f1), max((a).f1), max((a).f2)",
+    ),
+    "short strings": (
+        """SELECT array_agg(repeat('x', id::int % 2)) a
+        FROM events, generate_series(1, 8) g GROUP BY id / 5000""",
+        "count(*), sum(cardinality(array_remove(a, '')))",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", EXPANDING_COLUMNS)
+def test_stored_values_that_expand_stay_within_their_reservations(tmp_path, name):
+    source, aggregates = EXPANDING_COLUMNS[name]
+    data = write_table(tmp_path / "tables", "events", "SELECT id FROM range(500000) t(id)")
+    with Cluster(ClusterConfig(data, 1, worker_arguments=[AUDIT_ARGUMENT]), tmp_path / "state") as cluster:
+        cluster.execute(f"CREATE TABLE copies AS {source}")
+        expected = cluster.fetch_rows(f"SELECT {aggregates} FROM ({source}) t")
+        assert cluster.fetch_rows(f"SELECT {aggregates} FROM copies") == expected
+
+
+@pytest.mark.parametrize(
+    "expansion", ["JOIN parcels ON id % 4 = key", ", unnest(split(body, ',')) WITH ORDINALITY u(word, id)"]
+)
+def test_long_string_of_a_few_expanded_rows_spills_no_others(tmp_path, expansion):
+    config = ClusterConfig(worker_count=1, worker_arguments=["--spill-quota=100MB", AUDIT_ARGUMENT])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(
+            """CREATE TABLE parcels AS SELECT a * 300 + b AS id
+            FROM generate_series(0, 399) a, generate_series(0, 299) b;
+            CREATE TABLE manifests AS SELECT id % 4 AS key, string_agg('key' || id, ',') AS body
+            FROM parcels GROUP BY 1"""
+        )
+        length = "max(CASE WHEN id < 4 THEN length(body || body || body) END)"
+        sql = f"SELECT count(*), {length} FROM manifests {expansion}"
+        assert cluster.fetch_rows(sql) == [(120_000, 816_666)]

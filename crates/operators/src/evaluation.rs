@@ -1,17 +1,19 @@
 //! The operators that evaluate expressions: filter, projection and expansion.
 //!
 //! The size of a computed string is unknown until it is computed, so a task starts with scratch for ordinary
-//! rows only. It may not wait for more. A lane that meets a larger row therefore *defers* that row and, to keep
-//! their order, all that follow it in the same task. They wait in pages, which can spill, for a task with more scratch.
+//! rows only. It may not wait for more, so a lane that meets a larger row reserves the difference. If that is refused,
+//! it *defers* that row and, to keep their order, all that follow it in the same task. They wait in pages, which can spill,
+//! for a task with more scratch.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 pub use plimsoll_expr::clear_pattern_cache;
 use plimsoll_expr::{BATCH_BUDGET_BYTES, CompiledExpr, Projection};
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings};
+use plimsoll_memory::Usage;
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, OVERSIZE_ROW_COPIES, Strings};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::{Result, bail};
 
@@ -43,6 +45,13 @@ impl RowScratch {
             added_row_bytes: self.added_row_bytes.max(other.added_row_bytes),
             grown_row_bytes: self.grown_row_bytes.max(other.grown_row_bytes),
         }
+    }
+
+    /// Returns an upper bound on the memory that a task with `granted` lacks. `self` includes `granted`.
+    fn bound_missing_bytes(self, granted: Self) -> usize {
+        let has_larger_row = Self { text_bytes: granted.text_bytes, ..self } != granted;
+        let row_bytes = if has_larger_row { self.grown_row_bytes } else { 0 };
+        self.text_bytes - granted.text_bytes + OVERSIZE_ROW_COPIES * row_bytes
     }
 }
 
@@ -100,18 +109,28 @@ impl Evaluation {
         }
     }
 
-    /// Emits the results of the leading rows that fit in `granted`. If a row does not, returns its index and what
-    /// it needs.
+    /// Emits the results of the leading rows that fit in `granted` and a reservation. If a row does not, returns its index.
     fn evaluate_rows(
         &self,
         batch: &Batch,
         granted: RowScratch,
         output: &mut dyn Output,
-    ) -> Result<Option<(usize, RowScratch)>> {
-        let (shortage, mut row_count) = (Cell::new(None), 0);
+    ) -> Result<Option<usize>> {
+        let (is_refused, mut row_count) = (Cell::new(false), 0);
+        let (available, reservation) = (Cell::new(granted), RefCell::new(None));
         let require = |required: RowScratch| {
-            if granted.compute_union(required) != granted {
-                shortage.set(Some(required));
+            let required = available.get().compute_union(required);
+            if available.replace(required) == required {
+                return Ok(());
+            }
+            let mut shared = self.required.lock();
+            *shared = shared.compute_union(required);
+            drop(shared);
+            let reservation = &mut *reservation.borrow_mut();
+            let reservation =
+                reservation.get_or_insert_with(|| self.context.memory.create_reservation(Usage::State));
+            if !reservation.try_resize(required.bound_missing_bytes(granted)) {
+                is_refused.set(true);
                 bail!(OutOfMemory, "a row needs more scratch than its task has");
             }
             Ok(())
@@ -139,7 +158,7 @@ impl Evaluation {
                 })
             }
         };
-        shortage.get().map_or(result.map(|()| None), |required| Ok(Some((row_count, required))))
+        if is_refused.get() { Ok(Some(row_count)) } else { result.map(|()| None) }
     }
 }
 
@@ -155,10 +174,7 @@ impl Operator for Evaluation {
         if let Some(pages) = &lane.deferred {
             return pages.append_batch(0, &batch);
         }
-        let Some((row, required)) = self.evaluate_rows(&batch, lane.granted, output)? else { return Ok(()) };
-        let mut shared = self.required.lock();
-        *shared = shared.compute_union(required);
-        drop(shared);
+        let Some(row) = self.evaluate_rows(&batch, lane.granted, output)? else { return Ok(()) };
         lane.deferred
             .insert(PartitionedPages::new(&self.context, 1))
             .append_batch(0, &batch.slice(row..batch.row_count))
