@@ -320,3 +320,25 @@ def test_insert_in_a_copy_needs_returning_and_stdout(connection):
         with raises_sqlstate("0A000"):
             connection.execute(sql)
     assert connection.execute("TABLE notes").fetchall() == [("a",)]
+
+
+@pytest.mark.parametrize("encoding", ["BIG5", "GB18030", "GBK", "EUC_JP", "SJIS", "EUC_KR", "UHC"])
+def test_upload_decodes_every_character_as_postgres_does(connection, postgres, encoding):
+    pairs = [bytes([first, second]) for first in range(0x81, 0xFF) for second in range(0x40, 0xFF)]
+    codes = pairs + [b"\x8f" + pair for pair in pairs if encoding == "EUC_JP"] + [b"\x81\x35\xf4\x37"]
+    postgres.execute(
+        """CREATE OR REPLACE FUNCTION pg_temp.decode_code(code bytea, encoding name) RETURNS text
+        LANGUAGE plpgsql AS
+        'BEGIN RETURN convert_from(code, encoding); EXCEPTION WHEN data_exception THEN RETURN NULL; END'"""
+    )
+    rows = postgres.execute("SELECT c, pg_temp.decode_code(c, %s) FROM unnest(%s) c", [encoding, codes])
+    # PostgreSQL loses seven characters of Big5.
+    expected = [(code, text) for code, text in rows if text not in (None, "\ufffd")]
+    content = b"".join(b'%d,"%b"\n' % (index, code) for index, (code, _) in enumerate(expected))
+    connection.execute("CREATE OR REPLACE TABLE characters (position int, text text)")
+    with connection.cursor().copy(f"COPY characters FROM STDIN (FORMAT csv, ENCODING '{encoding}')") as copy:
+        # The pieces also end within codes.
+        for start in range(0, len(content), 7):
+            copy.write(content[start : start + 7])
+    texts = connection.execute("SELECT text FROM characters ORDER BY position").fetchall()
+    assert texts == [(text,) for _, text in expected]

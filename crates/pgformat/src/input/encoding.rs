@@ -3,6 +3,8 @@
 use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use plimsoll_protocol::{Result, bail, error};
 
+use super::overrides::Overrides;
+
 const MAX_BYTE_ORDER_MARK_BYTES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,12 +59,20 @@ pub(super) struct Transcoder {
     /// The first bytes, until there are enough to recognize a byte order mark.
     prefix: Option<Vec<u8>>,
     decoder: Option<Decoder>,
+    /// The start of a code at the end of the last piece, if the encoding has [`Overrides`].
+    incomplete_code: Vec<u8>,
     has_zero_byte: bool,
 }
 
 impl Transcoder {
     pub fn new(encoding: TextEncoding) -> Self {
-        Self { encoding, prefix: Some(Vec::new()), decoder: None, has_zero_byte: false }
+        Self {
+            encoding,
+            prefix: Some(Vec::new()),
+            decoder: None,
+            incomplete_code: Vec::new(),
+            has_zero_byte: false,
+        }
     }
 
     /// Input in UTF-8 is not validated. After an error, `output` has the text before the invalid bytes.
@@ -85,9 +95,32 @@ impl Transcoder {
             TextEncoding::Latin1 => {
                 output.extend_from_slice(encoding_rs::mem::decode_latin1(bytes).as_bytes())
             }
-            TextEncoding::Other(encoding) => self.decode_bytes(encoding, bytes, is_last, output)?,
+            TextEncoding::Other(encoding) => self.decode_with_overrides(encoding, bytes, is_last, output)?,
         }
         Ok(())
+    }
+
+    fn decode_with_overrides(
+        &mut self,
+        encoding: &'static Encoding,
+        bytes: &[u8],
+        is_last: bool,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Some(overrides) = Overrides::from_encoding(encoding) else {
+            return self.decode_bytes(encoding, bytes, is_last, output);
+        };
+        let (mut input, mut start, mut end) = ([&self.incomplete_code, bytes].concat(), 0, 0);
+        while let Some((length, character)) = overrides.read_code(&input[end..]) {
+            if let Some(character) = character {
+                self.decode_bytes(encoding, &input[start..end], false, output)?;
+                output.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+                start = end + length;
+            }
+            end += length;
+        }
+        self.incomplete_code = input.split_off(if is_last { input.len() } else { end });
+        self.decode_bytes(encoding, &input[start..], is_last, output)
     }
 
     fn decode_bytes(

@@ -7,6 +7,7 @@ mod binary;
 mod conversion;
 mod delimited;
 mod encoding;
+mod overrides;
 
 use std::ops::Range;
 
