@@ -22,7 +22,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
 - A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
-- `a @> a` is quadratic, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
+- `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.

@@ -1,9 +1,13 @@
 //! Nested values in PostgreSQL's notation, and as JSON.
 
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::Value;
 use crate::{Numeric, SqlType, Zone, format};
+
+/// The time to format one byte.
+const STEPS_PER_BYTE: usize = 8;
 
 pub struct TextFormatter<'a> {
     pub output: &'a mut Vec<u8>,
@@ -13,7 +17,7 @@ pub struct TextFormatter<'a> {
 }
 
 impl TextFormatter<'_> {
-    fn check_length(&self, additional_bytes: usize) -> Result<()> {
+    pub fn check_length(&self, additional_bytes: usize) -> Result<()> {
         if self.output.len() + additional_bytes > self.max_bytes {
             bail!(
                 LimitExceeded,
@@ -89,8 +93,10 @@ impl TextFormatter<'_> {
         self.output.push(brackets[0]);
         for (index, part) in value.iterate_parts().enumerate() {
             self.output.extend((index > 0).then_some(b','));
+            let start = self.output.len();
             write_part(self, index, part)?;
             self.check_length(1)?;
+            report_steps(STEPS_PER_BYTE * (self.output.len() - start))?;
         }
         self.output.push(brackets[1]);
         Ok(())

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use jiter::Jiter;
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 pub(crate) use super::json_scanner::visit_entries;
@@ -146,6 +147,8 @@ fn contains_element(array: &str, pattern: &str) -> Result<bool> {
 }
 
 fn contains_value(container: &str, pattern: &str) -> Result<bool> {
+    // A long string or number is decoded again for each element of an array.
+    report_steps(pattern.len())?;
     Ok(match Kind::from_document(pattern) {
         _ if container == pattern => true,
         kind if kind != Kind::from_document(container) => false,

@@ -1,5 +1,6 @@
 //! The operators and functions that return a changed document.
 
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::{JSON, JSONB, TEXT_ARRAY, convert_to_text, get_document};
@@ -29,13 +30,20 @@ pub(crate) const OVERLOADS: &[Overload] = &[
     .mark_overflowing(),
     define_edit!("-", &[JSONB, Text], |row, output| remove_strings(
         row,
-        &|text| text == row.get_bytes(1),
+        &|text| Ok(text == row.get_bytes(1)),
         output
     ))
     .mark_partial(),
     define_edit!("-", &[JSONB, TEXT_ARRAY], |row, output| {
         let strings = row.get_nested(1).iterate_parts().filter(|string| !string.is_null());
-        remove_strings(row, &|text| strings.clone().any(|string| string.get_bytes() == text), output)
+        remove_strings(
+            row,
+            &|text| {
+                report_steps(row.get_bytes(1).len())
+                    .map(|()| strings.clone().any(|string| string.get_bytes() == text))
+            },
+            output,
+        )
     })
     .mark_partial(),
     define_edit!("-", &[JSONB, Integer], |row, output| {
@@ -109,13 +117,17 @@ fn map_entries(
 }
 
 /// Removes members by their names, or elements that are strings.
-fn remove_strings(row: &Row, is_removed: &dyn Fn(&[u8]) -> bool, output: &mut TextWriter) -> Result<()> {
+fn remove_strings(
+    row: &Row,
+    is_removed: &dyn Fn(&[u8]) -> Result<bool>,
+    output: &mut TextWriter,
+) -> Result<()> {
     map_entries(get_container(row)?, output, &|name, value, output| match if name.is_empty() {
         value
     } else {
         name
     } {
-        text if text.starts_with('"') && is_removed(decode_string(text)?.as_bytes()) => Ok(()),
+        text if text.starts_with('"') && is_removed(decode_string(text)?.as_bytes())? => Ok(()),
         _ => write_entry(name, value, output),
     })
 }
