@@ -31,6 +31,8 @@ pub struct ClusterConfig {
     pub address: SocketAddr,
     pub link: Link,
     pub limits: QueueLimits,
+    /// The memory for the unassigned splits of all scans.
+    pub split_queue_bytes: usize,
 }
 
 pub(crate) struct State {
@@ -120,7 +122,7 @@ impl Cluster {
     pub fn start(config: ClusterConfig, store: Store) -> Result<Self> {
         let listener = config.link.listen(config.address)?;
         let state = State {
-            scheduler: Scheduler::new(config.limits),
+            scheduler: Scheduler::new(config.limits).with_split_memory(config.split_queue_bytes),
             registry: Registry::default(),
             cache: PartitionCache::default(),
             directives: HashMap::new(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::{BoxStream, Fuse, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::control::ClusterShape;
@@ -25,8 +25,8 @@ use tokio::sync::mpsc;
 use crate::cache::{CacheablePlan, Requester, apply_cache, apply_cached_rows};
 use crate::cluster::{Shared, State};
 use crate::scheduler::{
-    CacheUsage, Completion, Directive, MergeChoice, MergeRequest, Plan, SPLIT_BATCH_LENGTH,
-    SPLIT_TIMER_INTERVAL, Submission, UnitId,
+    CacheUsage, Completion, Directive, MergeChoice, MergeRequest, Plan, SPLIT_BATCH_BYTES,
+    SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL, Submission, UnitId, measure_split,
 };
 use crate::{Cluster, QueryHandle};
 
@@ -85,13 +85,13 @@ pub struct QueryOutcome {
     pub plan_text: Arc<str>,
 }
 
-type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
+type SplitStream = Fuse<BoxStream<'static, Result<Split>>>;
 
 /// The outcome of an operation that a directive started.
 enum Progress {
     Planned(ClusterShape, Result<PlanningOutcome>),
     Merged(MergeRequest, Result<MergedPlan>),
-    Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
+    Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitStream),
     SplitTimerExpired(ExecutionId, ScanId),
 }
 
@@ -100,7 +100,7 @@ struct UnitTask<'a> {
     shared: &'a Arc<Shared>,
     unit_id: UnitId,
     planned: Option<ExecutablePlan>,
-    listings: HashMap<(ExecutionId, ScanId), SplitBatches>,
+    listings: HashMap<(ExecutionId, ScanId), SplitStream>,
 }
 
 /// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
@@ -208,6 +208,18 @@ pub(crate) fn spawn_unit_task(
     });
 }
 
+/// Waits only for the first split. An empty batch ends the list.
+async fn read_split_batch(splits: &mut SplitStream) -> Vec<Result<Split>> {
+    let (mut batch, mut byte_count, mut next) = (Vec::new(), 0, splits.next().await);
+    while let Some(split) = next {
+        byte_count += split.as_ref().map_or(0, measure_split);
+        batch.push(split);
+        let has_room = batch.len() < SPLIT_BATCH_LENGTH && byte_count < SPLIT_BATCH_BYTES;
+        next = has_room.then(|| splits.next().now_or_never()).flatten().flatten();
+    }
+    batch
+}
+
 fn set_plan_text(shared: &Shared, query_id: QueryId, text: String) -> Arc<str> {
     let text = Arc::<str>::from(text);
     shared.update_state(|state, _| state.registry.set_plan_text(query_id, text.clone()));
@@ -287,13 +299,11 @@ impl UnitTask<'_> {
         predicate: Option<Expr>,
     ) -> BoxFuture<'static, Progress> {
         let planned = self.planned.as_ref().expect("a running query has a plan");
-        let mut batches = self.listings.remove(&(execution_id, scan)).unwrap_or_else(|| {
-            let splits = (planned.list_splits)(scan, predicate);
-            splits.ready_chunks(SPLIT_BATCH_LENGTH).boxed()
-        });
+        let listing = self.listings.remove(&(execution_id, scan));
+        let mut splits = listing.unwrap_or_else(|| (planned.list_splits)(scan, predicate).fuse());
         Box::pin(async move {
-            let batch = batches.next().await.unwrap_or_default();
-            Progress::Listed(execution_id, scan, batch, batches)
+            let batch = read_split_batch(&mut splits).await;
+            Progress::Listed(execution_id, scan, batch, splits)
         })
     }
 
@@ -349,8 +359,8 @@ impl UnitTask<'_> {
                     }
                 });
             }
-            Progress::Listed(execution_id, scan, batch, batches) => {
-                self.listings.insert((execution_id, scan), batches);
+            Progress::Listed(execution_id, scan, batch, listing) => {
+                self.listings.insert((execution_id, scan), listing);
                 let splits = batch.into_iter().collect();
                 self.shared
                     .update_state(|state, now| state.scheduler.add_splits(execution_id, scan, splits, now));

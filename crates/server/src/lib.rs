@@ -77,7 +77,11 @@ impl Coordinator {
         let store = config.store.open_store(&storage).await?;
         wait_for_storage(|| store.attach_and_verify()).await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
-        let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
+        let split_queue_bytes = config.service.get_split_queue_bytes();
+        let cluster = Cluster::start(
+            ClusterConfig { address, link, limits: config.limits, split_queue_bytes },
+            store.clone(),
+        )?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;
         let http = HttpServer::new(service.clone());
         started_http.set_server(&http);

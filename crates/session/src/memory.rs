@@ -7,11 +7,12 @@ use plimsoll_budget::{Pool, Reservation};
 use plimsoll_protocol::{Result, bail};
 use tokio::time::{Instant, sleep};
 
+use crate::ServiceConfig;
 use crate::local::LOCAL_EXECUTOR_BYTES;
 
 /// The least with which the largest row can be delivered.
 const MIN_BUDGET: ByteSize = ByteSize::mib(640);
-/// An encoded Parquet row group, and the chunks of its upload.
+/// The pieces of a file, and the chunks of its upload.
 const UPLOAD_BYTES: usize = 40 << 20;
 /// What a Parquet encoder needs apart from its footer, unless the rows are very long.
 const ROW_GROUP_ENCODER_BYTES: usize = 40 << 20;
@@ -38,6 +39,18 @@ impl FileWriterMemory {
     }
 }
 
+/// The pools have 24 shares, and queued splits one.
+fn compute_share_bytes(budget: ByteSize) -> usize {
+    (budget.as_u64() as usize).saturating_sub(LOCAL_EXECUTOR_BYTES) / 25
+}
+
+impl ServiceConfig {
+    /// Returns the part of `--memory-budget` for the splits that no worker has asked for yet.
+    pub fn get_split_queue_bytes(&self) -> usize {
+        compute_share_bytes(self.memory_budget)
+    }
+}
+
 pub struct MemoryPools {
     /// Parsing, planning and exports.
     pub statements: Pool,
@@ -52,11 +65,11 @@ impl MemoryPools {
         if budget < MIN_BUDGET {
             bail!(InvalidArgument, "--memory-budget must be at least {MIN_BUDGET}");
         }
-        let share_bytes = (budget.as_u64() as usize - LOCAL_EXECUTOR_BYTES) / 25;
+        let share_bytes = compute_share_bytes(budget);
         Ok(Self {
             statements: Pool::new("planning and exports", 13 * share_bytes),
             sessions: Pool::new("messages, prepared statements and cursors", 4 * share_bytes),
-            result_parts: Pool::new("result parts", 6 * share_bytes),
+            result_parts: Pool::new("result parts", 5 * share_bytes),
             encoded_rows: Pool::new("encoded rows", 2 * share_bytes),
         })
     }

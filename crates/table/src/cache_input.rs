@@ -17,7 +17,7 @@ use crate::file::load_footers;
 use crate::row_sample::sample_row_group;
 use crate::selector::Selector;
 use crate::snapshot::{TableSnapshot, select_files};
-use crate::splits::group_into_splits;
+use crate::splits::{group_into_splits, list_row_group_ranges};
 use crate::{File, ScanEstimate, Table, TableColumn, estimate};
 
 const SAMPLED_ROW_GROUP_COUNT: usize = 16;
@@ -169,10 +169,17 @@ impl CacheInput {
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let selector = self.create_selector(columns)?;
         let footers = load_footers(self.table.source.get_storage(), self.iterate_files(file_indexes));
-        let row_groups = footers.enumerate().map(move |(index, loaded)| {
+        let ranges = footers.enumerate().map(|(index, loaded)| {
             let (file, footer) = loaded?;
+            let ranges = list_row_group_ranges(&footer);
+            Result::<_>::Ok(stream::iter(
+                ranges.map(move |range| Result::<_>::Ok((index, file.clone(), footer.clone(), range))),
+            ))
+        });
+        let row_groups = ranges.try_flatten().map(move |loaded| {
+            let (index, file, footer, indexes) = loaded?;
             let mut parts = Vec::new();
-            for row_group in selector.select_row_groups(&file, &footer)? {
+            for row_group in selector.select_row_groups_within(&file, &footer, indexes)? {
                 let start = footer.row_groups[row_group.index].first_row_position as i64;
                 for mut part in selector.describe_row_group(&file, &row_group) {
                     part.columns.push(ColumnSource::Constant(Scalar::Integer(index as i128)));

@@ -1,15 +1,17 @@
 //! One version of a table's file.
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::{decode_checksums, get_checksum_path};
 use plimsoll_storage::{Fetcher, FileEntry, is_local, limit_file_request, name_file, read_local_range};
 use roaring::RoaringTreemap;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::MetadataStorage;
@@ -207,6 +209,25 @@ impl File {
         Ok((self, outcome?))
     }
 
+    /// Without a footer in the result, the metadata is only in the caches, which may evict it.
+    async fn read_metadata_ahead(
+        self,
+        storage: MetadataStorage,
+    ) -> Result<(Self, Option<(Arc<Footer>, OwnedSemaphorePermit)>)> {
+        if self.deletions.is_empty() && storage.caches.footers.get_footer(&self).is_some() {
+            return Ok((self, None));
+        }
+        // The task also ends while its scan is paused, so it must not keep the metadata without a permit.
+        run_in_parallel(async move {
+            let (file, footer) = self.load_metadata(storage.clone()).await?;
+            Ok(match storage.caches.footers.try_reserve_read_ahead(&file, &footer) {
+                Some(permit) => (file, Some((footer, permit))),
+                None => (Self { deleted_rows: None, ..file }, None),
+            })
+        })
+        .await
+    }
+
     async fn load_deletions(&mut self, storage: &MetadataStorage, footer: &Footer) -> Result<()> {
         if !self.deletions.is_empty() {
             let (deletions, storage) = (self.deletions.clone(), storage.clone());
@@ -238,10 +259,14 @@ pub(crate) fn load_footers<'a>(
     storage: &MetadataStorage,
     files: impl Iterator<Item = File> + Send + 'a,
 ) -> BoxStream<'a, Result<(File, Arc<Footer>)>> {
-    let storage = storage.clone();
+    let (read_ahead_storage, storage) = (storage.clone(), storage.clone());
     stream::iter(files)
-        .map(move |file| file.load_metadata(storage.clone()))
+        .map(move |file| file.read_metadata_ahead(read_ahead_storage.clone()))
         .buffered(CONCURRENT_FOOTER_READS)
+        .and_then(move |(file, kept)| match kept {
+            Some((footer, _permit)) => ready(Ok((file, footer))).left_future(),
+            None => file.load_metadata(storage.clone()).right_future(),
+        })
         .boxed()
 }
 

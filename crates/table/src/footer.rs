@@ -10,7 +10,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
 use plimsoll_storage::{Fetcher, identify_location};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::MetadataStorage;
 use crate::file::{ContentId, File, Origin};
@@ -28,6 +28,8 @@ const MAX_FOOTER_BYTES: u64 = 64 << 20;
 const CACHE_BYTES: u64 = 256 << 20;
 const MAX_CONCURRENT_READS: usize = 256;
 const TABLE_READ_COUNT: usize = 4;
+/// The limit on the footers and deleted positions that all scans hold for files that they have not reached.
+const READ_AHEAD_BYTES: usize = 64 << 20;
 const MAX_FETCHER_COUNT: usize = 4096;
 
 /// The footers of recently used file versions, shared by all queries.
@@ -40,6 +42,8 @@ pub struct FooterCache {
     table_reads: quick_cache::sync::Cache<String, Arc<Semaphore>>,
     /// One permit a byte, for the footers larger than the tail.
     large_reads: Semaphore,
+    /// One permit a byte.
+    read_ahead: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -111,11 +115,24 @@ impl Default for FooterCache {
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             table_reads: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
+            read_ahead: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
         }
     }
 }
 
 impl FooterCache {
+    /// Returns `None` if there is no memory to keep `footer` and the deleted rows of `file` until a scan reaches it.
+    pub(crate) fn try_reserve_read_ahead(
+        &self,
+        file: &File,
+        footer: &Arc<Footer>,
+    ) -> Option<OwnedSemaphorePermit> {
+        let footer_bytes = quick_cache::Weighter::weight(&FooterWeighter, &file.get_content_id(), footer);
+        let byte_count =
+            footer_bytes as usize + file.deleted_rows.as_ref().map_or(0, |rows| rows.serialized_size());
+        self.read_ahead.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()
+    }
+
     pub fn get_fetcher(&self, directory_url: &str) -> Arc<Fetcher> {
         let Ok(fetcher) = self.fetchers.get_or_insert_with(directory_url, || {
             Ok::<_, Infallible>(Fetcher::new(identify_location(directory_url)))

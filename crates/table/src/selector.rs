@@ -1,6 +1,7 @@
 //! Applies one scan to partitions and footers: which row groups it needs, and where its columns are.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -305,6 +306,16 @@ impl Selector {
         file: &File,
         footer: &'a Footer,
     ) -> Result<Vec<SelectedRowGroup<'a>>> {
+        self.select_row_groups_within(file, footer, 0..footer.row_groups.len())
+    }
+
+    /// Like [`Self::select_row_groups`], among those at `indexes`.
+    pub(crate) fn select_row_groups_within<'a>(
+        &self,
+        file: &File,
+        footer: &'a Footer,
+        indexes: Range<usize>,
+    ) -> Result<Vec<SelectedRowGroup<'a>>> {
         if footer.row_groups.is_empty() {
             return Ok(Vec::new());
         }
@@ -341,7 +352,7 @@ impl Selector {
                 footer,
             })
         };
-        Ok(footer.row_groups.iter().enumerate().filter_map(select_row_group).collect())
+        Ok(indexes.map(|index| (index, &footer.row_groups[index])).filter_map(select_row_group).collect())
     }
 
     /// Returns whether a worker reads the column, which it does not if only proven conjuncts use it.

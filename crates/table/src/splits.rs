@@ -1,9 +1,12 @@
 //! Sizes splits: large row groups are divided, and small ones are grouped.
 
+use std::ops::Range;
+
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::{RowGroup, Split};
+use plimsoll_scan::Footer;
 use plimsoll_storage::is_local;
 use roaring::RoaringTreemap;
 
@@ -20,8 +23,17 @@ const MAX_SPLIT_CHUNKS: usize = 512;
 /// So do these, for the deleted rows of one part and of the parts before it. The first holds any 2^19 consecutive rows.
 const MAX_PART_BITMAP_BYTES: usize = 73 << 10;
 const MAX_SPLIT_BITMAP_BYTES: usize = 24 << 10;
+/// The column chunks of a file that a scan describes ahead of its splits.
+const MAX_DESCRIBED_CHUNKS: usize = 2048;
 /// How many rows that need no column cost as much as one that does.
 const COUNTED_ROWS_PER_DECODED_ROW: u64 = 16;
+
+/// Divides a file's row groups into ranges that are described at once, so that a paused scan holds few. There is at least one.
+pub(crate) fn list_row_group_ranges(footer: &Footer) -> impl Iterator<Item = Range<usize>> + use<> {
+    let chunk_count = footer.row_groups.first().map_or(0, |row_group| row_group.chunks.len());
+    let (total_count, length) = (footer.row_groups.len(), MAX_DESCRIBED_CHUNKS.div_ceil(chunk_count.max(1)));
+    (0..total_count.max(1)).step_by(length).map(move |start| start..total_count.min(start + length))
+}
 
 /// Divides a row group only if skipping to a part is cheap: the file is local, and parts start in different pages.
 pub fn divide_row_group(row_group: RowGroup) -> Vec<RowGroup> {

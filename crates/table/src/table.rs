@@ -27,7 +27,7 @@ use crate::row_sample;
 use crate::selector::Selector;
 use crate::snapshot::TableSnapshot;
 use crate::source::{SnapshotRequest, TableSource};
-use crate::splits::group_into_splits;
+use crate::splits::{group_into_splits, list_row_group_ranges};
 use crate::{Declaration, MetadataStorage};
 
 pub struct Table {
@@ -259,31 +259,32 @@ impl Table {
         let usage = self.name_usage.lock().clone();
         let reads_all_columns = selector.reads_all_columns() || usage.has_partial_wildcard;
         let expanded_structs = selector.list_expanded_structs(&usage);
-        let row_groups =
-            load_footers(self.source.get_storage(), snapshot.iterate_files()).map(move |loaded| {
-                let (file, footer) = loaded?;
-                let selected = selector.select_row_groups(&file, &footer)?;
-                if snapshot.definition.may_lack_columns {
-                    let needs_all_columns = reads_all_columns && !selected.is_empty();
-                    snapshot.definition.check_no_other_column(
-                        &file,
-                        &footer,
-                        &usage.names,
-                        needs_all_columns,
-                    )?;
-                    for &index in expanded_structs.iter().filter(|_| !selected.is_empty()) {
-                        selector
-                            .check_no_other_field(index, &footer)
-                            .map_err(|error| name_file(&file.url, error))?;
-                    }
-                }
-                let row_groups: Vec<_> = selected
-                    .into_iter()
-                    .flat_map(|row_group| selector.describe_row_group(&file, &row_group))
-                    .map(Ok)
-                    .collect();
-                Result::<_>::Ok(stream::iter(row_groups))
+        let ranges =
+            load_footers(self.source.get_storage(), snapshot.iterate_files()).map_ok(|(file, footer)| {
+                stream::iter(
+                    list_row_group_ranges(&footer)
+                        .map(move |range| Result::<_>::Ok((file.clone(), footer.clone(), range))),
+                )
             });
+        let row_groups = ranges.try_flatten().map(move |loaded| {
+            let (file, footer, indexes) = loaded?;
+            let selected = selector.select_row_groups_within(&file, &footer, indexes)?;
+            if snapshot.definition.may_lack_columns {
+                let needs_all_columns = reads_all_columns && !selected.is_empty();
+                snapshot.definition.check_no_other_column(&file, &footer, &usage.names, needs_all_columns)?;
+                for &index in expanded_structs.iter().filter(|_| !selected.is_empty()) {
+                    selector
+                        .check_no_other_field(index, &footer)
+                        .map_err(|error| name_file(&file.url, error))?;
+                }
+            }
+            let row_groups: Vec<_> = selected
+                .into_iter()
+                .flat_map(|row_group| selector.describe_row_group(&file, &row_group))
+                .map(Ok)
+                .collect();
+            Result::<_>::Ok(stream::iter(row_groups))
+        });
         Ok(row_groups.try_flatten().boxed())
     }
 

@@ -49,6 +49,7 @@ mod retry;
 mod roots;
 mod scan_bounds;
 mod speed;
+mod split_memory;
 mod splits;
 mod stages;
 mod straggler;
@@ -84,6 +85,7 @@ use plimsoll_store::StageSpan;
 pub use query::{Completion, Submission};
 use query::{Phase, Query};
 pub use queue::QueueLimits;
+pub use split_memory::{SPLIT_BATCH_BYTES, measure_split};
 pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
 use stages::StageDriver;
 pub use timeline::TimelineEvent;
@@ -131,6 +133,7 @@ pub struct Scheduler {
     merger: Merger,
     workload: Workload,
     split_reassignments: affinity::SplitReassignments,
+    split_memory: split_memory::SplitMemory,
     clock: ClusterClock,
     /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
     is_placement_stale: bool,
@@ -149,10 +152,16 @@ impl Scheduler {
             merger: Merger::default(),
             workload: Workload::default(),
             split_reassignments: Default::default(),
+            split_memory: Default::default(),
             clock: ClusterClock::default(),
             is_placement_stale: false,
             has_skipped_heartbeat: false,
         }
+    }
+
+    /// Limits the unassigned splits of all scans to about `max_bytes`.
+    pub fn with_split_memory(self, max_bytes: usize) -> Self {
+        Self { split_memory: split_memory::SplitMemory::new(max_bytes), ..self }
     }
 
     pub fn take_effects(&mut self, now: Duration) -> Vec<Effect> {

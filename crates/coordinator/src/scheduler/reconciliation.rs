@@ -207,6 +207,7 @@ impl Scheduler {
             routing.weights.clone(),
             &caching_workers,
             &self.split_reassignments,
+            &self.split_memory,
             recorder,
         );
         let results = self.workload.begin_run(execution_id, Run::new(driver, peers.len(), now), now);

@@ -14,12 +14,13 @@ use plimsoll_protocol::scan::Split;
 
 use super::affinity::{SplitReassignments, UnassignedSplits};
 use super::progress::SplitProgress;
+use super::split_memory::{SplitAccount, SplitMemory};
 
 pub const SPLIT_TIMER_INTERVAL: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
 pub const SPLIT_BATCH_LENGTH: usize = 2048;
 /// ...or fewer than this many for each partition, so that each finds a split that it has cached, or than
-/// two for each lane.
+/// two for each lane. Their [memory](super::split_memory) can stop the listing sooner.
 const MIN_SPLITS_PER_PARTITION: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +32,7 @@ enum Listing {
 
 pub struct SplitQueue {
     unassigned: UnassignedSplits,
+    account: SplitAccount,
     listed_count: usize,
     listing: Listing,
     /// By partition, as are `request_counts` and `lane_counts`.
@@ -53,6 +55,7 @@ impl SplitQueue {
                 &caching_workers[..width.min(caching_workers.len())],
                 reassignments,
             ),
+            account: SplitAccount::default(),
             listed_count: 0,
             listing: Listing::Idle,
             assigned_counts: vec![0; width],
@@ -63,6 +66,11 @@ impl SplitQueue {
             is_spreading: width > 1,
             is_timer_running: false,
         }
+    }
+
+    /// Makes the queue share `memory` with other scans.
+    pub fn with_memory(self, memory: &SplitMemory) -> Self {
+        Self { account: SplitAccount::new(memory), ..self }
     }
 
     /// The partition reads `lane_count` splits at once.
@@ -105,7 +113,7 @@ impl SplitQueue {
         let max_length = SPLIT_BATCH_LENGTH
             .max(MIN_SPLITS_PER_PARTITION * self.assigned_counts.len())
             .max(2 * self.round_length);
-        self.listing == Listing::Idle && self.unassigned.get_length() < max_length
+        self.listing == Listing::Idle && self.unassigned.get_length() < max_length && self.account.may_grow()
     }
 
     /// An empty batch ends the list.
@@ -113,6 +121,7 @@ impl SplitQueue {
         self.listing = if splits.is_empty() { Listing::Complete } else { Listing::Idle };
         splits.iter_mut().zip(self.listed_count..).for_each(|(split, index)| split.position = index as i32);
         self.listed_count += splits.len();
+        splits.iter().for_each(|split| self.account.add_split(split));
         splits.into_iter().for_each(|split| self.unassigned.push(split, now));
         if self.listing == Listing::Complete {
             self.unassigned.balance_queues(now);
@@ -141,6 +150,7 @@ impl SplitQueue {
                     return true;
                 };
                 self.assigned_counts[index] += 1;
+                self.account.remove_split(&split);
                 answer(partition, Some(split));
             }
             served_partitions.push(partition);
@@ -157,6 +167,7 @@ impl SplitQueue {
                 && let Some(split) = self.unassigned.pop(index, now)
             {
                 self.assigned_counts[index] += 1;
+                self.account.remove_split(&split);
                 answer(partition, Some(split));
             }
         }
@@ -356,6 +367,25 @@ mod tests {
         assert!(reassignments.lock().is_empty());
         // The slow partition's own splits take 1,500 ms.
         assert_eq!(simulate_scan(create_queue(), &[150, 50, 50, 50], 0), 900);
+    }
+
+    #[test]
+    fn scans_share_their_memory_and_none_waits_for_another() {
+        let memory = SplitMemory::new(32 << 20);
+        let fill_queue = || {
+            let mut queue = SplitQueue::new(1, &[], SplitReassignments::default()).with_memory(&memory);
+            while queue.begin_listing() {
+                let row_groups = Vec::with_capacity((1 << 20) / size_of::<RowGroup>() + 1);
+                queue.add_splits(vec![Split { row_groups, position: 0 }], Duration::ZERO);
+            }
+            queue
+        };
+        let mut queues = Vec::from_iter((0..7).map(|_| fill_queue()));
+        assert_eq!(Vec::from_iter(queues.iter().map(|queue| queue.listed_count)), [16, 8, 4, 2, 1, 1, 1]);
+        assert_eq!(request_splits(&mut queues[6], &[0]), [(0, true)]);
+        assert!(queues[6].begin_listing());
+        drop(queues);
+        assert_eq!(fill_queue().listed_count, 16);
     }
 
     #[test]

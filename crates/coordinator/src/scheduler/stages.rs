@@ -29,6 +29,7 @@ use super::affinity::SplitReassignments;
 use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
+use super::split_memory::SplitMemory;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
 
@@ -113,6 +114,7 @@ impl StageDriver {
         weights: Vec<Weight>,
         caching_workers: &[WorkerId],
         reassignments: &SplitReassignments,
+        split_memory: &SplitMemory,
         recorder: StageRecorder,
     ) -> Self {
         let mut stages = Vec::new();
@@ -138,7 +140,9 @@ impl StageDriver {
         let scans = scan_stages
             .iter()
             .map(|&stage| plan.stages[stage].width as usize)
-            .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
+            .map(|width| {
+                SplitQueue::new(width, caching_workers, reassignments.clone()).with_memory(split_memory)
+            })
             .collect();
         let mut driver = Self {
             bounds: ScanBounds::new(&plan),
