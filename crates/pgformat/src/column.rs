@@ -12,7 +12,7 @@ use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
 use crate::cells::{Cells, format_dates, format_numbers};
-use crate::nested::format_nested_values;
+use crate::nested::{MAX_TEXT_BYTES, format_nested_values};
 use crate::numeric::{write_binary_decimal, write_binary_numeric, write_numeric_text};
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
@@ -95,7 +95,7 @@ impl Column {
                 return Self::new(&convert_json_to_text(array)?, time_zone);
             }
             (_, data_type) if is_nested_type(data_type) => {
-                return Self::new(&format_nested_values(array, ValueFormat::Text, time_zone)?, time_zone);
+                return Self::from_format(array, ValueFormat::Text, time_zone, &mut { MAX_TEXT_BYTES });
             }
             (&Type::BOOL, _) => Values::Boolean(array.as_boolean().values().clone()),
             (&Type::INT2, _) => Values::Int16(cast_values::<Int16Type>(array)?),
@@ -144,16 +144,21 @@ impl Column {
         Ok(Self { nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0), values })
     }
 
-    /// Like [`Self::new`], for a column that is only written in the binary format.
-    pub fn from_binary_values(array: &dyn Array, time_zone: Zone) -> Result<Self> {
-        if get_postgres_type(array.data_type()) == Type::JSONB {
+    /// Like [`Self::new`], for a column that is only written in `format`. Nested values are deducted from `remaining_bytes`.
+    pub fn from_format(
+        array: &dyn Array,
+        format: ValueFormat,
+        time_zone: Zone,
+        remaining_bytes: &mut usize,
+    ) -> Result<Self> {
+        if format == ValueFormat::Binary && get_postgres_type(array.data_type()) == Type::JSONB {
             let texts = convert_json_to_text(array)?;
             let values =
                 texts.as_string_view().iter().map(|text| Some([&[JSONB_VERSION], text?.as_bytes()].concat()));
             return Self::new(&arrow::array::BinaryViewArray::from_iter(values), time_zone);
         }
         match is_nested_type(array.data_type()) {
-            true => Self::new(&format_nested_values(array, ValueFormat::Binary, time_zone)?, time_zone),
+            true => Self::new(&format_nested_values(array, format, time_zone, remaining_bytes)?, time_zone),
             false => Self::new(array, time_zone),
         }
     }

@@ -10,7 +10,8 @@ mod rows;
 mod types;
 
 pub use column::convert_to_text;
-pub use parameter::Parameter;
+pub use nested::estimate_nested_values;
+pub use parameter::{Parameter, count_implied_bytes};
 pub use plimsoll_expr::Zone;
 pub use postgres_types::{Kind, Type};
 pub use rows::{DelimitedFormat, RowEncoder, RowFormat, ValueFormat};

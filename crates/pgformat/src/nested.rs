@@ -14,8 +14,8 @@ use crate::numeric::{write_binary_decimal, write_binary_numeric};
 use crate::types::get_array_type;
 use crate::{ValueFormat, get_postgres_type};
 
-/// The limit on the text of one value.
-const MAX_TEXT_BYTES: usize = 8 * MAX_ROW_BYTES;
+/// The limit on the text of all nested values of a row.
+pub(crate) const MAX_TEXT_BYTES: usize = 8 * MAX_ROW_BYTES;
 
 pub(crate) fn get_nested_type(sql_type: &SqlType) -> Type {
     match sql_type {
@@ -32,17 +32,61 @@ fn is_sent_as_json(sql_type: &SqlType) -> bool {
     matches!(sql_type.split_dimensions(), (SqlType::Map(_), _) | (_, 2..))
 }
 
-/// Returns each value of a nested `array` in `format`, as text or as bytes.
+/// Estimates the bytes of each value of a nested `array` in any format. It errs upward, apart from a few bytes for each part.
+pub fn estimate_nested_values(array: &dyn Array) -> Result<Vec<usize>> {
+    let (values, sql_type) = (unwrap_tagged_array(array), SqlType::from_arrow(array.data_type())?);
+    let values = values.iter().map(|bytes| bytes.map(Value::from_bytes).unwrap_or_default());
+    Ok(values.map(|value| estimate_value_bytes(value, &sql_type, 1)).collect())
+}
+
+/// A quote or backslash in the text of `value` takes `quote_bytes`, which each enclosing pair of quotes doubles.
+fn estimate_value_bytes(value: Value, sql_type: &SqlType, quote_bytes: usize) -> usize {
+    /// The length and type of a binary field, or the word `NULL` and a comma.
+    const HEADER_BYTES: usize = 8;
+    let estimate_string_bytes = |text: &[u8]| {
+        let escape_count = text.iter().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count();
+        HEADER_BYTES + text.len() + escape_count * (quote_bytes + r"\u0000".len())
+    };
+    let estimate_part_bytes = |(part, part_type)| estimate_value_bytes(part, part_type, 2 * quote_bytes);
+    let content_bytes = match sql_type {
+        _ if value.is_null() => return HEADER_BYTES,
+        SqlType::Array(element_type) => {
+            let elements = value.iterate_parts().zip(std::iter::repeat(&**element_type));
+            3 * HEADER_BYTES + elements.map(estimate_part_bytes).sum::<usize>()
+        }
+        // JSON has the names of the fields.
+        SqlType::Struct(fields) => (value.iterate_parts().zip(fields.iter()))
+            .map(|(field, (name, field_type))| {
+                estimate_string_bytes(name.as_bytes()) + estimate_part_bytes((field, field_type))
+            })
+            .sum(),
+        SqlType::Map(types) => {
+            let parts = value.iterate_parts().flat_map(Value::iterate_parts);
+            parts.zip(types.iter().cycle()).map(estimate_part_bytes).sum()
+        }
+        SqlType::Numeric { .. } => HEADER_BYTES + Numeric::bound_text_bytes(&value.get_bytes()),
+        SqlType::Jsonb => estimate_string_bytes(value.details),
+        SqlType::Text | SqlType::Varchar | SqlType::Bpchar | SqlType::Char | SqlType::Json => {
+            estimate_string_bytes(&value.key[1..value.key.len() - 1])
+        }
+        _ => 3 * value.key.len(),
+    };
+    quote_bytes + content_bytes
+}
+
+/// Returns each value of a nested `array` in `format`, as text or as bytes. They are deducted from `remaining_bytes`.
 pub(crate) fn format_nested_values(
     array: &dyn Array,
     format: ValueFormat,
     time_zone: Zone,
+    remaining_bytes: &mut usize,
 ) -> Result<ArrayRef> {
     let sql_type = SqlType::from_arrow(array.data_type())?;
     let mut builder = BinaryViewBuilder::with_capacity(array.len());
-    let mut formatter = TextFormatter { output: &mut Vec::new(), time_zone, max_bytes: MAX_TEXT_BYTES };
+    let mut formatter = TextFormatter { output: &mut Vec::new(), time_zone, max_bytes: 0 };
     for bytes in &unwrap_tagged_array(array) {
         formatter.output.clear();
+        formatter.max_bytes = *remaining_bytes;
         match bytes.map(Value::from_bytes) {
             Some(value) if format == ValueFormat::Text && !is_sent_as_json(&sql_type) => {
                 formatter.write_text(value, &sql_type)?
@@ -50,6 +94,7 @@ pub(crate) fn format_nested_values(
             Some(value) => write_binary(&mut formatter, value, &sql_type)?,
             None => {}
         }
+        *remaining_bytes = remaining_bytes.saturating_sub(formatter.output.len());
         builder.append_option(bytes.map(|_| &formatter.output));
     }
     Ok(match format {
@@ -118,5 +163,5 @@ fn write_part(formatter: &mut TextFormatter, part: Value, sql_type: &SqlType) ->
         let length = (formatter.output.len() - start) as u32;
         formatter.output[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
-    Ok(())
+    formatter.check_length(0)
 }

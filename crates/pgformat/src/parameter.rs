@@ -1,7 +1,9 @@
 //! Statement parameters, decoded to the text that a SQL literal would have.
 
-use arrow::array::{Array, AsArray, ListArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
+use arrow::compute::kernels::length::length;
 use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format, parse_array};
 use plimsoll_protocol::{Result, bail, error};
@@ -12,8 +14,11 @@ use crate::numeric::{NON_FINITE_SIGNS, NUMERIC_NEGATIVE, write_numeric_text};
 use crate::types::get_array_type;
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
-/// Bounds the text that a binary `numeric` of a few bytes may expand to.
-const MAX_IMPLIED_ZEROS: i32 = 100;
+/// A binary `numeric` omits its leading and trailing zeros. The type has this many digits on each side of the point.
+const MAX_IMPLIED_ZEROS: i32 = 2000;
+
+/// The limit on the text of all parameters of a statement, which can be far longer than their request.
+const MAX_TEXT_BYTES: usize = 16 << 20;
 
 /// Bounds the text of an Arrow list, whose NULL elements take no bytes in a request.
 const MAX_LIST_LENGTH: usize = 1 << 17;
@@ -33,6 +38,7 @@ impl Parameter {
                 ValueFormat::Text => Some(content.to_vec()),
                 ValueFormat::Binary => {
                     check_array_header(&value_type, content)?;
+                    check_text_bytes(count_implied_bytes(&value_type, content))?;
                     convert_binary_to_text(&value_type, content)
                 }
             };
@@ -48,12 +54,24 @@ impl Parameter {
         types.iter().cloned().map(|value_type| Self { value_type, text: None }).collect()
     }
 
+    /// Converts the first value of each of `arrays`. They may all refer to the same bytes.
+    pub fn from_arrays(arrays: &[ArrayRef]) -> Result<Vec<Self>> {
+        let mut total_bytes = 0;
+        let convert_array = |array: &ArrayRef| {
+            let parameter = Self::from_array(array)?;
+            total_bytes += parameter.text.as_ref().map_or(0, String::len);
+            check_text_bytes(total_bytes).map(|()| parameter)
+        };
+        arrays.iter().map(convert_array).collect()
+    }
+
     /// Converts the first value of `array`.
     pub fn from_array(array: &dyn Array) -> Result<Self> {
         let list = convert_to_list(array)?;
         let array = list.as_ref().map_or(array, |list| list);
         let values = list.as_ref().map_or(array, |list| list.values());
         check_scalar_values(values)?;
+        check_text_bytes(count_string_bytes(values)?)?;
         let (column, mut text) = (Column::new(array, Zone::UTC)?, Vec::new());
         let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
         let value_type =
@@ -70,6 +88,42 @@ impl Parameter {
         };
         let elements = parse_array(text)?.into_iter();
         Ok(Some(elements.map(|text| Self { value_type: value_type.clone(), text }).collect()))
+    }
+}
+
+fn check_text_bytes(byte_count: usize) -> Result<()> {
+    if byte_count > MAX_TEXT_BYTES {
+        bail!(LimitExceeded, "values expand to {byte_count} bytes of text; the limit is {MAX_TEXT_BYTES}");
+    }
+    Ok(())
+}
+
+/// Counts a string once for each view or dictionary key that refers to it.
+fn count_string_bytes(array: &dyn Array) -> Result<usize> {
+    let Ok(lengths) = length(array) else { return Ok(0) };
+    let lengths = cast(&lengths, &DataType::Int64)?;
+    Ok(lengths.as_primitive::<Int64Type>().iter().flatten().sum::<i64>() as usize)
+}
+
+/// Returns the zeros that the text of a binary `numeric`, or of an array of them, has beyond the digits in `content`.
+pub fn count_implied_bytes(value_type: &Type, mut content: &[u8]) -> usize {
+    const ARRAY_HEADER_BYTES: usize = 20;
+    match *value_type {
+        Type::NUMERIC => {
+            let [digit_count, weight, _sign, scale] =
+                std::array::from_fn(|_| take_i16(&mut content).map_or(0, |word| word.max(0) as usize));
+            // A value with more is refused before it is expanded.
+            (4 * weight + scale).saturating_sub(4 * digit_count).min(2 * MAX_IMPLIED_ZEROS as usize)
+        }
+        Type::NUMERIC_ARRAY => {
+            let mut content = content.get(ARRAY_HEADER_BYTES..).unwrap_or_default();
+            let elements = std::iter::from_fn(|| {
+                let length = take_i32(&mut content)?.max(0);
+                content.split_off(..length as usize)
+            });
+            elements.map(|element| count_implied_bytes(&Type::NUMERIC, element)).sum()
+        }
+        _ => 0,
     }
 }
 
@@ -155,6 +209,10 @@ fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u
     let (mut text, content) = (Vec::new(), &mut content);
     let output = &mut text;
     match *value_type {
+        // The conversion of this text refuses it by name.
+        Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ if let Some(name) = find_infinity(content) => {
+            return Some(name.into());
+        }
         Type::BOOL => output.extend(if take_bytes(content)? == [0] { "false" } else { "true" }.bytes()),
         Type::INT2 => format::write_integer(output, take_i16(content)?.into()),
         Type::INT4 => format::write_integer(output, take_i32(content)?.into()),
@@ -189,6 +247,15 @@ fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u
         },
     }
     content.is_empty().then_some(text)
+}
+
+/// PostgreSQL's infinite dates and timestamps are the extremes of their integers.
+fn find_infinity(content: &[u8]) -> Option<&'static str> {
+    match content {
+        [0x7f, 0xff, 0xff, 0xff] | [0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff] => Some("infinity"),
+        [0x80, 0, 0, 0] | [0x80, 0, 0, 0, 0, 0, 0, 0] => Some("-infinity"),
+        _ => None,
+    }
 }
 
 fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {

@@ -6,6 +6,7 @@ use plimsoll_expr::Zone;
 use plimsoll_protocol::{Result, bail};
 
 use crate::column::{Column, quote_tail};
+use crate::nested::MAX_TEXT_BYTES;
 
 /// The signature, flags and header extension length of `COPY (FORMAT binary)`.
 pub(crate) const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -72,13 +73,16 @@ impl RowEncoder {
         output
     }
 
+    /// Fails as soon as the arrays, structs and maps of `batch` exceed the limit on those of one row.
     pub fn encode_batch(&self, batch: &RecordBatch) -> Result<Vec<u8>> {
-        let columns = batch.columns().iter().enumerate().map(|(index, array)| match &self.format {
-            RowFormat::Delimited(_) => Column::new(array, self.time_zone),
-            RowFormat::Fields(formats) if formats[index] == ValueFormat::Text => {
-                Column::new(array, self.time_zone)
-            }
-            _ => Column::from_binary_values(array, self.time_zone),
+        let mut remaining_bytes = MAX_TEXT_BYTES;
+        let columns = batch.columns().iter().enumerate().map(|(index, array)| {
+            let format = match &self.format {
+                RowFormat::Delimited(_) => ValueFormat::Text,
+                RowFormat::Fields(formats) => formats[index],
+                RowFormat::BinaryCopy => ValueFormat::Binary,
+            };
+            Column::from_format(array, format, self.time_zone, &mut remaining_bytes)
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let mut output = Vec::with_capacity(batch.num_rows() * (columns.len() + 1) * ESTIMATED_FIELD_BYTES);

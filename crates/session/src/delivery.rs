@@ -8,14 +8,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use plimsoll_budget::{Cached, Charge, Pool};
 use plimsoll_expr::Numeric;
 use plimsoll_page::unwrap_tagged_array;
-use plimsoll_pgformat::{RowEncoder, RowFormat};
+use plimsoll_pgformat::{RowEncoder, RowFormat, estimate_nested_values};
 use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Error, Result, error};
 use tokio::task::JoinError;
@@ -30,8 +31,10 @@ const ENCODER_CONCURRENCY: usize = 4;
 const MIN_OFFLOADED_BYTES: usize = 128 << 10;
 /// An estimate of one encoded value, without the content of a string.
 const VALUE_BYTES: usize = 32;
-/// Without the content of strings, which the size of a batch bounds.
+/// Only a single row may exceed it. It is without the content of strings, which the size of a batch bounds.
 const MAX_CHUNK_BYTES: usize = 4 << 20;
+/// A value exists once as a converted column, and once in its chunk.
+const COPY_COUNT: usize = 2;
 
 /// The encoded rows of one batch, or of a slice of one.
 struct Chunk(Vec<u8>);
@@ -44,13 +47,24 @@ impl AsRef<[u8]> for PinnedChunk {
     }
 }
 
+/// The rows of one chunk.
+#[derive(Clone)]
+struct ChunkRows {
+    range: Range<u64>,
+    /// An estimate of its encoded `numeric`s and nested values, which can be thousands of times their size in a batch.
+    expanded_bytes: usize,
+}
+
 type EncodeBatch = dyn Fn(&RecordBatch) -> Result<Vec<u8>> + Send + Sync;
+/// Estimates the encoded bytes of each value of a nested array.
+type EstimateValues = fn(&dyn Array) -> Result<Vec<usize>>;
 
 #[derive(Clone)]
 struct ChunkEncoder {
     source: RowSource,
     pool: Pool,
     encode_batch: Arc<EncodeBatch>,
+    estimate_values: EstimateValues,
     /// An estimate of one encoded row, without the content of strings.
     row_bytes: usize,
 }
@@ -60,7 +74,7 @@ pub struct Delivery {
     pub row_count: u64,
     encoder: ChunkEncoder,
     /// The rows of each chunk that is not completely consumed, and then the rows that are in no chunk yet.
-    chunk_rows: VecDeque<Range<u64>>,
+    chunk_rows: VecDeque<ChunkRows>,
     unassigned_rows: Range<u64>,
     /// The first chunk once it is encoded, and the tasks that encode the next ones.
     first_chunk: Option<Cached<Chunk>>,
@@ -86,6 +100,7 @@ impl Service {
                 source: rows.source.clone(),
                 pool: self.memory.encoded_rows.clone(),
                 encode_batch: Arc::new(encode_batch),
+                estimate_values: estimate_nested_values,
                 row_bytes: rows.schema.fields().len().max(1) * VALUE_BYTES,
             },
             chunk_rows: VecDeque::new(),
@@ -96,6 +111,11 @@ impl Service {
             _charge: rows.charge.clone(),
             _guard: rows.take_delivery_guard(),
         }
+    }
+
+    /// Returns the size of the largest encoded row that a delivery can hold.
+    pub fn get_max_encoded_row_bytes(&self) -> usize {
+        self.memory.encoded_rows.get_max_bytes()
     }
 
     /// Like [`Self::encode_batches`], in one of PostgreSQL's formats.
@@ -109,6 +129,12 @@ impl Service {
 }
 
 impl Delivery {
+    /// Replaces the estimate for PostgreSQL's formats, by which rows are divided into chunks and reserved.
+    pub fn with_estimate(mut self, estimate_values: EstimateValues) -> Self {
+        self.encoder.estimate_values = estimate_values;
+        self
+    }
+
     /// Returns the next bytes without consuming them. They must be dropped before waiting for a client.
     pub async fn peek_bytes(&mut self) -> Result<Option<Bytes>> {
         loop {
@@ -130,7 +156,7 @@ impl Delivery {
                 } else {
                     let listing = self.encoder.clone().list_chunks(self.unassigned_rows.clone());
                     self.chunk_rows.extend(start_task(listing).await?);
-                    self.unassigned_rows.start = self.chunk_rows[self.chunk_rows.len() - 1].end;
+                    self.unassigned_rows.start = self.chunk_rows[self.chunk_rows.len() - 1].range.end;
                 }
             }
             let Some(task) = self.tasks.pop_front() else { return Ok(None) };
@@ -173,42 +199,92 @@ impl Delivery {
 
 impl ChunkEncoder {
     /// Divides those of `rows` that are in the same part as the first.
-    async fn list_chunks(self, rows: Range<u64>) -> Result<Vec<Range<u64>>> {
-        let (mut chunks, mut start) = (Vec::new(), rows.start);
-        let max_row_count = MAX_CHUNK_BYTES.div_ceil(self.row_bytes);
-        for batch in self.source.read_rows(rows).await?.0 {
-            let end = start + batch.num_rows() as u64;
-            chunks.extend(
-                (start..end).step_by(max_row_count).map(|row| row..end.min(row + max_row_count as u64)),
-            );
-            start = end;
+    async fn list_chunks(self, rows: Range<u64>) -> Result<Vec<ChunkRows>> {
+        let (batches, part) = self.source.read_rows(rows.clone()).await?;
+        self.source
+            .prefetch_row(rows.start + batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>());
+        let expanding_bytes = batches.iter().map(|batch| count_tagged_bytes(batch, is_expanding_type)).sum();
+        run_by_size(expanding_bytes, move || {
+            let (mut chunks, _part) = (Vec::<ChunkRows>::new(), part);
+            for batch in batches {
+                let first_row = chunks.last().map_or(rows.start, |chunk| chunk.range.end);
+                chunks.extend(self.divide_batch(&batch, first_row)?);
+            }
+            Ok(chunks)
+        })
+        .await
+    }
+
+    fn divide_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<Vec<ChunkRows>> {
+        let mut row_sizes = vec![0; batch.num_rows()];
+        for column in batch.columns().iter().filter(|column| is_expanding_type(column.data_type())) {
+            let value_sizes = match is_nested_type(column.data_type()) {
+                true => (self.estimate_values)(column)?,
+                false => unwrap_tagged_array(column)
+                    .iter()
+                    .map(|bytes| bytes.map_or(0, Numeric::bound_text_bytes))
+                    .collect(),
+            };
+            row_sizes
+                .iter_mut()
+                .zip(value_sizes)
+                .for_each(|(row_bytes, value_bytes)| *row_bytes += value_bytes);
         }
-        self.source.prefetch_row(start);
+        let mut chunks = Vec::<ChunkRows>::new();
+        for (row, row_bytes) in (first_row..).zip(row_sizes) {
+            match chunks.last_mut() {
+                Some(ChunkRows { range, expanded_bytes })
+                    if (row - range.start) as usize * self.row_bytes + *expanded_bytes + row_bytes
+                        < MAX_CHUNK_BYTES =>
+                {
+                    range.end += 1;
+                    *expanded_bytes += row_bytes;
+                }
+                _ => chunks.push(ChunkRows { range: row..row + 1, expanded_bytes: row_bytes }),
+            }
+        }
         Ok(chunks)
     }
 
     /// It holds a part while it waits for a chunk's memory, and nothing waits in the opposite order.
-    async fn encode_chunk(self, rows: Range<u64>) -> Result<Cached<Chunk>> {
-        let (mut batches, part) = self.source.read_rows(rows).await?;
-        let batch = batches.pop().expect("a chunk is within one batch");
+    async fn encode_chunk(self, rows: ChunkRows) -> Result<Cached<Chunk>> {
+        let (mut batches, part) = self.source.read_rows(rows.range).await?;
+        let (batch, part) = (batches.pop().expect("a chunk is within one batch"), Arc::new(part));
+        let max_bytes = self.pool.get_max_bytes();
         // Hexadecimal digits and escapes can double a string.
-        let estimated_bytes = batch.num_rows() * self.row_bytes + 2 * count_string_bytes(&batch);
-        let reservation = self.pool.reserve(estimated_bytes).await?;
-        let encode = move || {
-            let _part = part;
-            (self.encode_batch)(&batch).map(|bytes| (bytes, reservation))
-        };
-        let (mut bytes, mut reservation) = match estimated_bytes < MIN_OFFLOADED_BYTES {
-            true => encode()?,
-            false => tokio::task::spawn_blocking(encode).await.map_err(convert_join_error)??,
-        };
-        if reservation.resize(bytes.capacity()).is_err() {
-            bytes.shrink_to_fit();
-            drop(reservation);
-            reservation = self.pool.reserve(bytes.len()).await?;
+        let flat_bytes = batch.num_rows() * self.row_bytes + 2 * count_string_bytes(&batch);
+        // An estimate may be far too high, and the largest reservation would wait for an empty pool.
+        let mut byte_count =
+            (flat_bytes + COPY_COUNT * rows.expanded_bytes).min(max_bytes / 3 * 2).max(flat_bytes);
+        loop {
+            let reservation = self.pool.reserve(byte_count).await?;
+            let (encode_batch, batch, part) = (self.encode_batch.clone(), batch.clone(), part.clone());
+            let encode = move || {
+                let _part = part;
+                encode_batch(&batch).map(|bytes| (bytes, reservation))
+            };
+            let (mut bytes, mut reservation) = run_by_size(byte_count, encode).await?;
+            if reservation.resize(bytes.capacity()).is_err() {
+                bytes.shrink_to_fit();
+            }
+            if reservation.resize(bytes.capacity()).is_ok() {
+                return Ok(reservation.cache_value(Chunk(bytes)));
+            }
+            // No reservation would cover `bytes` during the wait, so the chunk is encoded again.
+            byte_count = bytes.capacity();
         }
-        Ok(reservation.cache_value(Chunk(bytes)))
     }
+}
+
+fn is_expanding_type(data_type: &DataType) -> bool {
+    is_nested_type(data_type) || is_numeric_type(data_type)
+}
+
+fn count_tagged_bytes(batch: &RecordBatch, is_counted: fn(&DataType) -> bool) -> usize {
+    let columns = batch.columns().iter().filter(|column| is_counted(column.data_type()));
+    columns
+        .map(|column| unwrap_tagged_array(column).lengths().map(|length| length as usize).sum::<usize>())
+        .sum()
 }
 
 fn count_string_bytes(batch: &RecordBatch) -> usize {
@@ -216,19 +292,18 @@ fn count_string_bytes(batch: &RecordBatch) -> usize {
         let text_views = column.as_string_view_opt().map(|strings| strings.views());
         text_views.or(column.as_binary_view_opt().map(|strings| strings.views()))
     });
-    let numerics = batch.columns().iter().filter(|column| is_numeric_type(column.data_type()));
-    let digit_counts = numerics.map(|column| {
-        let count_digits =
-            |bytes| Numeric::measure_encoded(bytes?).map(|(digits, scale)| (digits + scale) as usize);
-        unwrap_tagged_array(column).iter().filter_map(count_digits).sum()
-    });
-    let nested = batch
-        .columns()
-        .iter()
-        .filter(|column| is_nested_type(column.data_type()) || is_json_type(column.data_type()));
-    let nested_bytes = nested
-        .map(|column| 2 * unwrap_tagged_array(column).lengths().map(|length| length as usize).sum::<usize>());
-    views.flatten().map(|&view| view as u32 as usize).chain(digit_counts).chain(nested_bytes).sum()
+    views.flatten().map(|&view| view as u32 as usize).sum::<usize>() + count_tagged_bytes(batch, is_json_type)
+}
+
+/// Runs `work` on a blocking thread, unless the `byte_count` that it processes is small.
+async fn run_by_size<T: Send + 'static>(
+    byte_count: usize,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    match byte_count < MIN_OFFLOADED_BYTES {
+        true => work(),
+        false => tokio::task::spawn_blocking(work).await.map_err(convert_join_error)?,
+    }
 }
 
 /// Runs `work` until it would wait, and then as a task, so that it releases what it holds even if nobody polls it.

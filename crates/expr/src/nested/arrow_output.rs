@@ -9,7 +9,7 @@ use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::Result;
 
 use super::{ElementDecoder, TextFormatter, Value};
-use crate::{SqlType, Zone};
+use crate::{Numeric, SqlType, Zone};
 
 /// Returns a type without views, in which a per-value `numeric` and JSON are text.
 pub fn get_arrow_type(sql_type: &SqlType) -> DataType {
@@ -108,4 +108,52 @@ pub fn convert_array_to_arrow(
         sql_type,
         arrow_type,
     )
+}
+
+/// The space that the values of one type take in Arrow.
+struct ArrowLayout<'a> {
+    sql_type: &'a SqlType,
+    /// The validity, offset or fixed-size content of one value, and then the same with all fields of a struct.
+    own_bits: usize,
+    null_bits: usize,
+    parts: Vec<Self>,
+}
+
+impl<'a> ArrowLayout<'a> {
+    fn new(sql_type: &'a SqlType) -> Self {
+        let parts = Vec::from_iter(sql_type.list_parts().into_iter().map(Self::new));
+        let (content_bits, field_bits) = match sql_type {
+            SqlType::Struct(_) => (0, parts.iter().map(|part| part.null_bits).sum()),
+            SqlType::Boolean => (1, 0),
+            _ => (8 * sql_type.get_physical_type().primitive_width().unwrap_or(size_of::<i32>()), 0),
+        };
+        Self { sql_type, own_bits: 1 + content_bits, null_bits: 1 + content_bits + field_bits, parts }
+    }
+
+    fn count_bits(&self, value: Value) -> usize {
+        let count_part_bits = |list: Value| -> usize {
+            list.iterate_parts()
+                .zip(self.parts.iter().cycle())
+                .map(|(part, layout)| layout.count_bits(part))
+                .sum()
+        };
+        let content_bits = match self.sql_type {
+            _ if value.is_null() => return self.null_bits,
+            SqlType::Array(_) | SqlType::Struct(_) => count_part_bits(value),
+            SqlType::Map(_) => value.iterate_parts().map(count_part_bits).sum(),
+            SqlType::Numeric { .. } => 8 * Numeric::bound_text_bytes(&value.get_bytes()),
+            SqlType::Jsonb => 8 * value.details.len(),
+            _ if matches!(value.key[0], super::BYTES | super::TAGGED) => 8 * (value.key.len() - 2),
+            _ => 0,
+        };
+        self.own_bits + content_bits
+    }
+}
+
+/// Returns the bytes of each value of `array` after [`convert_array_to_arrow`], in which a NULL struct has all its fields.
+pub fn measure_arrow_values(array: &dyn Array) -> Result<Vec<usize>> {
+    let (values, sql_type) = (unwrap_tagged_array(array), SqlType::from_arrow(array.data_type())?);
+    let layout = ArrowLayout::new(&sql_type);
+    let values = values.iter().map(|bytes| bytes.map(Value::from_bytes).unwrap_or_default());
+    Ok(values.map(|value| layout.count_bits(value).div_ceil(8)).collect())
 }

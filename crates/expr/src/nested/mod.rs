@@ -23,7 +23,7 @@ mod text_output;
 mod value;
 mod writer;
 
-pub use arrow_output::{convert_array_to_arrow, get_arrow_type};
+pub use arrow_output::{convert_array_to_arrow, get_arrow_type, measure_arrow_values};
 pub use decoder::ElementDecoder;
 pub(crate) use decoder::decode_in_budget;
 pub use encoder::ElementEncoder;

@@ -12,7 +12,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
 use super::encoding::parse_utf8;
 use super::{InputFormat, Records};
-use crate::{Parameter, Type, ValueFormat, get_postgres_type};
+use crate::{Parameter, Type, ValueFormat, count_implied_bytes, get_postgres_type};
 
 /// What the meaning of a date or a time depends on.
 #[derive(Clone)]
@@ -118,6 +118,14 @@ impl RecordConverter {
             })
         };
         fields.iter().map(build_column).collect::<Result<_>>().map(Self)
+    }
+
+    /// Returns the bytes by which the text of binary `records` can exceed their own size many times.
+    pub fn count_implied_bytes(&self, records: &Records) -> usize {
+        let count_field_bytes = |(field, column): (_, &ColumnConverter)| {
+            Some(count_implied_bytes(column.binary_type.as_ref()?, records.get_bytes(field)?))
+        };
+        records.fields.iter().zip(self.0.iter().cycle()).filter_map(count_field_bytes).sum()
     }
 
     /// Returns an array for each column, or the error of the first line that has one.

@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan, visit_expressions};
+use datafusion::sql::sqlparser::ast::{Array, BinaryOperator, Expr, Value, ValueWithSpan, visit_expressions};
 use plimsoll_expr::is_volatile_name;
 use plimsoll_protocol::{Result, bail};
 
 use super::literals::type_column;
+use super::sql_types::list_cast_elements;
 use super::syntax::{
     build_call, build_null, build_operation, build_text, get_function_name, list_arguments, negate_if,
     remove_parentheses,
@@ -17,11 +18,16 @@ use crate::sql::build_number;
 const MAX_REPEATED_BYTES: usize = 1 << 20;
 
 /// Expands comparisons of rows, and comparisons with the elements of an array literal.
-pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Result<Expr> {
+pub(super) fn rewrite_comparison(mut expr: Expr, repeated_bytes: &mut usize) -> Result<Expr> {
     use BinaryOperator::{And, Eq, NotEq, Or};
-    let build_in = |value: &Expr, list: &[Expr], negated| {
-        negate_if(negated, build_call("in array", [value].into_iter().chain(list).cloned()))
-    };
+    let is_all = matches!(expr, Expr::AllOp { .. });
+    if let Expr::AnyOp { left, compare_op: Eq, right, .. } | Expr::AllOp { left, compare_op: NotEq, right } =
+        &mut expr
+        && !matches!(**left, Expr::Tuple(_))
+        && let Some(list) = take_array_elements(right)?.filter(|list| !list.is_empty())
+    {
+        return Ok(negate_if(is_all, build_call("in array", [(**left).clone()].into_iter().chain(list))));
+    }
     let mut array_elements;
     let (value, operator, elements, connective) = match &expr {
         Expr::Between { expr: row, negated, low, high } if matches!(**row, Expr::Tuple(_)) => {
@@ -49,23 +55,17 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
             let Some(list) = list_array_elements(right)? else { return Ok(expr) };
             array_elements = list;
-            match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
-                // The operand stays, because it may be the query's only aggregate.
-                (_, is_any) if array_elements.is_empty() => {
-                    let mut terms =
-                        [test_fields(true, (**left).clone()), Expr::value(Value::Boolean(!is_any))];
-                    return Ok(connect_all(&mut terms, if is_any { &And } else { &Or }));
-                }
-                // PostgreSQL compares such rows as records, in which NULL is a value.
-                _ if matches!(**left, Expr::Tuple(_)) => return Ok(expr),
-                (Eq, true) | (NotEq, false) => {
-                    return Ok(build_in(left, &array_elements, compare_op == &NotEq));
-                }
-                (_, is_any) => {
-                    type_column(array_elements.iter_mut().collect());
-                    (left, compare_op, &array_elements[..], if is_any { Or } else { And })
-                }
+            // The operand stays, because it may be the query's only aggregate.
+            if array_elements.is_empty() {
+                let mut terms = [test_fields(true, (**left).clone()), Expr::value(Value::Boolean(is_all))];
+                return Ok(connect_all(&mut terms, if is_all { &Or } else { &And }));
             }
+            // PostgreSQL compares such rows as records, in which NULL is a value.
+            if matches!(**left, Expr::Tuple(_)) {
+                return Ok(expr);
+            }
+            type_column(array_elements.iter_mut().collect());
+            (left, compare_op, &array_elements[..], if is_all { And } else { Or })
         }
         _ => return Ok(expr),
     };
@@ -153,19 +153,34 @@ fn check_row_lengths(left: &[Expr], right: &[Expr]) -> Result<()> {
     Ok(())
 }
 
+/// Like [`list_array_elements`], but empties an `ARRAY[...]`, whose copy could exceed the planning budget.
+pub(super) fn take_array_elements(expr: &mut Expr) -> Result<Option<Vec<Expr>>> {
+    match expr {
+        Expr::Nested(inner) => take_array_elements(inner),
+        Expr::Array(array) if has_one_dimension(array) => Ok(Some(std::mem::take(&mut array.elem))),
+        _ => list_array_elements(expr),
+    }
+}
+
+fn has_one_dimension(array: &Array) -> bool {
+    !array.elem.iter().any(|element| matches!(element, Expr::Array(_)))
+}
+
 /// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`, if it has one dimension.
 pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
     Ok(match remove_parentheses(expr) {
-        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => {
-            Some(array.elem.clone())
-        }
+        Expr::Array(array) if has_one_dimension(array) => Some(array.elem.clone()),
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
             if text.split('{').nth(1).is_none_or(|first| !first.trim_ascii().is_empty()) =>
         {
             let elements = plimsoll_expr::parse_array(text)?;
-            Some(elements.iter().map(|text| text.as_deref().map_or_else(build_null, build_text)).collect())
+            let build_element = |text: &Option<String>| {
+                plimsoll_budget::check_budget();
+                text.as_deref().map_or_else(build_null, build_text)
+            };
+            Some(elements.iter().map(build_element).collect())
         }
-        _ => None,
+        other => list_cast_elements(other)?,
     })
 }
 

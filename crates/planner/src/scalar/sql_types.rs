@@ -5,7 +5,8 @@ use datafusion::common::DFSchema;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
     Array, ArrayElemTypeDef, CharLengthUnits, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr,
-    TimezoneInfo, UnaryOperator,
+    Function, FunctionArg, FunctionArgExpr, FunctionArguments, TimezoneInfo, UnaryOperator, Value,
+    ValueWithSpan,
 };
 use plimsoll_expr::{IdType, build_timestamptz_type};
 use plimsoll_protocol::{Result, bail};
@@ -13,11 +14,13 @@ use plimsoll_protocol::{Result, bail};
 use super::function::{ARRAY_ENTRY, BPCHAR_MARK, CHAR_CAST};
 use super::literals::{is_quoted, is_untyped};
 use super::padding::{check_padded_cast, get_padded_length};
-use super::row_comparison::list_array_elements;
+use super::row_comparison::{list_array_elements, take_array_elements};
 use super::syntax::{build_call, build_text, get_function_name, remove_parentheses};
 use crate::sql::{build_number, derive_type_name};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+/// A longer array literal is cast as one value, since an expression for each element takes kilobytes to plan.
+const MAX_EXPANDED_LITERAL_BYTES: usize = 16 << 10;
 
 /// `type_name` is the text of an Arrow type.
 pub(super) fn build_named_cast(expr: Expr, type_name: &str) -> Expr {
@@ -69,15 +72,72 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
     })
 }
 
-fn build_array_cast(expr: Expr, element_type: SqlType) -> Result<Expr> {
+/// Returns the operand and the type of a result of [`build_named_cast`].
+fn split_named_cast(expr: &Expr) -> Option<(&Expr, DataType)> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return None;
+    };
+    match &list.args[..] {
+        [
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(operand)),
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(type_name))),
+        ] if get_function_name(name)? == "cast" => {
+            Some((operand, type_name.clone().into_string()?.parse().ok()?))
+        }
+        _ => None,
+    }
+}
+
+/// Whether `expr` is a quoted literal of over [`MAX_EXPANDED_LITERAL_BYTES`], or casts of one.
+fn is_long_array_literal(expr: &Expr) -> bool {
+    match remove_parentheses(expr) {
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+            text.len() > MAX_EXPANDED_LITERAL_BYTES
+        }
+        other => split_named_cast(other).is_some_and(|(operand, _)| is_long_array_literal(operand)),
+    }
+}
+
+/// Whether the engine's cast to an array of `element_type` does all that a cast of each element does.
+fn is_plain_cast(element_type: &SqlType) -> bool {
+    let operand = Expr::Identifier("operand".into());
+    build_cast(operand.clone(), element_type.clone()).is_ok_and(|cast| {
+        cast == build_call("numeric", [operand.clone()])
+            || convert_type(element_type)
+                .is_ok_and(|target| cast == build_named_cast(operand, &target.to_string()))
+    })
+}
+
+/// Returns the cast elements of a long array literal that was cast whole, for a comparison by which scans can prune.
+pub(super) fn list_cast_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
+    use plimsoll_expr::SqlType as EngineType;
+    let Some((operand, data_type)) = split_named_cast(expr).filter(|_| is_long_array_literal(expr)) else {
+        return Ok(None);
+    };
+    let EngineType::Array(element_type) = EngineType::from_arrow(&data_type)? else { return Ok(None) };
+    let type_name = element_type.get_logical_type().to_string();
+    let cast_element = |element| {
+        plimsoll_budget::check_budget();
+        match *element_type {
+            EngineType::Numeric { .. } => build_call("numeric", [element]),
+            _ => build_named_cast(element, &type_name),
+        }
+    };
+    Ok(list_array_elements(operand)?.map(|elements| elements.into_iter().map(cast_element).collect()))
+}
+
+fn build_array_cast(mut expr: Expr, element_type: SqlType) -> Result<Expr> {
     use plimsoll_expr::SqlType as EngineType;
     if let SqlType::Array(_) = element_type {
         return build_cast(expr, element_type);
     }
-    let expr = match list_array_elements(&expr)? {
+    let is_cast_whole = is_long_array_literal(&expr) && is_plain_cast(&element_type);
+    let elements = if is_cast_whole { None } else { take_array_elements(&mut expr)? };
+    let expr = match elements {
         Some(elements) if elements.is_empty() => build_text("{}"),
         Some(elements) => {
             let elements = elements.into_iter().map(|element| {
+                plimsoll_budget::check_budget();
                 let is_untyped =
                     is_untyped(&element) || matches!(remove_parentheses(&element), Expr::Value(_));
                 build_cast(

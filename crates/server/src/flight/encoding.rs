@@ -10,7 +10,7 @@ use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
+use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type, measure_arrow_values};
 use plimsoll_expr::{NumericExtent, SqlType, convert_from_numerics, convert_json_to_text};
 use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -62,11 +62,15 @@ pub fn encode_schema(schema: &Schema) -> Result<Bytes> {
 }
 
 pub fn encode_rows(service: &Service, mut rows: RowStream) -> EncodedRows {
-    let schema = convert_schema(&rows.schema);
+    let (schema, max_bytes) = (convert_schema(&rows.schema), service.get_max_encoded_row_bytes());
     EncodedRows {
         schema_frame: encode_frame(SchemaAsIpc::new(&schema, &Default::default()).into()),
         delivery: service
-            .encode_batches(&mut rows, None, move |batch| encode_batch(batch, &schema).map(encode_frame)),
+            .encode_batches(&mut rows, None, move |batch| {
+                check_row_size(batch, max_bytes)?;
+                encode_batch(batch, &schema).map(encode_frame)
+            })
+            .with_estimate(measure_arrow_values),
     }
 }
 
@@ -76,6 +80,20 @@ fn encode_frame(message: FlightData) -> Vec<u8> {
     frame.extend((message.encoded_len() as u32).to_be_bytes());
     message.encode(&mut frame).expect("a Vec grows as needed");
     frame
+}
+
+/// A delivery divides rows by their size, so only a `batch` of one row can exceed `max_bytes`.
+fn check_row_size(batch: &RecordBatch, max_bytes: usize) -> Result<()> {
+    let columns =
+        batch.columns().iter().filter(|column| batch.num_rows() == 1 && is_nested_type(column.data_type()));
+    let row_bytes = columns.map(|column| Ok(measure_arrow_values(column)?[0])).sum::<Result<usize>>()?;
+    if row_bytes > max_bytes {
+        bail!(
+            OutOfMemory,
+            "the arrays, structs and maps of a row take {row_bytes} bytes in Arrow; --memory-budget allows {max_bytes}"
+        );
+    }
+    Ok(())
 }
 
 fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {

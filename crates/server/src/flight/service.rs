@@ -200,6 +200,8 @@ impl FlightService for FlightServer {
                 bail!(Unsupported, "a statement takes one row of parameters");
             }
             handle.bind_parameters(&decode_parameters(messages).await?)?;
+            // The text of the parameters can be far longer than the request, which has its own charge.
+            let _charge = session.0.account.charge_bytes(handle.encoded_len())?;
             let result = match command {
                 Command::CommandPreparedStatementQuery(_) => {
                     let prepared_statement_handle = Some(handle.encode_to_vec().into());

@@ -78,11 +78,10 @@ impl Handle {
             (Some(batch), None) if batch.num_rows() == 1 => batch.columns(),
             _ => bail!(Unsupported, "a statement takes one row of parameters"),
         };
-        let convert = |column| {
-            let Parameter { value_type, text } = Parameter::from_array(column)?;
-            Ok(HandleParameter { type_oid: value_type.oid(), text })
-        };
-        self.parameters = columns.iter().map(AsRef::as_ref).map(convert).collect::<Result<_>>()?;
+        let parameters = Parameter::from_arrays(columns)?.into_iter();
+        self.parameters = parameters
+            .map(|Parameter { value_type, text }| HandleParameter { type_oid: value_type.oid(), text })
+            .collect();
         Ok(())
     }
 

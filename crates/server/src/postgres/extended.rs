@@ -9,7 +9,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_STATEMENT,
 };
 use plimsoll_budget::Charge;
-use plimsoll_pgformat::{Parameter, Type, ValueFormat};
+use plimsoll_pgformat::{Parameter, Type, ValueFormat, count_implied_bytes};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::Statement;
 
@@ -171,10 +171,17 @@ impl Connection {
         if needs_types || prepared.statement.as_deref().is_some_and(Statement::has_repeated_parameter) {
             self.infer_parameter_types(&mut prepared).await?;
         }
+        let implied_bytes =
+            values.iter().zip(&prepared.parameter_types).map(|((format, content), value_type)| {
+                let content = content.as_ref().filter(|_| *format == ValueFormat::Binary);
+                content.map_or(0, |content| count_implied_bytes(value_type, content))
+            });
+        let decoding_charge = self.session.account.charge_bytes(implied_bytes.sum())?;
         let parameters = values.into_iter().zip(prepared.parameter_types);
         let parameters = parameters
             .map(|((format, content), value_type)| Parameter::decode(value_type, format, content.as_deref()));
         let parameters = parameters.collect::<Result<Vec<_>>>()?;
+        drop(decoding_charge);
         let state = PortalState::Bound { statement: prepared.statement, parameters };
         let mut portal = self.create_portal(&name, state, bind.result_column_format_codes)?;
         portal.charges.push(prepared.charge);

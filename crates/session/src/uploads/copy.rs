@@ -96,6 +96,7 @@ impl Execution<'_> {
                 continue;
             }
             let byte_count = TEXT_COPY_COUNT * records.get_byte_count()
+                + converter.count_implied_bytes(&records)
                 + VALUE_BYTES * records.get_row_count() * target.columns.len();
             let reservation = self.session.service.memory.statements.reserve(byte_count).await?;
             let (converter, target) = (converter.clone(), target.clone());

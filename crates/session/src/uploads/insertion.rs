@@ -27,6 +27,9 @@ use crate::{Response, RowStream, Session};
 /// In the schema `system`, the table of an `INSERT`'s new files. It exists only for the query of its `RETURNING`.
 pub const INSERTED_ROWS_NAME: &str = "inserted rows";
 
+/// An element of an array can have eight times the size of its text, so more may exceed the 1 MiB of a worker's plan.
+const MAX_DISTRIBUTED_PARAMETER_BYTES: usize = 128 << 10;
+
 pub fn format_insert_tag(row_count: u64) -> String {
     format!("INSERT 0 {row_count}")
 }
@@ -89,7 +92,8 @@ impl Session {
         {
             return Ok(Some(stream::iter(batches).boxed()));
         }
-        if !insertion.is_values_list {
+        let parameter_bytes: usize = parameters.iter().flat_map(|value| &value.text).map(String::len).sum();
+        if !insertion.is_values_list && parameter_bytes <= MAX_DISTRIBUTED_PARAMETER_BYTES {
             return Ok(None);
         }
         let query = resolver.bind_sql(&insertion.query.sql, parameters, BindingMode::Query).await?;

@@ -216,6 +216,12 @@ impl Numeric {
             .then_some((integer_digit_count, u16::from_be_bytes(*bytes.last_chunk()?).into()))
     }
 
+    /// Returns an upper bound on the length of the text of an encoded value, which trailing zeros can make far longer.
+    pub fn bound_text_bytes(bytes: &[u8]) -> usize {
+        let count_bytes = |(integer_digit_count, scale)| (integer_digit_count + scale) as usize + "-0.".len();
+        Self::measure_encoded(bytes).map_or("-Infinity".len(), count_bytes)
+    }
+
     /// The inverse of [`Self::encode`].
     ///
     /// # Panics
