@@ -73,3 +73,16 @@ def test_infinite_times_of_an_earlier_release_read_as_they_did(start_cluster, st
         for expression in [*truncations, "moment - INTERVAL '1 day'", "day - 2", "day::timestamp"]:
             with raises_sqlstate("22008"):
                 cluster.execute(f"SELECT ({expression})::text FROM periods WHERE id = 1")
+
+
+def test_json_beyond_the_limit_on_nesting_that_an_earlier_release_stored_is_read(start_cluster, store):
+    """3760657 wrote the fixture, with `json_build_array` of arrays of 1 and 200 levels."""
+    fixture = Path(__file__).parent / "deep_json_store"
+    for path in filter(Path.is_file, fixture.rglob("*")):
+        store.write_object(str(path.relative_to(fixture)), path.read_bytes())
+    with start_cluster(worker_count=1) as cluster:
+        sql = "SELECT payload::text, payloads[1]::text FROM events ORDER BY 1 DESC"
+        assert cluster.fetch_rows(sql) == [("[" * depth + "]" * depth,) * 2 for depth in (2, 201)]
+        assert len(cluster.fetch_rows("TABLE events")) == 2
+        sql = "SELECT json_array_length(payload) FROM events WHERE length(payload::text) < 400"
+        assert cluster.fetch_rows(sql) == [(1,)]

@@ -19,7 +19,7 @@ use plimsoll_expr::SqlType;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_table::{NameUsage, Table};
 
-use crate::expression::build_null;
+use crate::expression::{build_named_call, build_null};
 use crate::format_1_scale::restore_numeric;
 use crate::relation::{self, ColumnSet, Operator, Query, Relation};
 use crate::scalar::ALL_FIELDS;
@@ -36,6 +36,8 @@ pub struct ParquetTable {
     schema: SchemaRef,
     /// The [marker](crate::format_1_scale) of each column that has one, by name.
     format_1_scales: BTreeMap<String, String>,
+    /// The names of the `json` columns that the scan reads as text.
+    json_names: Vec<String>,
     /// The columns whose static scale was not [declared](crate::declared_scale).
     inferred_scale_indexes: Vec<usize>,
     /// The `n` of each column that is declared `varchar(n)`.
@@ -48,6 +50,7 @@ impl ParquetTable {
             schema: table.get_schema().clone(),
             table: table.into(),
             format_1_scales: BTreeMap::new(),
+            json_names: Vec::new(),
             inferred_scale_indexes: Vec::new(),
             type_modifiers: Vec::new(),
         }
@@ -77,8 +80,15 @@ impl ParquetTable {
         self.type_modifiers.get(index)?.filter(|&length| length != UNLIMITED_LENGTH)
     }
 
-    pub fn with_variable_scales(mut self, scales: &BTreeMap<String, String>) -> Self {
-        self.format_1_scales = scales.clone();
+    pub fn with_variable_scales(self, scales: &BTreeMap<String, String>) -> Self {
+        Self { format_1_scales: scales.clone(), ..self }.restore_types()
+    }
+
+    pub fn with_json_columns(self, json_names: Vec<String>) -> Self {
+        Self { json_names, ..self }.restore_types()
+    }
+
+    fn restore_types(self) -> Self {
         let fields = self.schema.fields().iter().map(|field| {
             let value = self.restore_value(build_null(field.data_type()), field);
             field.as_ref().clone().with_data_type(value.get_type(&[]))
@@ -88,6 +98,9 @@ impl ParquetTable {
 
     /// Returns the SQL value of `stored`, which the scan read from `field`.
     pub(crate) fn restore_value(&self, stored: relation::Expr, field: &Field) -> relation::Expr {
+        if field.data_type().is_string() && self.json_names.contains(field.name()) {
+            return build_named_call("restore_json", [stored], SqlType::Json.get_physical_type());
+        }
         let marker = self.format_1_scales.get(field.name());
         marker.and_then(|marker| restore_numeric(stored.clone(), field.data_type(), marker)).unwrap_or(stored)
     }

@@ -109,8 +109,12 @@ impl Service {
         let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
             .with_type_modifiers(columns.iter().map(|column| column.max_length).collect())
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
-        let table =
-            Arc::new(table.with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect()));
+        let is_json =
+            |column: &&Column| column.sql_type == ColumnType::Described(plimsoll_expr::SqlType::Json);
+        let table = table
+            .with_json_columns(columns.iter().filter(is_json).map(|column| column.name.clone()).collect())
+            .with_variable_scales(&variable_scales.iter().filter_map(rename_scale).collect());
+        let table = Arc::new(table);
         if !columns.iter().any(is_stored_as_text) {
             return Ok(table);
         }

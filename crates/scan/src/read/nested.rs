@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use plimsoll_expr::CompiledExpr;
 use plimsoll_expr::nested::{ElementEncoder, ValueWriter};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::{Expr, Function, get_type_tag};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::scan::{
     ColumnChunk, ColumnSource, NestedLayout, NestedLeaf, NestedNode, RowGroup, ScanColumn,
@@ -231,8 +231,10 @@ impl<'a, 'b> LeafCursor<'a, 'b> {
         let mut reader = ColumnReader::new(context, &leaf.column, chunk, None);
         reader.decoder.keep_levels();
         let compile_parser = |data_type| {
+            let is_json = get_type_tag(&data_type) == Some("json");
+            let function = if is_json { Function::Named("restore_json".into()) } else { Function::Cast };
             CompiledExpr::compile(
-                &Expr::build_call(Function::Cast, vec![Expr::Column(0)], data_type),
+                &Expr::build_call(function, vec![Expr::Column(0)], data_type),
                 &[DataType::Utf8View],
             )
         };

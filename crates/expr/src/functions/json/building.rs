@@ -1,10 +1,10 @@
 //! The functions that format SQL values as JSON. Each takes the values as the parts of one struct or array.
 
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{ErrorKind, Result, bail};
 
 use super::{JSON, convert_to_text};
 use crate::SqlType;
-use crate::functions::Type::{SessionZone, Tagged};
+use crate::functions::Type::{SessionZone, Tagged, Text};
 use crate::functions::{Overload, define_text};
 use crate::nested::Value;
 use crate::row::Row;
@@ -13,6 +13,13 @@ use crate::values::json::count_entries;
 use crate::values::json_scanner::MAX_DEPTH;
 
 pub(crate) const OVERLOADS: &[Overload] = &[
+    // Unlike a cast, it accepts the documents beyond the limit on nesting that 0.5.0 built and stored.
+    define_text("restore_json", &[Text], |row, output| match count_entries(row.get_text(0)) {
+        Err(error) if error.kind != ErrorKind::StatementTooComplex => Err(error),
+        _ => output.push_str(row.get_text(0)),
+    })
+    .with_result(JSON)
+    .mark_partial(),
     define_text("format json value", &[SessionZone, Tagged], |row, output| {
         match iterate_fields(row)?.next() {
             Some(field) if !field.0.is_null() => {
