@@ -4,7 +4,10 @@ Each of these was a lead or a pair of contradictory statements. The docs now sta
 
 **The newest versions and the writes of `catalog_head` and `checkpoint` are all lost.** The store then has the bytes that it had before those commits, and a
 coordinator must start on those. Only a witness outside the store could tell the two apart. A running coordinator is one, and reports the loss. Any further object
-in the store could be lost in the same way.
+in the store could be lost in the same way. The state directory is another, so without it nothing remains (`test_loss_is_noticed_without_a_state_directory`).
+
+**A server acknowledges a write before it is durable,** as MinIO does by default. S3 has no request that flushes, and a read is answered from the server's cache, so no response tells a durable object from one
+that is not. Waiting out the kernel's write-back would add over 30 s to each commit and guarantee nothing. The loss can only be noticed (`test_table_outlasts_a_server_that_acknowledges_early`).
 
 **A claim is lost (C25).** A coordinator that is paused, or cannot write to a full bucket, looks like a lost one for as long as that lasts. Keeping its claims
 without a bound would keep a lost coordinator's files forever, and would stop a full store from freeing itself. A longer timeout only moves the bound, and

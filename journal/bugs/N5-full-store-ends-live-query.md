@@ -9,5 +9,4 @@
   prepared objects would be a signal, but only until they ran out. Keeping all claims, as 73f8706 did, failed every query until an operator freed space.
 - **Cost.** Each pass reads the time of each activity and of each unclaimed, unreferenced directory.
 - **Tests.** `test_full_store_ends_no_query_or_transaction_of_a_responsive_coordinator` in `tests/store/test_full_store.py`.
-- **Not reproduced on S3**, although the code permits it. An open transaction committed in all 23 runs, of four variants, in which MinIO's disk was full for 14 s with an orphan timeout of 3 s. Probably the
-  collector cannot write then either. The deletion of a dropped table under its reader needs no write, and was not tried.
+- **On S3** it shows if the server refuses writes at once, as a bucket's quota does: `test_full_bucket_ends_no_claim` in `tests/known_bugs/test_store_issues.py`.

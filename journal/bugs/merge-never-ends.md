@@ -6,4 +6,4 @@
 - **Fix.** The files of one merge count as one, both toward the minimum of eight and for the rule that a file at least doubles. After 53000 a merge waits for a usable worker, and
   is tried four times in a row at most.
 - **Cost.** A table keeps up to one small file for each worker of a merge.
-- **Tests.** `the_files_of_one_merge_count_as_one` in `session/src/compaction.rs`. The limit of four has no test.
+- **Tests.** `the_files_of_one_merge_count_as_one` in `session/src/compaction.rs`. `test_merge_that_is_refused_is_tried_four_times` in `tests/store/test_compaction.py`.

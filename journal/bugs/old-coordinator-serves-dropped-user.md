@@ -10,3 +10,7 @@
   - A transaction of format 1 that drops every user, and a wait before the seal. A paused coordinator misses it, it does nothing for a store that 0.5.0 has migrated, and 0.5.0 would lose
     every user if it completed an interrupted migration.
   - A refusal to migrate while an old coordinator runs. An idle one writes only `probe`, once a minute, and a paused one nothing.
+
+**No fix is possible.** Only the store connects the two releases, and the old binary deliberately logs users in from its last catalog whenever a read of the store fails or takes over a second. Take an old
+coordinator that cannot reach the store from before the migration until after a user is dropped. To the new one it is the same as a stopped coordinator, so the migration and the drop must proceed, or no upgrade
+ever could. It receives nothing from the new release, and so admits the user whatever that has written.

@@ -1,11 +1,13 @@
 """Small files are merged in the background, unnoticed by queries, transactions and backups."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
+from harness.session import ENDLESS_QUERY, run_in_background
 
 TABLE_SQL = "CREATE TABLE events (id int NOT NULL, amount numeric, duration interval)"
 # With fewer files, no merge starts.
@@ -98,3 +100,27 @@ def test_files_are_merged_with_a_retention_beyond_the_range_of_the_clock(tmp_pat
         insert_rows(cluster, range(2 * MIN_FILE_COUNT))
         wait_for_merge(cluster)
         assert cluster.fetch_value("SELECT count(*) FROM events") == 2 * MIN_FILE_COUNT
+
+
+def test_merge_that_is_refused_is_tried_four_times(data, tmp_path):
+    arguments = ["--max-queued-queries=1", "--max-running-queries-per-user=1"]
+    with (
+        Cluster(ClusterConfig(data, 1, coordinator_arguments=arguments), tmp_path) as cluster,
+        ExitStack() as stack,
+    ):
+        cluster.execute(TABLE_SQL)
+        for _ in range(2):
+            connection = stack.enter_context(cluster.connect("ann", options="-csharing=off"))
+            stack.enter_context(run_in_background(connection, ENDLESS_QUERY))
+        wait_until(
+            lambda: cluster.fetch_value(
+                "SELECT count(*) FROM system.queries WHERE wait_reason LIKE '%user%'"
+            ),
+            "the queue is full",
+        )
+        insert_rows(cluster, range(MIN_FILE_COUNT))
+        wait_until(lambda: "cannot merge" in cluster.coordinators[0].read_log(), "the attempts end", 90)
+        assert (
+            cluster.fetch_rows("SELECT sqlstate FROM system.queries WHERE sql LIKE '-- merge%'")
+            == [("53000",)] * 4
+        )

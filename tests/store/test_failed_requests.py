@@ -3,6 +3,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from itertools import count
 from pathlib import Path
 
@@ -26,6 +27,12 @@ def bucket():
 
 def build_config(bucket):
     return ClusterConfig(store="s3://bucket/store", worker_count=1, environment=bucket.client_environment)
+
+
+def replace_objects(bucket, objects):
+    with bucket.lock:
+        bucket.objects.clear()
+        bucket.add_objects(objects.items())
 
 
 def classify_request(method, key):
@@ -135,11 +142,6 @@ def test_empty_bucket_of_the_same_name_gives_no_answer_and_takes_no_commit(bucke
 
 
 def test_commit_that_outlasts_an_outage_is_not_confirmed_on_an_old_disk(bucket, tmp_path):
-    def replace_objects(objects):
-        with bucket.lock:
-            bucket.objects.clear()
-            bucket.add_objects(objects.items())
-
     with Cluster(build_config(bucket), tmp_path) as cluster, ThreadPoolExecutor(1) as executor:
         old_objects, real_objects, write_indexes = dict(bucket.objects), {}, count()
         cluster.execute("CREATE VIEW earlier AS SELECT 1")
@@ -147,7 +149,7 @@ def test_commit_that_outlasts_an_outage_is_not_confirmed_on_an_old_disk(bucket, 
         def swap_disks(method, key, _query):
             if method == "PUT" and key.startswith("store/catalog/") and next(write_indexes) == 0:
                 real_objects.update(bucket.objects)
-                replace_objects(old_objects)
+                replace_objects(bucket, old_objects)
 
         bucket.intercept_request = swap_disks
         bucket.requests.clear()
@@ -156,7 +158,7 @@ def test_commit_that_outlasts_an_outage_is_not_confirmed_on_an_old_disk(bucket, 
             lambda: future.done() or bucket.count_requests("PUT", "store/catalog/") > 1,
             "the write is repeated",
         )
-        replace_objects(real_objects)
+        replace_objects(bucket, real_objects)
         future.result()
         assert len(bucket.list_keys("store/catalog/")) == 2
 
@@ -186,3 +188,42 @@ def test_table_of_one_file_is_not_empty_after_a_missing_bucket(bucket, tmp_path)
         request, indexes = ("HEAD", "store/exports/one.parquet"), count()
         with fail_requests(bucket, lambda *other: other == request and next(indexes) == 0, FAILURES[0]):
             assert try_fetch_value(cluster, "SELECT count(*) FROM one") in {1, None}
+
+
+@pytest.mark.parametrize(
+    "sql", ["INSERT INTO fees SELECT amount + 1 FROM fees", "COPY (SELECT 1 AS amount) TO 'fees.parquet'"]
+)
+def test_file_on_an_old_disk_is_not_confirmed(bucket, tmp_path, sql):
+    with Cluster(build_config(bucket), tmp_path) as cluster, cluster.connect() as connection:
+        cluster.execute("CREATE TABLE fees AS SELECT 1 AS amount")
+        old_objects = dict(bucket.objects)
+        cluster.execute("CREATE VIEW later AS SELECT 1")
+
+        def swap_disks(method, key, _query):
+            if method in ("PUT", "POST") and key.startswith(("store/tables/", "store/exports/")):
+                replace_objects(bucket, old_objects)
+                bucket.intercept_request = lambda *_: None
+
+        connection.execute("BEGIN")
+        bucket.intercept_request = swap_disks
+        with pytest.raises(psycopg.Error, match="has lost the committed transaction"):
+            connection.execute(sql)
+
+
+def test_collector_deletes_no_table_of_a_disk_that_is_swapped_in(bucket, tmp_path):
+    config = replace(build_config(bucket), coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute("CREATE TABLE fees AS SELECT 1 AS amount")
+        backup, table_keys = dict(bucket.objects), bucket.list_keys("store/tables/")
+
+        def swap_disks(method, key, _query):
+            if method == "LIST" and key == table_keys[0].rpartition("/")[0] + "/":
+                replace_objects(bucket, backup)
+                bucket.intercept_request = lambda *_: None
+
+        bucket.intercept_request = swap_disks
+        cluster.execute("DROP TABLE fees")
+        wait_until(
+            lambda: "has lost the committed" in cluster.coordinators[0].read_log(), "the disk is noticed", 60
+        )
+        assert bucket.list_keys("store/tables/") == table_keys

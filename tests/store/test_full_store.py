@@ -248,3 +248,28 @@ def test_query_that_is_cancelled_on_a_frozen_store_releases_its_memory(data, mou
                 assert cluster.fetch_value(sql) == 0
         finally:
             run_command("fsfreeze", "--unfreeze", mount_point)
+
+
+def test_dropped_temporary_table_is_deleted_while_another_is_claimed(cluster, store, disk):
+    with cluster.connect() as connection:
+        connection.execute(
+            f"CREATE TEMP TABLE kept AS SELECT 1; CREATE TEMP TABLE large AS {LARGE_SQL.format(2)}"
+        )
+        wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
+        for index in [0, 1, 2]:
+            store.filesystem.delete_file(f"reserve/{index}")
+        fill_disk(disk)
+        connection.execute("DROP TABLE large")
+        wait_until_usable(cluster, disk, 10 << 20)
+        assert connection.execute("TABLE kept").fetchall() == [(1,)]
+
+
+def test_temporary_table_of_a_lost_coordinator_expires(start_cluster, store, disk):
+    with start_cluster("--result-retention=5s") as cluster, closing(cluster.connect()) as connection:
+        cluster.execute("CREATE TABLE small AS SELECT 1 AS one")
+        connection.execute(f"CREATE TEMP TABLE large AS {LARGE_SQL.format(2)}")
+        wait_until(lambda: "reserve/0" in store.list_keys("reserve"), "the reserve is complete")
+        for index in [0, 1, 2]:
+            store.filesystem.delete_file(f"reserve/{index}")
+        restart_on_full_disk(cluster, disk)
+        wait_until_usable(cluster, disk, 10 << 20)

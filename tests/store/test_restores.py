@@ -10,6 +10,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import wait_until
 from harness.session import fetch_with_id, raises_sqlstate
+from harness.store_documents import encode_document
 
 BACKUP_NAMES = ["format", "catalog_head", "checkpoint", "catalog"]
 
@@ -84,7 +85,8 @@ def test_snapshot_whose_head_lags_keeps_every_commit(store, tmp_path):
 
 def test_store_is_upgraded_again_after_a_rollback(tmp_path):
     for _ in range(2):
-        shutil.copytree(Path(__file__).with_name("released_store_edab888"), tmp_path / "store")
+        backup = Path(__file__).with_name("released_store_edab888")
+        shutil.copytree(backup, tmp_path / "store", ignore=shutil.ignore_patterns("probe"))
         with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
             wait_until((tmp_path / "store/lineage").exists, "the store has a lineage id", 20)
             cluster.execute("CREATE VIEW trial AS SELECT 1")
@@ -142,3 +144,63 @@ def test_running_coordinator_of_format_1_reads_no_new_result(start_cluster):
         query_id, _ = fetch_with_id(connection, "TABLE shipments")
         with raises_sqlstate("0A000", "format version"):
             old.execute(f"SELECT * FROM query_result('{query_id}')")
+
+
+def check_start_refused(config, state_directory, message="has lost the committed transaction"):
+    with closing(Coordinator(config, state_directory, 9)) as coordinator:
+        assert coordinator.popen.wait(60) == 1
+        assert message in coordinator.read_log()
+
+
+@pytest.mark.parametrize("name", ["released_store_edab888", "released_store_3760657"])
+def test_disk_from_before_the_upgrade_is_refused(tmp_path, name):
+    config, store = ClusterConfig(worker_count=0), tmp_path / "store"
+    shutil.copytree(Path(__file__).with_name(name), store)
+    with Cluster(config, tmp_path) as cluster:
+        wait_until(lambda: list(tmp_path.glob(".stores/*/record")), "the store is recorded")
+        cluster.execute("CREATE VIEW confirmed AS SELECT 1")
+    store.rename(tmp_path / "right")
+    shutil.copytree(Path(__file__).with_name(name), store)
+    check_start_refused(config, tmp_path)
+    shutil.rmtree(store)
+    (tmp_path / "right").rename(store)
+    (store / "lineage").write_text("damaged")
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute("DROP VIEW confirmed")
+        wait_until(lambda: (store / "lineage").read_text() != "damaged", "the id is written again")
+
+
+@pytest.mark.parametrize("is_id_replaced", [False, True])
+def test_second_coordinator_ends_no_check_of_the_first(tmp_path, is_id_replaced):
+    store, first_state = tmp_path / "store", tmp_path / "first"
+    config = ClusterConfig(store=store, worker_count=0, coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, first_state) as first, Cluster(config, tmp_path / "second"):
+        first.execute("CREATE VIEW early AS SELECT 1")
+        if is_id_replaced:
+            # Each of the coordinators that start together on a backup writes one.
+            (store / "lineage#1").write_bytes(encode_document("lineage", {"id": 1234567890123}))
+            (store / "lineage#1").rename(store / "lineage")
+            [record] = first_state.glob(".stores/*/record")
+            wait_until(lambda: "1234567890123" in record.read_text(), "the id is adopted")
+        wait_until((store / "probe").exists, "the store is in use")
+        head = (store / "catalog_head").read_bytes()
+        first.execute("CREATE VIEW confirmed AS SELECT 1")
+    max(store.glob("catalog/*")).unlink()
+    (store / "checkpoint").unlink(missing_ok=True)
+    (store / "catalog_head").write_bytes(head)
+    check_start_refused(config, first_state)
+
+
+@pytest.mark.parametrize("keeps_later_commits", [False, True])
+def test_restore_that_leaves_later_commits_is_refused(store, create_store, tmp_path, keeps_later_commits):
+    run_statements(store, tmp_path, "CREATE VIEW kept AS SELECT 1")
+    copy_store(store, backup := create_store())
+    run_statements(store, tmp_path, "DROP VIEW kept", "CREATE VIEW later AS SELECT 1")
+    copy_store(backup, store)
+    last_key = max(backup.list_keys("catalog"))
+    for _ in range(2):
+        check_start_refused(build_config(store), tmp_path, f"the versions after {last_key}")
+    later_keys = [key for key in store.list_keys("catalog") if key > last_key]
+    for key in ["catalog_head"] if keeps_later_commits else later_keys:
+        store.filesystem.delete_file(key)
+    assert run_statements(store, tmp_path) == ["later" if keeps_later_commits else "kept"]

@@ -75,3 +75,17 @@ def test_store_in_an_existing_or_restored_directory_is_private(tmp_path):
         # A copy does not keep the modes.
         for path in store.rglob("*"):
             path.chmod(0o755 if path.is_dir() else 0o644)
+
+
+def test_group_that_reads_the_catalog_reads_each_checkpoint(tmp_path):
+    checkpoint = tmp_path / "store/checkpoint"
+    config = ClusterConfig(worker_count=0, coordinator_arguments=["--result-retention=4s"])
+    with Cluster(config, tmp_path) as cluster:
+        for mode, expected_mode in [(0o750, 0o640), (0o700, 0o600)]:
+            (tmp_path / "store/catalog").chmod(mode)
+            cluster.execute(f"CREATE VIEW view_{mode} AS SELECT 1")
+            wait_until(
+                lambda mode=mode: checkpoint.exists() and f"view_{mode}" in checkpoint.read_text(),
+                "a checkpoint",
+            )
+            assert checkpoint.stat().st_mode & 0o777 == expected_mode

@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 
 use crate::catalog::log::{Head, Transaction, get_version_key};
 use crate::collection::reserve::ReserveUser;
 use crate::objects::document::Document;
-use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY};
+use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, PROBE_KEY, RESERVE_PREFIX};
 use crate::{Catalog, Store};
 
 impl Store {
@@ -30,7 +30,8 @@ impl Store {
     /// Discards what a backup's destination had committed after the backup's head, and the checkpoint of that.
     ///
     /// Those versions continue the log, as do those that the source committed during the copy, but they name another location
-    /// than the head does. The head may lag, so one that names the same may be confirmed. The log starts after `start_version`.
+    /// than the head does. The head may lag, so one that names the same may be confirmed: if it can also be left
+    /// from the store that the backup was copied over, this fails. The log starts after `start_version`.
     pub(crate) async fn discard_overwritten_log(&self, start_version: u64) -> Result<()> {
         if !self.is_unused_backup().await? {
             return Ok(());
@@ -45,7 +46,8 @@ impl Store {
         else {
             return Ok(());
         };
-        let mut is_overwritten = false;
+        let (mut is_overwritten, mut has_later_change) = (false, false);
+        let copied_version = end.version.max(checkpoint.unwrap_or_default().version);
         while !is_overwritten
             && versions.contains(&(end.version + 1))
             && let Some(next) = self.read_transaction(end.version + 1).await?
@@ -56,7 +58,23 @@ impl Store {
                 && next.store_url != head_transaction.store_url;
             if !is_overwritten {
                 end = Head { version: end.version + 1, nonce: next.nonce };
+                has_later_change |= end.version > copied_version
+                    && !next.changes.is_empty()
+                    && next.store_url.as_deref() == Some(&self.url);
             }
+        }
+        // Only a collector writes the reserve. So this is the store itself, or a snapshot of it, and not a copy alone.
+        if has_later_change
+            && !self.list_objects(RESERVE_PREFIX).await?.is_empty()
+            && self.is_unused_backup().await?
+        {
+            bail!(
+                InvalidArgument,
+                "store {} has no {PROBE_KEY}, and commits that are later than its {HEAD_KEY}: if a backup was copied over it, delete \
+                 the versions after {}; to keep them, as in a snapshot, delete {HEAD_KEY}",
+                self.url,
+                get_version_key(copied_version)
+            );
         }
         if let Some(Head { version, nonce }) = checkpoint
             && (version > end.version

@@ -219,6 +219,12 @@ impl Store {
         Err(self.record_loss(version))
     }
 
+    /// Fails unless the store has the newest version that this process has seen. So it is not on an old disk.
+    pub(crate) async fn verify_cached_version(&self) -> Result<()> {
+        let catalog = self.get_cached_catalog();
+        self.verify_version(catalog.version, catalog.nonce).await
+    }
+
     pub(crate) async fn read_transaction(&self, version: u64) -> Result<Option<Transaction>> {
         self.read_document(&get_version_key(version)).await
     }

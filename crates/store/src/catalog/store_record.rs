@@ -2,7 +2,7 @@
 //!
 //! A store that has lost its newest writes is consistent, and so is one that a returning mount puts over its restored backup.
 //! A new or restored store gets a random *lineage id*. At a start, a store with the recorded id must have the recorded version,
-//! and one with a superseded id is refused. Any other store supersedes the recorded one.
+//! and so must one without an id. One with a superseded id is refused. Any other store supersedes the recorded one.
 
 use std::path::PathBuf;
 use std::sync::Once;
@@ -38,6 +38,14 @@ pub(crate) struct StoreRecord {
     /// A version that the lineage has reached.
     head: Head,
     superseded: Vec<Lineage>,
+}
+
+impl StoreRecord {
+    fn replace_lineage(&mut self, lineage: Lineage) {
+        let previous = std::mem::replace(&mut self.lineage, lineage);
+        self.superseded.retain(|&other| other != lineage);
+        self.superseded.extend(Some(previous).filter(|&previous| previous != Lineage::default()));
+    }
 }
 
 impl Document for StoreRecord {
@@ -79,37 +87,60 @@ impl Store {
     pub(crate) async fn load_store_record(&self) -> Result<()> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
         let (mut lineage, is_backup, previous) = self.read_store_record().await?;
-        let mut record = previous.clone().unwrap_or_default();
+        let mut record = previous.unwrap_or_default();
         // An operator deletes the head and the checkpoint to continue without a lost version.
-        if is_backup
+        let is_restored = is_backup
             || self.read_metadata(HEAD_KEY).await?.is_none()
-                && self.read_metadata(CHECKPOINT_KEY).await?.is_none()
-        {
+                && self.read_metadata(CHECKPOINT_KEY).await?.is_none();
+        // Another coordinator has created the store, and records its commits under this id.
+        let is_new = is_restored
+            && lineage != Lineage::default()
+            && lineage != record.lineage
+            && !self.has_object(&get_version_key(1)).await?;
+        if is_restored && !is_new {
             let new_lineage = Lineage { id: rand::random() };
             match self.overwrite_document(LINEAGE_KEY, &new_lineage).await {
                 Err(error) if is_store_full(&error) => record.head = Head::default(),
                 outcome => lineage = outcome.map(|()| new_lineage)?,
             }
         }
-        if lineage == Lineage::default() {
-            return Ok(());
+        // A store without an id may be a disk from before the recorded one got its id.
+        if lineage != record.lineage && lineage != Lineage::default() {
+            record.replace_lineage(lineage);
+            record.head = Head::default();
         }
-        if lineage != record.lineage {
-            record.superseded.retain(|&other| other != lineage);
-            record.superseded.extend(previous.map(|previous| previous.lineage));
-            (record.lineage, record.head) = (lineage, Head::default());
+        if record.lineage != Lineage::default() {
+            *self.store_record.lock() = Some((path, record));
         }
-        *self.store_record.lock() = Some((path, record));
         Ok(())
     }
 
-    /// Gives a store of an earlier release its lineage id, once the start and any migration have succeeded.
-    pub(crate) async fn ensure_lineage(&self) -> Result<()> {
-        if self.store_record.lock().is_some() || find_store_record_path(&self.url).is_none() {
+    /// Makes the record and the store agree on the lineage id, once the start and any migration have succeeded.
+    ///
+    /// A store of an earlier release has no id, and each of the coordinators that start together on a backup writes one.
+    pub(crate) async fn reconcile_lineage(&self) -> Result<()> {
+        let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
+        let stored = skip_unreadable(self.read_document::<Lineage>(LINEAGE_KEY).await)?.flatten();
+        let mut record = self.store_record.lock().clone().map(|(_, record)| record).unwrap_or_default();
+        if stored.is_some_and(|lineage| lineage == record.lineage || record.superseded.contains(&lineage)) {
             return Ok(());
         }
-        self.put_new(LINEAGE_KEY, Lineage { id: rand::random() }.encode()?).await?;
-        self.load_store_record().await
+        self.verify_cached_version().await?;
+        let lineage = match stored {
+            Some(lineage) => lineage,
+            None => {
+                let lineage = Some(record.lineage).filter(|&lineage| lineage != Lineage::default());
+                let lineage = lineage.unwrap_or_else(|| Lineage { id: rand::random() });
+                self.overwrite_document(LINEAGE_KEY, &lineage).await.map(|()| lineage)?
+            }
+        };
+        if lineage != record.lineage {
+            record.replace_lineage(lineage);
+            // The next save then writes the record.
+            record.head = Head::default();
+            *self.store_record.lock() = Some((path, record));
+        }
+        Ok(())
     }
 
     /// Fails if the loaded catalog lacks the recorded version.

@@ -81,11 +81,31 @@ impl Store {
             return self.delete_object(&key).await;
         }
         // A collector takes a late renewal for a lost coordinator.
-        let outcome = prioritize_requests(self.overwrite_document(&key, &stored)).await;
-        if self.directory.is_some() && outcome.as_ref().is_err_and(is_store_full) {
+        let write = || prioritize_requests(self.overwrite_document(&key, &stored));
+        let outcome = write().await;
+        if !outcome.as_ref().is_err_and(is_store_full) {
+            return outcome;
+        }
+        if self.directory.is_some() {
             self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
         }
-        outcome
+        // Unlike other claims, those on temporary tables do not lapse, so ending them needs this write.
+        match &self.list_released_prefixes(&key, &stored).await?[..] {
+            [] => outcome,
+            prefixes => self.write_with_reserve(self.make_room_for_orphan(prefixes).await?, write).await,
+        }
+    }
+
+    /// Returns the directories of the temporary tables that the activity at `key` claims, and `later` does not.
+    async fn list_released_prefixes(&self, key: &str, later: &StoredActivity) -> Result<Vec<String>> {
+        let earlier = skip_unreadable(self.read_document::<StoredActivity>(key).await)?.flatten();
+        let query_ids = &earlier.unwrap_or_default().temporary_query_ids - &later.temporary_query_ids;
+        if query_ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let attempts = self.list_attempts(ResultTarget::Table).await?.into_iter();
+        let released = attempts.filter(|attempt_id| query_ids.contains(&attempt_id.query_id.to_string()));
+        Ok(released.map(|attempt_id| get_attempt_prefix(ResultTarget::Table, attempt_id)).collect())
     }
 
     /// Withdraws a silent coordinator's queries and claims, except those on temporary tables.

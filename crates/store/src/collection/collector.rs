@@ -168,7 +168,7 @@ impl Collector {
             }
             Err(error) => tracing::warn!("cannot read the history: {error}"),
         }
-        if is_expiry_due && let Err(error) = self.store.ensure_lineage().await {
+        if let Err(error) = self.store.reconcile_lineage().await {
             tracing::warn!("cannot record the store's lineage: {error}");
         }
         self.store.save_store_record().await;
@@ -244,10 +244,17 @@ impl Collector {
             };
             let Some(activity) = activity else { continue };
             // A silent coordinator may only be paused, and its sessions cannot repeat what they wrote to temporary tables.
-            pass.claims.query_ids.extend(activity.temporary_query_ids.iter().cloned());
+            let has_expired = (activity.is_abandoned || !activity.temporary_query_ids.is_empty())
+                && is_expired(
+                    object.last_modified,
+                    self.store.estimate_time().await?,
+                    self.retention.results,
+                );
+            if !has_expired {
+                pass.claims.query_ids.extend(activity.temporary_query_ids.iter().cloned());
+            }
             if activity.is_abandoned {
-                if is_expired(object.last_modified, self.store.estimate_time().await?, self.retention.results)
-                {
+                if has_expired {
                     self.store.delete_object(key).await?;
                 }
                 continue;

@@ -1,16 +1,21 @@
 //! The collection of managed tables' files: those of writes that never committed, and those that a commit has removed.
 
 use std::collections::HashSet;
+use std::path::Path;
+use std::{fs, io};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_storage::block_checksums::get_checksum_path;
 
+use crate::catalog::log::{Transaction, get_version_key};
 use crate::collection::collector::{Collector, Pass};
-use crate::objects::document::skip_unreadable;
+use crate::objects::document::{Document, skip_unreadable};
+use crate::objects::{remove_directory, skip_missing};
 use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
-use crate::{Catalog, Outcome};
+use crate::{Catalog, Outcome, Store};
 
 /// A pending table without files takes no space, and its query may only be queued on a paused coordinator. The catalog
 /// may also be half restored, and a commit would fork it.
@@ -24,6 +29,52 @@ impl Catalog {
             .flat_map(|files| files.iter())
             .filter_map(|file| parse_attempt_id(&file.key))
             .collect()
+    }
+}
+
+/// The store may have got another disk since `catalog` was read, such as a restored backup whose tables have these files.
+/// So each deletion first finds that version. In a directory, both are on one file system.
+impl Store {
+    async fn delete_unused_directory(&self, catalog: &Catalog, prefix: &str) -> Result<()> {
+        if self.directory.is_some() {
+            return self
+                .delete_in_directory(catalog, prefix, |root, prefix| remove_directory(&root.join(prefix)))
+                .await;
+        }
+        let objects = self.list_objects(prefix).await?;
+        self.verify_version(catalog.version, catalog.nonce).await?;
+        self.delete_objects(prefix, stream::iter(objects).map(Ok).boxed()).await
+    }
+
+    async fn delete_unused_file(&self, catalog: &Catalog, key: &str) -> Result<()> {
+        if self.directory.is_some() {
+            let remove_files = |root: &Path, key: &str| {
+                skip_missing(fs::remove_file(root.join(key)))?;
+                skip_missing(fs::remove_file(root.join(get_checksum_path(key)))).map(drop)
+            };
+            return self.delete_in_directory(catalog, key, remove_files).await;
+        }
+        self.verify_version(catalog.version, catalog.nonce).await?;
+        let keys = stream::iter([key.into(), get_checksum_path(key)]).map(Ok);
+        keys.try_for_each_concurrent(None, |key: String| async move { self.delete_object(&key).await }).await
+    }
+
+    /// `remove` gets the store's directory and `key`.
+    async fn delete_in_directory(
+        &self,
+        catalog: &Catalog,
+        key: &str,
+        remove: fn(&Path, &str) -> io::Result<()>,
+    ) -> Result<()> {
+        let (key, version_key, nonce) = (key.to_owned(), get_version_key(catalog.version), catalog.nonce);
+        self.access_directory("", move |root| {
+            let content = fs::read(root.join(&version_key))?;
+            match Transaction::decode(&content, &version_key) {
+                Ok(transaction) if transaction.nonce == nonce => remove(root, &key),
+                _ => Err(io::Error::other(format!("{version_key} is not the version that was read"))),
+            }
+        })
+        .await
     }
 }
 
@@ -107,12 +158,11 @@ impl Collector {
             if self.is_unclaimed(pass, attempt_id, directory.clone())
                 && catalog.ended_writes.contains_key(&attempt_id.query_id.to_string())
             {
-                self.store.delete_directory(&directory).await?;
+                self.store.delete_unused_directory(&catalog, &directory).await?;
             }
         }
         for (_, key) in expired_keys.into_iter().filter(|(attempt_id, _)| retained.contains(attempt_id)) {
-            self.store.delete_object(key).await?;
-            self.store.delete_object(&get_checksum_path(key)).await?;
+            self.store.delete_unused_file(&catalog, key).await?;
             self.deleted_keys.insert(key.clone());
         }
         Ok(())

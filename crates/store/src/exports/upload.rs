@@ -37,6 +37,8 @@ const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-u
 /// It ends with [`Self::finish`]. Dropping it before that discards the file.
 pub struct FileUpload {
     url: String,
+    /// `None` if the file is outside the store.
+    store: Option<Store>,
     location: Location,
     commit: Commit,
     /// `None` once it is complete.
@@ -112,6 +114,7 @@ impl FileUpload {
         let storage = &store.storage;
         let location = storage.resolve_url(url)?;
         let token = format!("{:032x}", rand::random::<u128>());
+        let is_in_store = std::path::Path::new(url).starts_with(&*store.url);
         let (upload, commit) = match split_bucket(&normalize_url(url)?) {
             Some((bucket, _)) => {
                 let builder =
@@ -139,13 +142,13 @@ impl FileUpload {
                 };
                 let creation =
                     async { limit_file_request(url, run_file_access(&access_name, create_file)).await?? };
-                let is_in_store = std::path::Path::new(url).starts_with(&*store.url);
                 let upload = if is_in_store { store.run_attached(creation).await? } else { creation.await? };
                 (upload, Commit::Link(staging_path))
             }
         };
         Ok(Self {
             url: url.into(),
+            store: is_in_store.then(|| store.clone()),
             location,
             commit,
             upload: Some(upload),
@@ -253,6 +256,10 @@ impl FileUpload {
                     _ => build_unknown_error(convert_storage_error(source)),
                 })?;
             }
+        }
+        // A temporary table's file confirms nothing.
+        if let Some(store) = self.store.as_ref().filter(|_| self.checksums.is_none()) {
+            store.verify_cached_version().await.map_err(build_unknown_error)?;
         }
         Ok(value)
     }

@@ -33,6 +33,7 @@ impl Store {
         let (mut format, mut sealed) = (Format::decode(&content, FORMAT_KEY)?, None);
         self.load_store_record().await?;
         if has_version(&content, 1) {
+            self.verify_store_record().await?;
             tracing::info!("migrating the store from format 1 to format {FORMAT_VERSION}");
             format.migrated_from = Some(sealed.insert(self.seal_format_1_log().await?).head);
             self.overwrite_document(FORMAT_KEY, &format).await?;

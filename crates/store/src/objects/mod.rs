@@ -328,17 +328,10 @@ impl Store {
     }
 
     pub(crate) async fn delete_directory(&self, prefix: &str) -> Result<()> {
-        let Some(directory) = &self.directory else {
-            return self.delete_objects(prefix, self.stream_objects(prefix, None)).await;
-        };
-        let removal = async {
-            match tokio::fs::remove_dir_all(directory.join(prefix)).await {
-                // Another collector may be deleting it, or a worker may still be adding to it.
-                Err(source) if matches!(source.kind(), NotFound | DirectoryNotEmpty) => Ok(()),
-                response => response,
-            }
-        };
-        self.run_request(prefix, removal).await
+        match self.directory {
+            Some(_) => self.access_directory(prefix, remove_directory).await,
+            None => self.delete_objects(prefix, self.stream_objects(prefix, None)).await,
+        }
     }
 
     fn get_attached_directory(&self) -> Option<&std::path::Path> {
@@ -439,6 +432,14 @@ async fn request_creation(
     match objects.put_opts(&path, content.into(), options).await {
         Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
         response => response.map(|_| true),
+    }
+}
+
+pub(crate) fn remove_directory(path: &std::path::Path) -> std::io::Result<()> {
+    match std::fs::remove_dir_all(path) {
+        // Another collector may be deleting it, or a worker may still be adding to it.
+        Err(source) if matches!(source.kind(), NotFound | DirectoryNotEmpty) => Ok(()),
+        outcome => outcome,
     }
 }
 

@@ -4,13 +4,17 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use crate::objects::layout::{CHECKPOINT_KEY, DOCUMENT_PREFIXES, RESULT_PREFIX, TABLE_PREFIX};
+use crate::objects::layout::{
+    CATALOG_PREFIX, CHECKPOINT_KEY, DOCUMENT_PREFIXES, RESULT_PREFIX, TABLE_PREFIX,
+};
 use crate::objects::skip_missing;
 
 const OWNER_BITS: u32 = 0o700;
+const OWNER_FILE_BITS: u32 = 0o600;
+const GROUP_READ_BIT: u32 = 0o040;
 const OTHER_BITS: u32 = 0o007;
 
 /// Creates the subdirectories of the store at `directory`, and restricts those that every account can access.
@@ -39,11 +43,16 @@ fn restrict_to_owner(path: &Path) -> io::Result<()> {
     })
 }
 
-/// Replaces the object at `path` atomically, by a file of mode 0600.
+/// Replaces the object at `path` atomically, by a file that only its owner and the group of `catalog/` can read, the
+/// latter if it can read that directory.
 pub(crate) fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let (directory, name) = path.parent().zip(path.file_name()).expect("the path ends with a key");
     let staging_name = format!("{}#{}", name.display(), rand::random::<u32>());
     let mut file = tempfile::Builder::new().prefix(&staging_name).rand_bytes(0).tempfile_in(directory)?;
+    let catalog = directory.join(CATALOG_PREFIX).metadata()?;
+    if catalog.mode() & GROUP_READ_BIT != 0 && fchown(file.as_file(), None, Some(catalog.gid())).is_ok() {
+        file.as_file().set_permissions(Permissions::from_mode(OWNER_FILE_BITS | GROUP_READ_BIT))?;
+    }
     file.write_all(content)?;
     file.as_file().sync_all()?;
     file.persist(path)?;

@@ -190,6 +190,11 @@ impl Store {
             .map(|index| self.retry_after_outage(move || self.verify_file(manifest, index)));
         let verification =
             verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>();
+        let verification = async {
+            verification.await?;
+            // The commit can follow much later, when the store may have another disk than the files.
+            self.retry_after_outage(|| self.verify_cached_version()).await
+        };
         let outcome = self.limit_outage(StoreAccess::ReadWrite, verification).await;
         let query_id = manifest.attempt_id.query_id.to_string();
         if outcome.is_err()
