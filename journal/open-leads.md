@@ -7,11 +7,11 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
 - Not re-examined: the [raw message sequences](client-protocols.md) that differ.
-- Partitions `1` and `1.0`, or `true` and `True`, become one value. A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
+- A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
 - `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text.
-- Partition values `-0` and `1E-10` are text. An empty `_delta_log/` hides an Iceberg table. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
+- Partition values `-0` and `1E-10` are text. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
 - Binary `regtype` parameters fail.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
@@ -31,7 +31,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
   spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
-- If a bucket is full for twice `--orphan-timeout`, another coordinator may collect a live query's files, which fails it ([N5](bugs/N5-full-store-ends-live-query.md)).
 - A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - `IN` lists of mixed types fail if they are nested 14 deep.
@@ -63,10 +62,10 @@ None has a test. Most come from reading the code, or were seen once.
 
 | Area | Lead |
 |---|---|
-| Store | A disk that is swapped during a collector's pass may cost live files. `mc mirror --overwrite` may skip catalog versions of equal size. A running 0.5.0 probably serves dropped users once the catalog has the new fields. A store that 0.5.0 creates where a later release had one may be refused as replaced |
+| Store | `mc mirror --overwrite` may skip catalog versions of equal size. A running 0.5.0 probably serves dropped users once the catalog has the new fields |
 | Store | `test_queued_query_outlasts_a_pause_of_its_coordinator` timed out once more at "the report is withdrawn". The resumed coordinator logged nothing |
 | Faults | History H5 and H8. A slow upload counts as an outage at 55 s. Not tested: the limit of 64 retries, and the REST catalog under faults |
-| Lake | A checkpoint's inflated pages and a huge Delta commit have no limit. `WHERE` differs from `FILTER` on two public Delta tables whose logs contradict their files. Stale connections after a catalog's failover |
-| Lake | An empty `x.parquet` that is touched again fails its table. A view's `TIMESTAMP AS OF 'now'` follows the clock. The version that `restore()` of deltalake 0.22 to 0.25 commits is XX001 |
+| Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
+| Lake | An empty `x.parquet` that is touched again fails its table |
 | SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |
 | Clients | A simple message's last command tag precedes its commit. Flight SQL drops warnings. ADBC describes a query and runs it separately, so a replaced table may be decoded with its old types. Not tried: Arrow's Java driver, and pgbouncer 1.21 |

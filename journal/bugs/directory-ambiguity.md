@@ -14,6 +14,9 @@ Refusing every empty file was rejected, because markers and abandoned outputs ar
 
 **Cost.** The last two checks apply to all sampled tables of a statement, so they can refuse one that did not depend on the column. `UNION BY NAME` with a wildcard reads every footer of such a table.
 
-**Still open.** A truncated file without a Parquet extension is skipped while it has 0 bytes, since a marker that is touched again looks the same.
+**A file without a Parquet extension** was still skipped while it had 0 bytes, because a marker that is touched again is also modified after its creation. But `touch` sets the access time too, and a truncation does not.
+So such a file now counts as truncated unless the two times are equal. A marker that is rewritten, as by `: > DONE`, cannot be told from it and fails the table; name it `_DONE`.
+
+**Daft's zoned partitions** have a space before the offset, so they were text, and time filters compared strings. The clients tester (a model) found that. They are now `timestamptz`.
 
 **Tests.** `tests/tables/test_directory_ambiguity.py`.

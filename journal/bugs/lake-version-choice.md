@@ -18,7 +18,16 @@
 **Cost.** Tables of pyiceberg and of Java's catalogs need a catalog, a hint or the option. An Iceberg table costs one more request for each statement. A time shortly before an expired
 snapshot is refused too, since its start is not recorded.
 
-**No fix.** Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public test tables, so its commits are not checked for truncation.
-A Delta table whose first write failed has only Parquet files, which nothing distinguishes from a directory that Spark wrote.
+Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public test tables, so that is not used. If the version has a `.crc` file, the table must have as many files as that counts.
+
+**No fix is possible** for the rest, since each leaves the bytes of a valid table whose answer differs. The tests are in `tests/known_bugs/test_table_issues.py`.
+
+| Case | The valid table with the same bytes |
+|---|---|
+| A Delta commit without counts is truncated between lines | Its writer committed only those actions, and another write's files are uncommitted. Every action is optional |
+| An Iceberg manifest list is truncated between blocks, and the summary has no totals | The snapshot has only those manifests. Avro has no trailer, and nothing records the list's size |
+| `write.metadata.path` is set | The table had no further commit. The commit that sets the property is already written to the new directory, as the test asserts. Later data files look like those of a failed write |
+| A Delta table's first write failed | A directory that Spark or pyarrow wrote. The log's directory appears only with the first commit, and the files have the same names |
+| A log's bounds contradict their file | For a reader that does not open the file, one in which they hold. Opening every file would end the skipping that the log is for |
 
 **Tests.** `tests/lake/test_version_choice.py`. The other tests of `tests/lake/` now set the option, since pyiceberg writes no hint.

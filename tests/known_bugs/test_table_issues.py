@@ -1,13 +1,15 @@
 """Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
 
+import shutil
+
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import write_deltalake
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
 from pyiceberg.catalog.sql import SqlCatalog
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.lake import DeltaLog
 
 pytestmark = deterministic_issue
 
@@ -66,30 +68,25 @@ def test_truncated_delta_commit_is_noticed(location, query_table):
 
 
 def test_moved_iceberg_metadata_is_followed(iceberg_table, location, query_table):
+    paths = set(location.glob("metadata/*"))
     with iceberg_table.transaction() as transaction:
-        transaction.set_properties({"write.metadata.path": f"file://{location}/moved"})
+        transaction.set_properties({"write.metadata.path": f"file://{location}_moved"})
+    # The commit that sets the property is already in the new directory.
+    assert set(location.glob("metadata/*")) == paths
     iceberg_table.append(pa.table({"id": [2]}))
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
-def test_complete_log_needs_no_checkpoint(location, query_table):
+def test_files_of_a_failed_first_delta_write_are_not_read(location, query_table):
     write_deltalake(location, pa.table({"id": [1]}))
-    DeltaTable(location).create_checkpoint()
-    next(location.glob("_delta_log/*.checkpoint.parquet")).unlink()
-    check_equal(query_table(), [(1,)])
+    # A writer creates the log after the files.
+    shutil.rmtree(location / "_delta_log")
+    check_rows_or_refusal(query_table(), [])
 
 
-def test_empty_file_without_an_extension_is_not_skipped(location, query_table):
-    for index in (1, 2):
-        pq.write_table(pa.table({"id": [index]}), location / f"part_{index}")
-    assert query_table() == [(1,), (2,)]
-    # A writer that overwrites the file begins by truncating it.
-    (location / "part_2").write_bytes(b"")
-    check_rows_or_refusal(query_table(), [(1,), (2,)])
-
-
-def test_stored_table_hides_no_later_directory(location, tmp_path):
-    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("CREATE TABLE t AS SELECT 1 AS id")
-        pq.write_to_dataset(pa.table({"id": [2]}), location / "t")
-        check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])
+def test_delta_bounds_that_contradict_their_file_lose_no_row(location, query_table):
+    log = DeltaLog(location)
+    log.commit_schema({"id": "long"})
+    statistics = {"numRecords": 2, "minValues": {"id": 2}, "maxValues": {"id": 2}}
+    log.commit_actions(log.write_file("a", {"id": [1, 2]}, stats=statistics))
+    check_rows_or_refusal(query_table("SELECT id FROM t WHERE id = 1"), [(1,)])

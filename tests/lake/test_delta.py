@@ -3,8 +3,11 @@
 import json
 import math
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from pathlib import Path
 from urllib.parse import quote
 
 import numpy as np
@@ -13,7 +16,9 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.lake import DeltaLog, list_sorted_rows
+from harness.memory_bucket import MemoryBucket, RequestHandler
 from harness.session import raises_sqlstate
 
 VALUES = {
@@ -419,3 +424,99 @@ def test_external_table_selects_and_converts_columns(table):
     assert table.fetch_rows("SELECT * FROM declared WHERE id = 1") == [("2026-01-02", 1)]
     with raises_sqlstate("42703", "absent"):
         table.cluster.execute(f"CREATE EXTERNAL TABLE wrong (absent text) LOCATION '{table.url}'")
+
+
+@pytest.mark.parametrize("has_first_commit", [True, False])
+def test_hint_may_name_a_missing_checkpoint_if_the_log_is_complete(table, has_first_commit):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    # This commit repeats the protocol and the schema.
+    first_commit = table.directory / f"_delta_log/{0:020}.json"
+    repeated = [
+        line
+        for line in first_commit.read_text().splitlines()
+        if line.startswith(('{"protocol', '{"metaData'))
+    ]
+    first_commit.with_name(f"{1:020}.json").write_text("\n".join(repeated))
+    write_deltalake(table.directory, pa.table({"id": [2]}), mode="append")
+    DeltaTable(table.directory).create_checkpoint()
+    next(table.directory.glob("_delta_log/*.checkpoint.parquet")).unlink()
+    if has_first_commit:
+        assert table.fetch_ids() == [1, 2]
+        assert table.fetch_rows("SELECT id FROM @ VERSION AS OF 2 ORDER BY 1") == [(1,), (2,)]
+    else:
+        first_commit.unlink()
+        with raises_sqlstate("XX001"):
+            table.fetch_ids()
+
+
+def test_empty_feature_lists_of_a_restore_are_accepted(table, log):
+    log.commit_schema({"id": "long"})
+    protocol = {"minReaderVersion": 1, "minWriterVersion": 2, "readerFeatures": [], "writerFeatures": []}
+    log.commit_actions({"protocol": protocol}, log.write_file("a", {"id": [1]}))
+    assert table.fetch_ids() == [1]
+    log.commit_actions({"protocol": protocol | {"readerFeatures": ["future"]}})
+    with raises_sqlstate("XX001"):
+        table.fetch_ids()
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_checksum_file_shows_a_truncated_commit(table, log, is_truncated):
+    log.commit_schema({"id": "long"})
+    actions = [log.write_file(name, {"id": [index]}) for index, name in enumerate("ab")]
+    log.commit_actions(*actions[: 1 if is_truncated else 2])
+    lines = (table.directory / f"_delta_log/{0:020}.json").read_text().splitlines()
+    first_actions = {name: value for line in lines for name, value in json.loads(line).items()}
+    checksum = {
+        "tableSizeBytes": sum(action["add"]["size"] for action in actions),
+        "numFiles": 2,
+        "numMetadata": 1,
+        "numProtocol": 1,
+        "metadata": first_actions["metaData"],
+        "protocol": first_actions["protocol"],
+    }
+    (table.directory / f"_delta_log/{1:020}.crc").write_text(json.dumps(checksum))
+    if is_truncated:
+        with raises_sqlstate("XX001", "01.crc counts 2"):
+            table.fetch_ids()
+    else:
+        assert table.fetch_ids() == [0, 1]
+
+
+def test_commit_that_another_statement_saw_empty_is_read(tmp_path):
+    is_blocked, may_continue = threading.Event(), threading.Event()
+
+    class BlockingHandler(RequestHandler):
+        def do_GET(self):
+            if self.server.is_armed and "start-after" in self.path and "_delta_log" in self.path:
+                self.server.is_armed = False
+                is_blocked.set()
+                may_continue.wait(60)
+            self.serve_request()
+
+    def upload_log():
+        with bucket.lock:
+            for path in filter(Path.is_file, log.directory.rglob("*")):
+                key, content = str(path.relative_to(tmp_path)), path.read_bytes()
+                if key not in bucket.objects or bucket.objects[key].read_content() != content:
+                    bucket.put_object(key, content)
+
+    log, sql = DeltaLog(tmp_path / "data/events"), "SELECT count(*) FROM events"
+    log.commit_schema({"id": "long"})
+    with MemoryBucket() as bucket, ThreadPoolExecutor() as executor:
+        bucket.RequestHandlerClass, bucket.is_armed = BlockingHandler, False
+        upload_log()
+        config = ClusterConfig("s3://bucket/data", 1, environment=bucket.client_environment)
+        with Cluster(config, tmp_path / "state") as cluster:
+            assert cluster.fetch_value(sql) == 0
+            log.commit_actions()
+            upload_log()
+            bucket.is_armed = True
+            future = executor.submit(cluster.fetch_value, sql)
+            assert is_blocked.wait(60)
+            assert cluster.fetch_value(sql) == 0
+            log.next_version -= 1
+            log.commit_actions(log.write_file("a", {"id": [1]}))
+            upload_log()
+            may_continue.set()
+            future.result()
+            assert cluster.fetch_value(sql) == 1

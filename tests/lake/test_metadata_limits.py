@@ -1,12 +1,16 @@
 """A log's file that is deeply nested, or that declares a huge size, fails only its own queries."""
 
+import gzip
 import itertools
 import json
+import os
 import struct
 import zlib
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 from pyiceberg.avro.codecs import KNOWN_CODECS
 
 from harness.process import read_peak_rss_bytes
@@ -132,3 +136,41 @@ def test_manifest_codecs(table, create_iceberg, codec, monkeypatch):
     writer.transaction().set_properties({"write.avro.compression-codec": codec}).commit_transaction()
     writer.append(pa.table({"id": [2]}))
     assert table.fetch_ids() == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("member", "item"), [(b"padding", b'{"":0},'), (b"snapshots", b"[[]],"), (b"padding", b" " * 120)]
+)
+def test_gzipped_metadata_is_parsed_within_the_budget(table, create_iceberg, member, item):
+    create_iceberg(pa.table({"id": [1]}))
+    path = max(table.directory.glob("metadata/*.metadata.json"))
+    padding = b',"' + member + b'":[' + item * 2_000_000 + b"0]}"
+    path.write_bytes(gzip.compress(path.read_bytes().rstrip()[:-1] + padding, 1))
+    with raises_sqlstate("53200", path.name):
+        table.fetch_ids()
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_huge_commit_is_not_read(table, log):
+    log.commit_schema({"id": "long"})
+    os.truncate(table.directory / f"_delta_log/{0:020}.json", (1 << 30) + 1)
+    with raises_sqlstate("54000", "for a commit"):
+        table.fetch_ids()
+
+
+def test_checkpoint_pages_are_not_inflated_without_limit(table):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    DeltaTable(table.directory).create_checkpoint()
+    [path] = table.directory.glob("_delta_log/*.checkpoint.parquet")
+    pq.write_table(pq.read_table(path), path, compression="zstd", use_dictionary=False)
+    content, group = bytearray(path.read_bytes()), pq.read_metadata(path).row_group(0)
+    for index in range(group.num_columns):
+        # A data page that holds the rest of the chunk, and states 1 GiB.
+        start, length = group.column(index).data_page_offset, group.column(index).total_compressed_size
+        if group.column(index).path_in_schema == "add.path":
+            header = b"\x15\x00\x15" + encode_long(1 << 30) + b"\x15" + encode_long(length) + b"\x00"
+            content[start : start + len(header)] = header
+    path.write_bytes(content)
+    (table.directory / "_delta_log/_last_checkpoint").unlink()
+    with raises_sqlstate("54000", "largest pages"):
+        table.fetch_ids()

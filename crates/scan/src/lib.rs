@@ -23,7 +23,8 @@ mod writer;
 pub use conjunct::Conjunct;
 pub use range_index::RangeIndex;
 pub use read::{
-    CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
+    CACHE_INDEX_BYTES_PER_BLOCK, InputCache, PageHeader, ReadAhead, RuntimeFilters, ScanOutcome, Scanner,
+    SplitProgress,
 };
 pub use schema::{Group, GroupKind, measure_schema_depth};
 pub use summary::{

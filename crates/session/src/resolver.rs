@@ -459,12 +459,12 @@ impl<'a> Resolver<'a> {
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
             (Some(sql), ..) => self.open_builtin_view(sql, depth).await?,
             _ if let Some(schema_id) = schema_id => {
-                self.open_relation(
-                    &RelationKey { schema_id, name: remove_version(name).into() },
-                    revision,
-                    depth,
-                )
-                .await?
+                let key = RelationKey { schema_id, name: remove_version(name).into() };
+                // A view keeps the relation that it first meant.
+                if depth == 0 {
+                    self.get_namespace().await?.check_unambiguous_name(&key).await?;
+                }
+                self.open_relation(&key, revision, depth).await?
             }
             _ if may_be_iceberg => {
                 self.build_provider(

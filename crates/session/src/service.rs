@@ -141,14 +141,16 @@ impl Service {
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let locations = Arc::new(Locations::new(&config, &store).await?);
         let (link_locations, log_locations) = (locations.clone(), locations.clone());
+        let memory = MemoryPools::new(config.memory_budget)?;
         let storage = MetadataStorage::new(storage)
+            .with_memory_pool(memory.statements.clone())
             .with_iceberg_version_guess(config.allow_iceberg_version_guess)
             .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)))
             .with_location_check(move |url| Box::pin(log_locations.clone().check_readable(url)));
         let service = Arc::new(Self {
             locations,
             iceberg_schemas: IcebergSchemas::new(&config)?,
-            memory: MemoryPools::new(config.memory_budget)?,
+            memory,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(
                 planner_config.with_extension(Arc::new(crate::pg_catalog::build_id_conversions())),

@@ -139,6 +139,8 @@ fn is_time(text: &str, format: &str) -> bool {
 fn is_timestamp(text: &str, has_offset: bool) -> bool {
     let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
     let (time, offset) = time.split_at(time.find(['Z', '+', '-']).unwrap_or(time.len()));
+    // Daft writes a space before the offset.
+    let time = time.strip_suffix(' ').filter(|_| has_offset).unwrap_or(time);
     let is_offset = offset == "Z"
         || offset.strip_prefix(['+', '-']).is_some_and(|digits| {
             digits.split(':').all(|field| matches!(field.len(), 2 | 4) && is_number(field))

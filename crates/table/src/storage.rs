@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use plimsoll_budget::Pool;
 use plimsoll_protocol::Result;
 use plimsoll_scan::TableStorage;
 
@@ -24,6 +25,8 @@ pub struct MetadataStorage {
     pub(crate) check_link: Arc<CheckUrl>,
     pub(crate) check_location: Arc<CheckUrl>,
     pub(crate) allows_iceberg_version_guess: bool,
+    /// For the parsing of metadata that expands much more than is usual.
+    pub(crate) memory_pool: Option<Pool>,
     pub(crate) caches: Arc<Caches>,
 }
 
@@ -49,8 +52,13 @@ impl MetadataStorage {
             check_link: Arc::new(|_| Box::pin(async { Ok(()) })),
             check_location: Arc::new(|_| Box::pin(async { Ok(()) })),
             allows_iceberg_version_guess: false,
+            memory_pool: None,
             caches: Arc::default(),
         }
+    }
+
+    pub fn with_memory_pool(self, pool: Pool) -> Self {
+        Self { memory_pool: Some(pool), ..self }
     }
 
     /// If `is_allowed`, an Iceberg table without a hint is read at its highest metadata file, which may be uncommitted.

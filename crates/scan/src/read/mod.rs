@@ -54,6 +54,7 @@ use plimsoll_storage::{is_local, name_file};
 
 pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
 use self::column_groups::WindowReader;
+pub use self::header::PageHeader;
 use self::input::{Input, get_block_buffer_bytes};
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::{Streams, compute_prefetch_bytes};

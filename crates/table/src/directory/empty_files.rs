@@ -13,25 +13,33 @@ const CREATION_DURATION: Duration = Duration::from_millis(10);
 /// How long an empty file counts as truncated, on a file system that records no creation times.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(3600);
 
-fn is_truncated(metadata: &Metadata) -> bool {
+fn is_truncated(name: &str, metadata: &Metadata) -> bool {
+    // Touching a marker again sets both times, and a truncation only one. A read just before that can set the other, so
+    // a Parquet file is not taken for a marker.
+    if !is_parquet_name(name) && metadata.accessed().ok() == metadata.modified().ok() {
+        return false;
+    }
     match (metadata.created(), metadata.modified()) {
         (Ok(created), Ok(modified)) => modified > created + CREATION_DURATION,
         (_, modified) => modified.is_ok_and(|time| time.elapsed().unwrap_or_default() < MAX_WRITE_DURATION),
     }
 }
 
-/// Removes the empty `files` of the directory `url`, but for the truncated Parquet files, which fail their scans.
+/// Removes the empty `files` of the directory `url`, but for the truncated ones, which fail their scans.
 /// An object in a bucket is replaced atomically.
 pub async fn remove_empty_files(url: &str, files: &mut Vec<FileEntry>) -> Result<()> {
-    let may_be_truncated = |file: &FileEntry| is_local(url) && is_parquet_name(&file.name);
-    files.retain(|file| file.bytes > 0 || may_be_truncated(file));
+    files.retain(|file| file.bytes > 0 || is_local(url));
     if files.iter().any(|file| file.bytes == 0) {
         let (path, mut examined) = (get_path(url).to_owned(), std::mem::take(files));
         let examine_files = move || {
             // The scan of a file that cannot be examined has the error.
             examined.retain(|file| {
                 file.bytes > 0
-                    || path.join(&*file.name).metadata().ok().is_none_or(|metadata| is_truncated(&metadata))
+                    || path
+                        .join(&*file.name)
+                        .metadata()
+                        .ok()
+                        .is_none_or(|metadata| is_truncated(&file.name, &metadata))
             });
             examined
         };

@@ -17,7 +17,7 @@ use plimsoll_storage::FileEntry;
 use url::Url;
 
 use super::LOG_DIRECTORY;
-use super::log_store::LogStore;
+use super::log_store::{HintState, LogStore};
 use super::nesting::check_checkpoint_depth;
 use crate::MetadataStorage;
 
@@ -45,6 +45,11 @@ impl LogEngine {
 
     pub fn get_listed_file(&self, name: &str) -> Option<FileEntry> {
         self.store.listed_files.lock().get(&format!("{LOG_DIRECTORY}/{name}")).cloned()
+    }
+
+    /// Makes `_last_checkpoint` appear absent. Returns whether it was read before.
+    pub fn hide_checkpoint_hint(&self) -> bool {
+        std::mem::replace(&mut *self.store.hint_state.lock(), HintState::Hidden) == HintState::Read
     }
 
     pub fn take_storage_error(&self) -> Option<Error> {

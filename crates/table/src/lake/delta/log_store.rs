@@ -14,13 +14,27 @@ use delta_kernel::object_store::{
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_storage::{FileEntry, is_local, name_file};
 
 use super::LOG_DIRECTORY;
 use super::commit_counts::check_action_count;
 use super::nesting::check_json_depth;
+use super::page_sizes::PageSizes;
+use super::protocol::remove_empty_features;
 use crate::{File, MetadataStorage};
+
+const HINT_NAME: &str = "_last_checkpoint";
+/// A commit is read whole.
+const MAX_JSON_BYTES: u64 = 1 << 30;
+
+#[derive(Default, PartialEq)]
+pub enum HintState {
+    #[default]
+    Unread,
+    Read,
+    Hidden,
+}
 
 #[derive(Clone)]
 pub struct LogStore {
@@ -30,6 +44,9 @@ pub struct LogStore {
     pub listed_files: Arc<Mutex<HashMap<String, FileEntry>>>,
     /// The storage's own error, whose kind the kernel's errors do not keep.
     pub failure: Arc<Mutex<Option<Error>>>,
+    /// For each Parquet file whose footer was checked.
+    pub page_sizes: Arc<Mutex<HashMap<Path, PageSizes>>>,
+    pub hint_state: Arc<Mutex<HintState>>,
 }
 
 /// Returns the commits and checkpoints whose names are not less than `first_name`.
@@ -57,6 +74,8 @@ impl LogStore {
             url: url.into(),
             listed_files: Arc::default(),
             failure: Arc::default(),
+            page_sizes: Arc::default(),
+            hint_state: Arc::default(),
         }
     }
 
@@ -69,6 +88,10 @@ impl LogStore {
     }
 
     async fn read_object(&self, url: &str, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let is_hint = path.filename() == Some(HINT_NAME);
+        if is_hint && *self.hint_state.lock() == HintState::Hidden {
+            bail!(SourceChanged, "it is ignored");
+        }
         let listed = self.listed_files.lock().get(path.as_ref()).cloned();
         let file = match listed {
             Some(FileEntry { bytes, version, .. }) => {
@@ -86,10 +109,19 @@ impl LogStore {
             Some(range) => range.as_range(file.bytes).map_err(|source| error!(DataCorrupted, "{source}"))?,
             None => 0..file.bytes,
         };
-        let bytes = file.read_range_with_timeout(&self.storage, range.clone()).await?;
+        if is_json && range.end > MAX_JSON_BYTES {
+            bail!(LimitExceeded, "the file exceeds the limit of {MAX_JSON_BYTES} bytes for a commit");
+        }
+        let mut bytes = file.read_range_with_timeout(&self.storage, range.clone()).await?;
         if is_json {
             check_json_depth(&bytes)?;
             check_action_count(&bytes)?;
+            remove_empty_features(&mut bytes);
+        } else if let Some(page_sizes) = self.page_sizes.lock().get_mut(path) {
+            page_sizes.check_range(&range, &bytes)?;
+        }
+        if is_hint {
+            *self.hint_state.lock() = HintState::Read;
         }
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed()),

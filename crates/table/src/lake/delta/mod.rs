@@ -6,6 +6,8 @@ mod engine;
 mod file_index;
 mod log_store;
 mod nesting;
+mod page_sizes;
+mod protocol;
 mod schema;
 mod statistics;
 
@@ -15,7 +17,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use delta_kernel::{Engine, KernelResult, Snapshot, SnapshotRef};
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::FileEntry;
 use tokio::sync::Mutex;
 
@@ -49,6 +51,8 @@ pub struct DeltaVersion {
 
 struct LoadedFiles {
     version: u64,
+    /// The listed size of that commit, which may have been in progress. It is `None` if a checkpoint had the version.
+    commit_bytes: Option<u64>,
     index: FileIndex,
     files: Arc<VersionFiles>,
 }
@@ -74,7 +78,14 @@ impl DeltaLog {
             }
         }
         let engine = LogEngine::new(storage, url);
-        let outcome = run_blocking(move || DeltaVersion::read(&engine, base, revision).map(Arc::new)).await;
+        let read = move || match DeltaVersion::read(&engine, base, revision) {
+            // The hint may name a checkpoint that is gone, while the commits or another checkpoint remain.
+            Err(error) if error.kind != ErrorKind::Io && engine.hide_checkpoint_hint() => {
+                DeltaVersion::read(&engine, None, revision).map_err(|_| error)
+            }
+            outcome => outcome,
+        };
+        let outcome = run_blocking(read).await.map(Arc::new);
         *self.0.lock() = outcome.clone().ok();
         outcome
     }
@@ -90,6 +101,13 @@ impl DeltaVersion {
             _ => Ok(read_earlier_snapshot(engine, revision)?),
         };
         let snapshot = snapshot.map_err(|source| engine.convert_error(source))?;
+        let segment = snapshot.log_segment();
+        if segment.checkpoint_version.is_none()
+            && let Some(first) =
+                segment.listed.ascending_commit_files.first().filter(|commit| commit.version > 0)
+        {
+            bail!(DataCorrupted, "the log of Delta table {url} lacks the commits before {}", first.filename);
+        }
         // The kernel reads an empty file as a commit without actions. Only the last one can still be in progress.
         let mut commits = snapshot.log_segment().listed.ascending_commit_files.iter();
         if let Some(commit) =
@@ -119,13 +137,25 @@ impl DeltaVersion {
         }
     }
 
+    fn find_commit_bytes(&self, version: u64) -> Option<u64> {
+        let commits = &self.snapshot.log_segment().listed.ascending_commit_files;
+        commits.iter().rfind(|commit| commit.version == version).map(|commit| commit.location.size)
+    }
+
+    /// Returns whether `loaded` has all that this version has of the last commit of `loaded`.
+    fn has_same_commit(&self, loaded: &LoadedFiles) -> bool {
+        loaded.commit_bytes.is_none_or(|loaded_bytes| {
+            self.find_commit_bytes(loaded.version).is_some_and(|bytes| bytes <= loaded_bytes)
+        })
+    }
+
     /// Reads only the commits after `earlier`, if the snapshot has them all.
     fn read_files(&self, engine: &LogEngine, earlier: Option<LoadedFiles>) -> Result<LoadedFiles> {
         let convert_error = |source| engine.convert_error(source);
         let (snapshot, mut reader) =
             (&self.snapshot, ActionReader::new(&self.url, &self.snapshot, &self.schema));
         let (mut index, mut removed_keys) = (FileIndex::default(), Vec::new());
-        if let Some(earlier) = earlier
+        if let Some(earlier) = earlier.filter(|earlier| self.has_same_commit(earlier))
             && let Some(mut changes) = snapshot
                 .clone()
                 .incremental_scan_builder(earlier.version)
@@ -144,7 +174,21 @@ impl DeltaVersion {
         }
         index.apply_changes(removed_keys, reader.files);
         let files = VersionFiles::new(&self.url, index.list_groups(), Default::default());
-        Ok(LoadedFiles { version: snapshot.version(), index, files })
+        // Nothing in a commit shows that it is truncated between two lines, but a version's checksum file does.
+        let file_count = files.iterate_files().count() as i64;
+        if let Some(statistics) =
+            snapshot.get_file_stats_if_present().filter(|statistics| statistics.num_files() != file_count)
+        {
+            bail!(
+                DataCorrupted,
+                "the log of Delta table {} has {file_count} files, but {:020}.crc counts {}",
+                self.url,
+                snapshot.version(),
+                statistics.num_files()
+            );
+        }
+        let version = snapshot.version();
+        Ok(LoadedFiles { version, commit_bytes: self.find_commit_bytes(version), index, files })
     }
 }
 
@@ -196,7 +240,10 @@ impl TableVersion for DeltaVersion {
     async fn load_files(&self, storage: &MetadataStorage) -> Result<Arc<VersionFiles>> {
         let (caches, wait_start) = (storage.caches.clone(), Instant::now());
         let mut loaded = self.loaded.clone().lock_owned().await;
-        if let Some(loaded) = loaded.as_ref().filter(|loaded| loaded.version >= self.snapshot.version()) {
+        if let Some(loaded) = loaded.as_ref()
+            && (loaded.version > self.snapshot.version()
+                || loaded.version == self.snapshot.version() && self.has_same_commit(loaded))
+        {
             return Ok(loaded.files.clone());
         }
         caches.failures.check_failure(&self.url, wait_start)?;

@@ -8,6 +8,7 @@ use plimsoll_scan::measure_schema_depth;
 use plimsoll_storage::name_file;
 
 use super::log_store::LogStore;
+use super::page_sizes::PageSizes;
 use crate::footer::{TRAILER_BYTES, parse_trailer};
 
 const MAX_JSON_DEPTH: usize = 512;
@@ -39,6 +40,7 @@ fn check_schema_depth(footer: &[u8]) -> Result<()> {
 }
 
 /// Checks the footer that the kernel would read: that at the size which the log states, unless this is 0.
+/// `store` then checks the pages that it reads.
 pub async fn check_checkpoint_depth(store: &LogStore, file: &FileMeta) -> store::Result<()> {
     let path = &Path::from_url_path(file.location.path())?;
     let convert_error = |error| store.record_error(path, name_file(&format!("{}/{path}", store.url), error));
@@ -47,5 +49,8 @@ pub async fn check_checkpoint_depth(store: &LogStore, file: &FileMeta) -> store:
     let trailer = store.get_range(path, footer_end..file_bytes).await?;
     let (_, footer_bytes) = parse_trailer(&trailer, file_bytes).map_err(convert_error)?;
     let footer = store.get_range(path, footer_end - footer_bytes..footer_end).await?;
-    check_schema_depth(&footer).map_err(convert_error)
+    let page_sizes =
+        check_schema_depth(&footer).and_then(|()| PageSizes::from_footer(&footer)).map_err(convert_error)?;
+    store.page_sizes.lock().insert(path.clone(), page_sizes);
+    Ok(())
 }

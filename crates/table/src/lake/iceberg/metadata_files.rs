@@ -1,14 +1,15 @@
 //! Finds the current metadata of a table without its catalog.
 
-use std::io::Read;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use flate2::read::GzDecoder;
 use iceberg::spec::TableMetadata;
 use parking_lot::Mutex;
+use plimsoll_budget::Reservation;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::FileEntry;
+use plimsoll_storage::{FileEntry, name_file};
 use serde_json::{Map, Value};
 
 use super::metadata_json::{convert_json_error, parse_metadata};
@@ -19,6 +20,10 @@ use crate::lake::run_blocking;
 const HINT_NAME: &str = "version-hint.text";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const MEMORY_BYTES_PER_JSON_BYTE: u64 = 4;
+/// Parsing an ordinary file without compression takes less. What a file needs beyond this is reserved.
+const UNRESERVED_BYTES_PER_STORED_BYTE: u64 = 16;
+/// What [`Check::find_conflict`] needs of the current file.
+const IDENTITY_MEMBERS: [&str; 2] = ["table-uuid", "last-updated-ms"];
 
 /// Metadata, and an estimate of its memory in bytes.
 type SizedMetadata = (Arc<TableMetadata>, u64);
@@ -66,14 +71,25 @@ impl MetadataFiles {
         if let Some((_, metadata)) = self.0.lock().as_ref().filter(|(known, _)| *known == choice) {
             return Ok(metadata.clone());
         }
-        let (current_url, json, json_bytes) = read_json(storage, url, &choice.current).await?;
+        // Each file's memory is released before the next is reserved.
+        let JsonFile { url: current_url, members, decompressed_bytes, _reservation } =
+            read_json(storage, url, &choice.current).await?;
+        let identity = Map::from_iter(
+            IDENTITY_MEMBERS.iter().filter_map(|&name| Some((name.into(), members.get(name)?.clone()))),
+        );
+        let parse = move || {
+            let _reservation = _reservation;
+            parse_metadata(&current_url, members)
+        };
+        let metadata = run_blocking(parse).await;
         for (other, check) in &choice.others {
-            if let Some(cause) = check.find_conflict(&json, &read_json(storage, url, other).await?.1) {
+            if let Some(cause) =
+                check.find_conflict(&identity, &read_json(storage, url, other).await?.members)
+            {
                 return Err(build_ambiguity_error(url, &choice.current, other, cause));
             }
         }
-        let memory_bytes = json_bytes as u64 * MEMORY_BYTES_PER_JSON_BYTE;
-        let metadata = (run_blocking(move || parse_metadata(&current_url, json)).await?, memory_bytes);
+        let metadata = (metadata?, decompressed_bytes * MEMORY_BYTES_PER_JSON_BYTE);
         *self.0.lock() = Some((choice, metadata.clone()));
         Ok(metadata)
     }
@@ -209,23 +225,65 @@ async fn read_hint(storage: &MetadataStorage, url: &str) -> Result<Option<String
     }
 }
 
-/// Returns the file's URL, its members and its decompressed size.
-async fn read_json(
-    storage: &MetadataStorage,
-    directory_url: &str,
-    file: &FileEntry,
-) -> Result<(String, Map<String, Value>, usize)> {
+/// A metadata file, parsed.
+struct JsonFile {
+    url: String,
+    members: Map<String, Value>,
+    decompressed_bytes: u64,
+    _reservation: Option<Reservation>,
+}
+
+/// Estimates the memory in which the JSON that is written to it can be parsed, and then converted.
+#[derive(Default)]
+struct MemoryEstimator(u64);
+
+impl Write for MemoryEstimator {
+    fn write(&mut self, json: &[u8]) -> io::Result<usize> {
+        let estimate_bytes = |byte: &u8| match byte {
+            // A node of a B-tree.
+            b'{' => 640,
+            b'[' => 128,
+            b':' | b',' => 80,
+            _ => 3,
+        };
+        self.0 += json.iter().map(estimate_bytes).sum::<u64>();
+        Ok(json.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn decompress_file(url: &str, stored: &[u8], output: &mut impl Write) -> Result<u64> {
+    let outcome = match stored.starts_with(&GZIP_MAGIC) {
+        true => io::copy(&mut GzDecoder::new(stored).take(MAX_METADATA_FILE_BYTES), output),
+        false => io::copy(&mut &*stored, output),
+    };
+    outcome.map_err(|source| error!(DataCorrupted, "{url} cannot be decompressed: {source}"))
+}
+
+async fn read_json(storage: &MetadataStorage, directory_url: &str, file: &FileEntry) -> Result<JsonFile> {
     let url = format!("{directory_url}/{}", file.name);
-    let mut json = read_whole_file(storage, &url).await?;
-    run_blocking(move || {
-        if json.starts_with(&GZIP_MAGIC) {
-            let compressed = std::mem::take(&mut json);
-            let outcome =
-                GzDecoder::new(&compressed[..]).take(MAX_METADATA_FILE_BYTES).read_to_end(&mut json);
-            outcome.map_err(|source| error!(DataCorrupted, "{url} cannot be decompressed: {source}"))?;
+    let stored = read_whole_file(storage, &url).await?;
+    let (url, stored, estimated_bytes) = run_blocking(move || {
+        let mut estimator = MemoryEstimator::default();
+        decompress_file(&url, &stored, &mut estimator).map(|_| (url, stored, estimator.0))
+    })
+    .await?;
+    let excess_bytes = estimated_bytes.saturating_sub(UNRESERVED_BYTES_PER_STORED_BYTE * stored.len() as u64);
+    let _reservation = match storage.memory_pool.as_ref().filter(|_| excess_bytes > 0) {
+        Some(pool) => {
+            Some(pool.reserve(excess_bytes as usize).await.map_err(|error| name_file(&url, error))?)
         }
+        None => None,
+    };
+    run_blocking(move || {
+        let mut json = Vec::new();
+        let decompressed_bytes = decompress_file(&url, &stored, &mut json)?;
+        drop(stored);
         let members = serde_json::from_slice(&json).map_err(|source| convert_json_error(&url, source))?;
-        Ok((url, members, json.len()))
+        Ok(JsonFile { url, members, decompressed_bytes, _reservation })
     })
     .await
 }
