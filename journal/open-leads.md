@@ -27,7 +27,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
-- A user's demoted queries may hold up that user's short ones. `would_fit_alone` ignores a query's own awaited scratch, so its retries may be unbounded.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
   spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
@@ -44,17 +43,14 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
   Test: `one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all`.
 - Queued queries fail once workers have been unable to reach each other for 40 s, as in 73f8706. Each would otherwise wait to fail in turn, far beyond 60 s.
   Test: `every_query_fails_within_a_minute_if_no_workers_can_talk`.
+- A user's 47 underestimated queries hold up that user's short one on the same columns, for which the last of the 48 is not meant. One on other columns took 6 s during the burst, and another user's 0.1 s.
+- Four workers with full spill disks fail a query that spills, at its fourth error. Each attempt reveals only one of them.
 
 ## Checks
 
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
-
-## Not reproduced
-
-- `test_queued_query_outlasts_a_pause_of_its_coordinator[CREATE TABLE...]` timed out once at "the report is withdrawn", and no log remains. It did not recur in 430 further runs of its
-  scenario: 355 with 12 at a time on two cores, and 75 with pauses of 11 to 36 s. The cause is unknown.
 
 ## From the testers of the first fixes after 0.5.0
 
@@ -63,8 +59,7 @@ None has a test. Most come from reading the code, or were seen once.
 | Area | Lead |
 |---|---|
 | Store | `mc mirror --overwrite` may skip catalog versions of equal size. A running 0.5.0 probably serves dropped users once the catalog has the new fields |
-| Store | `test_queued_query_outlasts_a_pause_of_its_coordinator` timed out once more at "the report is withdrawn". The resumed coordinator logged nothing |
-| Faults | History H5 and H8. A slow upload counts as an outage at 55 s. Not tested: the limit of 64 retries, and the REST catalog under faults |
+| Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
 | Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table |
 | SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |

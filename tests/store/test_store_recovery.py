@@ -372,6 +372,7 @@ def test_queued_query_outlasts_a_pause_of_its_coordinator(data, tmp_path, prefix
                 paused.pause()
                 wait_until(lambda: other.fetch_rows(state_sql) == [("failed",)], "it is reported as lost")
                 store.wait_for_collection(other)
+                paused.require_running()
                 paused.resume()
                 wait_until(lambda: not other.fetch_rows(state_sql), "the report is withdrawn")
                 paused.execute(f"CANCEL QUERY '{running_id}'")
