@@ -12,9 +12,7 @@ runs first until it has left the branch. Dropped stages also release their Bloom
 
 **Cost.** A scan runs no drain on its own thread while it is in a branch. Not measured.
 
-**Left.** The decoded plan and the group's slot stay until the group ends. Shared steps keep their state while any owner lives.
-Beside a member with 5,000 `CASE` branches that is 17 MB: `test_cancelled_member_releases_its_plan` in `tests/known_bugs/test_memory_issues.py` is expected to fail.
-All stages borrow from one decoded plan, so releasing a part needs a plan that is encoded and reserved by stage.
+**Left.** Shared steps keep their state while any owner lives. The decoded plan and the slot [were fixed later](member-keeps-its-plan.md).
 
 **Tests.** `tests/execution/test_sharing.py`: `test_a_finished_member_releases_its_spill`,
 `test_a_cancelled_member_releases_its_spill_while_the_pass_gets_no_cpu`.

@@ -445,6 +445,15 @@ impl QueryMemory {
         self.get_owner().record_reservation(bytes as isize);
     }
 
+    /// Releases `bytes` of [`crate::Reservation::transfer_to_account`] before the account closes.
+    pub fn release_kept_bytes(&self, bytes: usize) {
+        self.update_account(|account| {
+            account.kept_bytes = account.kept_bytes.checked_sub(bytes).expect("`bytes` were kept")
+        });
+        self.get_owner().record_reservation(-(bytes as isize));
+        self.release(bytes);
+    }
+
     pub(crate) fn release(&self, bytes: usize) {
         let pool = &self.handle.pool;
         let mut ledger = pool.ledger.lock();

@@ -172,6 +172,8 @@ pub struct Traffic {
 pub struct ExecutionMetrics {
     pub cpu_microseconds: u64,
     pub memory_bytes: u64,
+    /// The part of its minimum that belonged to members that have ended.
+    pub released_minimum_bytes: u64,
     /// Whether [`StageCommand::FinishReading`] has arrived.
     pub has_read_input: bool,
     pub peak_memory_bytes: u64,

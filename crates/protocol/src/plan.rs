@@ -45,6 +45,8 @@ pub struct QueryPlan {
     pub minimum_reservation_bytes: u64,
     /// What each worker reserves in addition for the decoded plan, its compiled expressions and its empty operators.
     pub fixed_memory_bytes: u64,
+    /// By stage, the part of that which a worker releases if the stage is dropped.
+    pub stage_memory_bytes: Vec<u64>,
     /// The peak memory on one worker if nothing spills. It affects only scheduling.
     pub estimated_memory_bytes: u64,
     /// The CPU time summed over all workers. It affects only scheduling.

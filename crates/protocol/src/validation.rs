@@ -221,6 +221,7 @@ mod tests {
             cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,
             fixed_memory_bytes: 0,
+            stage_memory_bytes: Vec::new(),
             estimated_memory_bytes: 0,
             estimated_cpu_ms: 0,
         }

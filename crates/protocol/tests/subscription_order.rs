@@ -27,6 +27,7 @@ fn a_subscription_must_precede_the_sources_of_the_next_one() {
             cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,
             fixed_memory_bytes: 0,
+            stage_memory_bytes: Vec::new(),
             estimated_memory_bytes: 0,
             estimated_cpu_ms: 0,
         };

@@ -64,6 +64,7 @@ pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Ve
             + statements.len() as u64
             - 1,
         fixed_memory_bytes: 0,
+        stage_memory_bytes: Vec::new(),
         estimated_memory_bytes: find_maximum(|statement| statement.estimated_memory_bytes),
         estimated_cpu_ms: find_maximum(|statement| statement.estimated_cpu_ms),
     };

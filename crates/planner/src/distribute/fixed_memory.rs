@@ -36,10 +36,12 @@ pub fn bound_fixed_bytes(
     shape: &ClusterShape,
 ) -> u64 {
     let input_bytes: usize = cached_inputs.iter().map(|input| bound_cached_input_bytes(input, shape)).sum();
-    let stage_bytes = stages
-        .iter()
-        .map(|stage| STAGE_BYTES + bound_node_bytes(&stage.root) + bound_table_bytes(&stage.root, shape));
+    let stage_bytes = stages.iter().map(|stage| STAGE_BYTES + bound_root_bytes(&stage.root, shape));
     (stage_bytes.sum::<usize>() + input_bytes + scans.iter().map(bound_scan_bytes).sum::<usize>()) as u64
+}
+
+pub fn bound_root_bytes(root: &Node, shape: &ClusterShape) -> usize {
+    bound_node_bytes(root) + bound_table_bytes(root, shape)
 }
 
 fn bound_cached_input_bytes(input: &CachedInput, shape: &ClusterShape) -> usize {

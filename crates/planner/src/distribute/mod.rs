@@ -137,6 +137,9 @@ impl<'a> Distributor<'a> {
                 &self.cached_inputs,
                 &self.cost_model.shape,
             ),
+            stage_memory_bytes: (self.stages.iter())
+                .map(|stage| fixed_memory::bound_root_bytes(&stage.root, &self.cost_model.shape) as u64)
+                .collect(),
             estimated_memory_bytes: resources::estimate_memory_bytes(
                 self.state_bytes + estimate_partial_group_bytes(&self.stages, &self.cost_model.shape),
                 self.total_cost,

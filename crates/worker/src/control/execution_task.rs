@@ -109,6 +109,7 @@ async fn run_execution(
                 }
                 Some(Some(command)) => execution.handle_command(command),
                 Some(None) => {
+                    execution.release_dropped_roots();
                     execution.report_progress();
                     report_metrics();
                 }

@@ -142,6 +142,8 @@ impl ControlState {
     /// Updates the execution's claim, and passes the metrics on to its coordinator.
     pub fn handle_metrics(&mut self, execution_id: ExecutionId, metrics: ExecutionMetrics) {
         self.slots.update_slot(execution_id, |slot| {
+            slot.request.minimum_bytes -=
+                metrics.released_minimum_bytes - slot.metrics.released_minimum_bytes;
             slot.metrics = metrics;
             self.effects.push(Effect::Send(slot.connection, WorkerMessage::Metrics(execution_id, metrics)));
         });

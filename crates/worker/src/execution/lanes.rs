@@ -19,7 +19,7 @@ use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATC
 use plimsoll_page::{OVERSIZE_ROW_COPIES, decode_batches};
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::metrics::WaitCause;
-use plimsoll_protocol::plan::{ScanId, StageId};
+use plimsoll_protocol::plan::{Node, ScanId, StageId};
 use plimsoll_protocol::{ErrorKind, Result, error};
 use plimsoll_scan::{ScanOutcome, Scanner};
 use tokio::runtime::Handle;
@@ -42,6 +42,8 @@ const TASK_DURATION: Duration = Duration::from_millis(10);
 pub struct Lanes {
     execution: Arc<ExecutionState>,
     stage: StageId,
+    /// It keeps the stage's compiled expressions reserved for as long as a task may use them.
+    _root: Option<Arc<Node>>,
     source_context: Arc<Context>,
     pipeline: Pipeline,
     indexes: Range<usize>,
@@ -59,6 +61,7 @@ impl Lanes {
         Arc::new(Self {
             execution: execution.clone(),
             stage,
+            _root: execution.get_root(stage),
             source_context: source_context.clone(),
             pipeline: pipeline.clone(),
             indexes: 0..execution.config.thread_count,
@@ -81,6 +84,7 @@ impl Lanes {
             stopped: self.stopped.child_token(),
             execution: self.execution.clone(),
             stage: self.stage,
+            _root: self._root.clone(),
             runtime: self.runtime.clone(),
         })
     }

@@ -128,7 +128,7 @@ impl Executor {
                 spill_space: spill_space.create_separate_sibling(),
             });
         }
-        let state = Arc::new(ExecutionState {
+        let mut state = ExecutionState {
             config: self.config.clone(),
             scheduler: self.scheduler.clone(),
             memory,
@@ -136,6 +136,7 @@ impl Executor {
             member_resources,
             condition_scratch_bytes: 0.into(),
             cache_read_bytes: 0.into(),
+            released_minimum_bytes: 0.into(),
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
@@ -144,13 +145,14 @@ impl Executor {
             spools: Mutex::default(),
             runtime_filters: Mutex::default(),
             spec,
-        });
+        };
         if let Err(error) = state.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges()) {
             state.report_failure(error, None);
         }
         state.open_subscriptions();
         state.count_spool_readers();
-        Execution { state, runners: Mutex::default(), has_read_input: false.into() }
+        state.detach_roots();
+        Execution { state: Arc::new(state), runners: Mutex::default(), has_read_input: false.into() }
     }
 }
 
@@ -229,8 +231,22 @@ impl Execution {
         }
     }
 
+    /// Frees the nodes of each dropped stage that no task uses any more, and their part of the minimum.
+    pub fn release_dropped_roots(&self) {
+        let state = &self.state;
+        for (stage, &bytes) in state.stages.iter().zip(&state.spec.plan.stage_memory_bytes) {
+            if stage.dropped.is_cancelled()
+                && stage.root.lock().take_if(|root| Arc::strong_count(root) == 1).is_some()
+            {
+                state.memory.release_kept_bytes(bytes as usize);
+                state.lower_minimum(bytes as usize);
+            }
+        }
+    }
+
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
+            released_minimum_bytes: self.state.released_minimum_bytes.load(Relaxed),
             cache_read_bytes: self.state.cache_read_bytes.load(Relaxed),
             cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
             memory_bytes: self.state.memory.get_used_bytes() as u64,
@@ -254,6 +270,8 @@ impl Drop for Execution {
 /// What this worker knows of one stage and of the exchange that the stage fills.
 #[derive(Default)]
 struct StageState {
+    /// It replaces the one in the plan, so that it can be freed when the stage's members have ended.
+    root: Mutex<Option<Arc<Node>>>,
     /// `Some` until this worker has received all that it needs from the stage.
     inbox: Mutex<Option<Arc<Inbox>>>,
     /// `Some` until this worker's partition of the stage has finished.
@@ -291,6 +309,7 @@ struct ExecutionState {
     member_resources: BTreeMap<MemberSet, MemberResources>,
     condition_scratch_bytes: AtomicUsize,
     cache_read_bytes: AtomicU64,
+    released_minimum_bytes: AtomicU64,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     stage_members: Vec<MemberSet>,
@@ -298,6 +317,11 @@ struct ExecutionState {
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
     runtime_filters: Mutex<FilterRegistry>,
+}
+
+fn iterate_nodes(root: &Node) -> impl Iterator<Item = &Node> {
+    let mut nodes = vec![root];
+    std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
 }
 
 impl ExecutionState {
@@ -333,9 +357,23 @@ impl ExecutionState {
         }
     }
 
-    fn iterate_nodes(&self, stage: StageId) -> impl Iterator<Item = &Node> {
-        let mut nodes = vec![&self.spec.plan.stages[stage].root];
-        std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
+    /// Returns `None` only for a stage that is dropped.
+    fn get_root(&self, stage: StageId) -> Option<Arc<Node>> {
+        self.stages[stage].root.lock().clone()
+    }
+
+    /// Moves each stage's root from the plan, which keeps an empty one, to [`StageState::root`].
+    fn detach_roots(&mut self) {
+        for (stage, state) in Arc::make_mut(&mut self.spec.plan).stages.iter_mut().zip(&mut self.stages) {
+            let empty =
+                Node { kind: NodeKind::Values(Vec::new()), types: Vec::new(), estimated_row_count: 0 };
+            *state.root.get_mut() = Some(Arc::new(std::mem::replace(&mut stage.root, empty)));
+        }
+    }
+
+    fn lower_minimum(&self, bytes: usize) {
+        self.memory.lower_minimum(bytes);
+        self.released_minimum_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
@@ -375,8 +413,7 @@ impl ExecutionState {
     }
 
     fn count_spool_readers(&self) {
-        for node in StageId::iterate_ids().take(self.stages.len()).flat_map(|stage| self.iterate_nodes(stage))
-        {
+        for node in self.spec.plan.stages.iter().flat_map(|stage| iterate_nodes(&stage.root)) {
             if let NodeKind::ReadSpool(stage) = node.kind {
                 self.stages[stage].spool_reader_count.fetch_add(1, Relaxed);
             }
@@ -401,7 +438,7 @@ impl ExecutionState {
             self.scheduler.cancel(&self.get_resources(stage).task_group);
             self.release_stage_state(stage);
             let plan_stages = &self.spec.plan.stages;
-            self.memory.lower_minimum(plan_stages[stage].get_exchange_minimum_bytes(plan_stages));
+            self.lower_minimum(plan_stages[stage].get_exchange_minimum_bytes(plan_stages));
         }
     }
 
@@ -413,7 +450,8 @@ impl ExecutionState {
         *state.outbox.lock() = None;
         *state.hot_build_rows.lock() = None;
         self.spools.lock().remove(&stage);
-        self.iterate_nodes(stage).for_each(|node| self.runtime_filters.lock().remove_node_filters(node));
+        let Some(root) = self.get_root(stage) else { return };
+        iterate_nodes(&root).for_each(|node| self.runtime_filters.lock().remove_node_filters(node));
     }
 
     fn report_failure(&self, error: Error, stage: Option<StageId>) {

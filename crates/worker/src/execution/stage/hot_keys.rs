@@ -129,12 +129,19 @@ impl<'a> StageRunner<'a> {
 
     /// Several stages of a merged plan may join the rows of one `sender`, each with a broadcaster of its own.
     fn find_broadcaster(&self, sender: StageId) -> Option<StageId> {
-        let stages = &self.execution.spec.plan.stages;
         let skip_relay = |source: StageId| {
-            if let NodeKind::Receive(producer) = stages[source].root.kind { producer } else { source }
+            Some(if let NodeKind::Receive(producer) = self.execution.get_root(source)?.kind {
+                producer
+            } else {
+                source
+            })
         };
-        let mut sources = self.stage.root.list_source_stages().into_iter().map(skip_relay);
-        sources.find(|&source| stages[source].root.kind == NodeKind::ReadHotBuildRows(sender))
+        let mut sources = self.root.list_source_stages().into_iter().filter_map(skip_relay);
+        sources.find(|&source| {
+            self.execution
+                .get_root(source)
+                .is_some_and(|root| root.kind == NodeKind::ReadHotBuildRows(sender))
+        })
     }
 
     fn report_hot_keys(&self, stage: StageId, hashes: Vec<u64>) {

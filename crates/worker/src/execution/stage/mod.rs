@@ -56,7 +56,9 @@ impl<'a> NodeRun<'a> {
 pub struct StageRunner<'a> {
     execution: &'a Arc<ExecutionState>,
     id: StageId,
+    /// Its root is empty.
     stage: &'a Stage,
+    root: &'a Node,
     /// `Some` within a [`bucket_loop`].
     iteration: Option<&'a Iteration<'a>>,
 }
@@ -64,7 +66,9 @@ pub struct StageRunner<'a> {
 impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
     pub async fn run_stage(execution: Arc<ExecutionState>, id: StageId) {
+        let Some(root) = execution.get_root(id) else { return };
         let runner = StageRunner {
+            root: &root,
             execution: &execution,
             id,
             stage: &execution.spec.plan.stages[id],
@@ -87,7 +91,7 @@ impl<'a> StageRunner<'a> {
 
     async fn run(&self) -> Result<StageEvent> {
         let (root, context) =
-            (self.create_node_run(&self.stage.root, false), self.create_context("Output", Usage::State));
+            (self.create_node_run(self.root, false), self.create_context("Output", Usage::State));
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         *self.execution.get_stage(self.id).progress.lock() = ProgressReporter::new(&contexts);
@@ -227,7 +231,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer)
-                    if self.lacks_hot_keys(&self.execution.spec.plan.stages[*producer].root) =>
+                    if self.execution.get_root(*producer).is_some_and(|root| self.lacks_hot_keys(&root)) =>
                 {
                     self.close_inputs(run);
                     Ok(())

@@ -21,6 +21,7 @@ use plimsoll_store::ResultWriter;
 use super::{NodeRun, StageRunner};
 use crate::execution::ExecutionState;
 use crate::execution::coalescer::BatchTarget;
+use crate::execution::iterate_nodes;
 use crate::execution::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use crate::execution::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
 use crate::scheduler::{Task, TaskKind, TaskSpec};
@@ -135,8 +136,9 @@ impl<'a> StageRunner<'a> {
     ) -> Result<()> {
         let execution = self.execution;
         let stages = StageId::iterate_ids().take(execution.stages.len());
+        let roots = Vec::from_iter(stages.filter_map(|stage| execution.get_root(stage)));
         let assignment =
-            stages.flat_map(|stage| execution.iterate_nodes(stage)).find_map(|node| match &node.kind {
+            roots.iter().flat_map(|root| iterate_nodes(root)).find_map(|node| match &node.kind {
                 NodeKind::AssignBuckets { spec, .. } => Some(spec),
                 _ => None,
             });
