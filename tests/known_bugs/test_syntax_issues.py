@@ -4,13 +4,6 @@ import psycopg
 import pytest
 
 
-@pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
-def test_guard_protects_the_rows_of_a_subquery_that_a_view_outputs(empty_cluster):
-    sql = """SELECT sum(CASE WHEN n > 0 THEN x END) FROM
-        (SELECT n, (SELECT max(m / n) FROM generate_series(1, 4) m) AS x FROM generate_series(0, 1) n) q"""
-    assert empty_cluster.fetch_value(sql) == 4
-
-
 @pytest.mark.xfail(raises=psycopg.errors.FeatureNotSupported, strict=True, reason="a known issue")
 def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
     sql = """WITH RECURSIVE types AS (

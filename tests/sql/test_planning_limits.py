@@ -131,7 +131,7 @@ def test_descriptions_do_not_block_others_and_stop_on_disconnection(cluster):
     ("sql", "sqlstate"),
     [
         pytest.param(
-            f"SELECT 1 FROM {repeat_term('generate_series(1, 1000000) s#', 30)}", "53200", id="series"
+            f"SELECT 1 FROM {repeat_term('generate_series(1.0, 1000000) s#', 30)}", "53200", id="series"
         ),
         pytest.param(f"SELECT 1 FROM wide GROUP BY c99, CUBE ({repeat_term('c#', 20)})", "54001", id="cube"),
         pytest.param(f"SELECT {repeat_term('*', 1000)} FROM wide", "54001", id="wildcards"),

@@ -17,6 +17,47 @@ SELECT divisor IN (0, x) FROM (SELECT *, 10 / divisor AS x FROM items) q ORDER B
 SELECT divisor IN (0, (SELECT max(j.id / i.divisor) FROM items j)) FROM items i ORDER BY id
 SELECT divisor IN (1, 10 / divisor) FROM items
 """,
+    "guard_protects_a_subquery_that_a_view_outputs": """
+CREATE VIEW ratios AS SELECT id, divisor, (SELECT max(m / divisor) FROM generate_series(1, 4) m) AS x,
+    (SELECT count(*) FROM items j WHERE j.id / i.divisor > 1) AS y,
+    EXISTS (SELECT FROM items j WHERE j.id / i.divisor > 1) AS z,
+    (SELECT j.id / i.divisor FROM items j WHERE j.id = i.id) AS w FROM items i
+SELECT sum(CASE WHEN divisor > 0 THEN x + y + z::int + w END) FROM ratios
+SELECT coalesce(nullif(id, 1), x), divisor = 0 OR z FROM (SELECT * FROM ratios) r ORDER BY id
+SELECT sum(x) FILTER (WHERE divisor > 0), count(y) FILTER (WHERE id = 1) FROM ratios
+SELECT CASE WHEN r.divisor > 0 THEN y END FROM ratios r JOIN items USING (id) ORDER BY id
+SELECT CASE WHEN n > 0 THEN y END FROM (VALUES (1), (3)) v (n)
+    LEFT JOIN (SELECT * FROM ratios WHERE id = 1) r ON id = n ORDER BY n
+SELECT sum(CASE WHEN divisor > 0 THEN total END) FROM (SELECT divisor, x + y AS total FROM ratios) r
+SELECT CASE WHEN a.divisor > 0 THEN a.y END, CASE WHEN b.divisor > 0 THEN b.w END FROM ratios a, ratios b
+    ORDER BY a.id, b.id
+SELECT CASE WHEN id > 0 THEN x END FROM ratios
+SELECT CASE WHEN divisor > 0 THEN x END FROM (SELECT * FROM ratios OFFSET 0) r
+""",
+    "guard_prevents_an_overflow_in_an_output": """
+CREATE VIEW scaled AS SELECT i, i * 10 AS big FROM (VALUES (5), (2000000000)) AS v (i)
+SELECT sum(safe) FROM (SELECT *, big + 1, CASE WHEN i < 100 THEN big END AS safe FROM scaled) x
+SELECT sum(CASE WHEN i < 100 THEN (SELECT big) END) FROM scaled
+SELECT sum(CASE WHEN i < 100 THEN (SELECT count(*) FROM items WHERE id < big) END) FROM scaled
+SELECT count(*) FILTER (WHERE i > 100 OR EXISTS (SELECT FROM items WHERE id = big - 49)) FROM scaled
+""",
+    "filter_precedes_an_outer_join": """
+SELECT l.id FROM items AS l LEFT JOIN items AS r ON l.id = r.id AND 10 / l.divisor > r.divisor
+    WHERE l.divisor IN (SELECT id FROM items)
+SELECT l.id, r.id FROM items AS l LEFT JOIN items AS r ON l.id = r.id AND 10 / l.divisor > r.divisor
+    WHERE l.id > 0 AND EXISTS (SELECT FROM items e WHERE e.id = l.divisor)
+SELECT l.id, r.id FROM items AS l LEFT JOIN items AS r ON 2 / l.id = r.id
+    WHERE r.id NOT IN (SELECT divisor FROM items) AND l.id NOT IN (SELECT divisor + 2 FROM items)
+SELECT l.id FROM (SELECT id, divisor, 10 / divisor AS x FROM items) AS l
+    RIGHT JOIN items AS r ON l.id = r.id AND (x IN (SELECT id FROM items))::int < r.id
+    WHERE l.divisor::boolean
+""",
+    "join_drops_a_row_whose_exponential_overflows": """
+SELECT growth FROM (SELECT id, exp(x) AS growth FROM (VALUES (1, 1.0), (2, 1e9)) AS v (id, x)) AS g
+    JOIN (VALUES (1), (3)) AS valid_ids (id) USING (id)
+SELECT growth FROM (SELECT id, exp(x::float8) AS growth FROM (VALUES (1, 1), (2, 1000)) AS v (id, x)) AS g
+    WHERE id IN (SELECT divisor FROM items)
+""",
     "lag_of_char_with_text_default": """
 SELECT lag('a'::char(1), 1, rtrim(label)) OVER (ORDER BY id) FROM items ORDER BY id
 SELECT lag('c'::char(1), 1, label) OVER (ORDER BY id) = 'c  ' FROM items ORDER BY id

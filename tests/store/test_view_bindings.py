@@ -71,6 +71,16 @@ REORDERING = replace_table("10 AS net, 1 AS id")
         ("SELECT max(id) FROM (TABLE t ORDER BY 1 LIMIT 1) p ORDER BY 1", REORDERING),
         ("SELECT id, gross FROM u UNION ALL TABLE t", REORDERING),
         ("SELECT count(*) FROM u WHERE (id, gross - 2) IN (SELECT * FROM t)", REORDERING),
+        ("SELECT * FROM t UNION ALL SELECT sum(id), sum(net) FROM t", REORDERING),
+        ("SELECT * FROM t UNION ALL SELECT 0, 1", REORDERING),
+        (
+            "SELECT c FROM (SELECT * FROM t, (SELECT 5 AS extra) e) p (a, b, c)",
+            replace_table("1 AS id, 10 AS net, 0 AS extra"),
+        ),
+        ("SELECT b FROM t p (a, b) TABLESAMPLE BERNOULLI (100)", REORDERING),
+        ("SELECT id FROM (SELECT *, 1 + 1, 2 + 2 FROM t ORDER BY 4) p", ADDITION),
+        ("SELECT t.* FROM t JOIN u USING (id) ORDER BY gross", replace_table("1 AS id, 0 AS gross")),
+        ("SELECT DISTINCT ON (gross) t.* FROM t, u", replace_table("1 AS id, 0 AS gross")),
     ],
 )
 def test_view_fails_if_its_text_would_mean_other_columns(other, connection, kind, query, change):
@@ -129,6 +139,45 @@ def test_new_view_does_not_move_to_another_table(other, connection, removal, end
     other.execute(f"{removal}; CREATE TABLE t AS SELECT 99 AS net")
     with raises_sqlstate("40001"):
         connection.execute(ending)
+
+
+def write_item(path, item):
+    pq.write_table(pa.table({"item": [item], "items": [[item]]}), path.with_name(".next"))
+    path.with_name(".next").rename(path)
+
+
+@pytest.mark.parametrize(
+    ("query", "pairs_fields"),
+    [
+        ("SELECT qty FROM {0}, unnest(items) AS u (sku, qty)", True),
+        ("SELECT (item).qty FROM (SELECT item FROM {1} UNION ALL SELECT item FROM {0}) u", True),
+        ("SELECT item = (7001, 2) FROM {0}", True),
+        ("SELECT item = '(7001,2)' FROM {0}", True),
+        ("SELECT (7001, 2) = ANY (items) FROM {0}", True),
+        ("SELECT item IN ((7001, 2), (0, 0)) FROM {0}", True),
+        ("SELECT item IN (SELECT item FROM {1}) FROM {0}", True),
+        ("SELECT count(*) FROM {0} JOIN {1} USING (items)", True),
+        ("SELECT (coalesce(a.item, b.item)).qty FROM {1} a, {0} b", True),
+        ("SELECT (s).qty FROM {1} a, {0} b, LATERAL (VALUES (a.item), (b.item)) v (s)", True),
+        ("SELECT (item).qty, items[1].sku FROM {0} WHERE item IS NOT NULL", False),
+        ("SELECT sum((item).qty) FROM (SELECT item FROM {0} UNION ALL SELECT item FROM {0}) u", False),
+        ("SELECT sum(qty) FROM {0}, unnest(items) WHERE item = ANY (items)", False),
+    ],
+)
+def test_view_fails_if_it_would_pair_other_fields(
+    connection, directory, tmp_path_factory, query, pairs_fields
+):
+    names = [tmp_path_factory.mktemp("orders").name for _ in range(2)]
+    for name in names:
+        write_item(directory / f"{name}.parquet", {"sku": 7001, "qty": 2})
+    connection.execute(f"CREATE OR REPLACE TEMPORARY VIEW report AS {query.format(*names)}")
+    expected = sorted(connection.execute("TABLE report"))
+    write_item(directory / f"{names[0]}.parquet", {"qty": 2, "sku": 7001})
+    if pairs_fields:
+        with raises_sqlstate("42703", "redefine"):
+            connection.execute("TABLE report")
+    else:
+        assert sorted(connection.execute("TABLE report")) == expected
 
 
 def test_column_of_another_letter_case_does_not_take_a_name(other):

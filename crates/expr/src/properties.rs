@@ -136,7 +136,7 @@ fn is_infallible_call<C: ColumnReference>(
     let get_type = |index: usize| arguments[index].get_type(input_types);
     match function {
         Function::Cast => match (get_type(0), data_type) {
-            (DataType::Timestamp(..), DataType::Date32) => true,
+            (DataType::Timestamp(..), DataType::Date32) | (DataType::Int32, DataType::Boolean) => true,
             (source, _) if get_exact_digits(&source).is_some() && data_type.is_floating() => true,
             (source, _) => is_lossless_cast(&source, data_type),
         },

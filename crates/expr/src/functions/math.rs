@@ -84,7 +84,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let is_infinite = row.get_float(0).is_infinite();
         check_float(row.get_float(0).exp(), is_infinite, is_infinite)
     })
-    .mark_overflowing(),
+    .mark_partial(),
     define_vectorized("ln", &[Float], Float, |call| {
         call.map_unary(|x: f64| (x.ln(), x > 0.0), |x| check_logarithm_argument(x).map(f64::ln))
     })

@@ -63,7 +63,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_numeric("factorial", &[Integer], |row| numeric::Numeric::compute_factorial(row.get_integer(0)))
         .mark_partial(),
     define_unary!("sqrt", |value| value.compute_square_root()).mark_partial(),
-    define_unary!("exp", |value| value.compute_exponential()).mark_overflowing(),
+    define_unary!("exp", |value| value.compute_exponential()).mark_partial(),
     define_unary!("ln", |value| value.compute_natural_logarithm()).mark_partial(),
     define_unary!("log", |value| value.compute_logarithm(&10.into())).mark_partial(),
     define_binary!("log", |base, value| value.compute_logarithm(base)).mark_partial(),

@@ -57,7 +57,7 @@ impl Binder<'_> {
             self.retain_strict_definitions(&right.relation.collect_columns());
         }
         // An inlined column is defined again above the join, so that the guards there protect it.
-        let left_outputs = Vec::from_iter(left.columns.iter().map(|&column| self.read_column(column)));
+        let left_outputs = Vec::from_iter(left.columns.iter().map(|&column| self.read_column(column, false)));
         let left_columns = Vec::from_iter(&collect_columns(&left_outputs) & &left.relation.collect_columns());
 
         // The columns are `left_columns`, the keys, the inequality's operand, that of a right row again, and the side.

@@ -78,7 +78,8 @@ impl Binder<'_> {
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
         let lowered = lower_expr(&rewritten.data, &schema)?;
-        let subqueries = (0..leaves.len()).filter(|&index| needs_join(&leaves[index].expr)).collect();
+        let is_subquery = |leaf| needs_join(leaf) || self.reads_inlined_subquery(leaf, scope);
+        let subqueries = (0..leaves.len()).filter(|&index| is_subquery(&leaves[index].expr)).collect();
         let bound = self.bind_leaves(lowered, &[], &subqueries, inputs, &mut |binder, index, inputs| {
             // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
             let leaf = &mut leaves[index];
@@ -207,6 +208,11 @@ impl Binder<'_> {
             }
         };
         let Some(column) = column else { bail!(Unsupported, "a reference to {expr} is not supported here") };
+        if let (logical::Expr::Column(_), [input]) = (expr, inputs)
+            && let Some(value) = self.bind_inlined_subquery(column, input)?
+        {
+            return Ok(build_cast(value, &target, &self.types));
+        }
         // An outer column has the type that was recorded for it, which must not round its value.
         let source = &self.types[column];
         if matches!(expr, logical::Expr::OuterReferenceColumn(..))
@@ -217,7 +223,9 @@ impl Binder<'_> {
                 "{expr} is not supported here without a cast: it is {source}, but was taken for {target}"
             );
         }
-        Ok(build_cast(self.read_column(column), &target, &self.types))
+        let is_guarded =
+            self.is_in_guarded_subquery && matches!(expr, logical::Expr::OuterReferenceColumn(..));
+        Ok(build_cast(self.read_column(column, is_guarded), &target, &self.types))
     }
 
     pub(super) fn bind_exprs<'e>(

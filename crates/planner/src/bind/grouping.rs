@@ -181,6 +181,7 @@ impl Binder<'_> {
         let key_exprs = grouping_set_to_exprlist(&plan.group_expr).map_err(convert_error)?;
         let sets = list_grouping_sets(&plan.group_expr, &key_exprs);
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
+        self.stop_inlining(&keys);
         let set_index = self.types.add_column(DataType::Int64);
         let (mut calls, mut results) = (Calls { input_order, ..Calls::default() }, Vec::new());
         let fields = plan.schema.fields();

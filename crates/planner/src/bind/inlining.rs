@@ -1,6 +1,6 @@
 //! A partial expression that a view, CTE or subquery in FROM outputs is bound where its column is read, as in
 //! PostgreSQL. Every guard of the reader then protects it, as if it were written there. One that can only overflow
-//! is bound there as long as every reader is inside CASE, COALESCE or FILTER.
+//! is bound there only by the readers inside CASE, COALESCE or FILTER.
 //!
 //! The algebra has no projection, so the reader sees the expression's own inputs. The column's `Map` stays in the
 //! relation until pruning finds that nothing reads it.
@@ -15,13 +15,14 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::protection::is_possible_key;
+use super::subquery::has_subquery;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
 use crate::guard::{apply_guard, is_partial, split_operands};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 use crate::simplify::simplify_expr;
-use crate::sql::CONVERSION_OPERAND;
+use crate::sql::{CONVERSION_OPERAND, is_volatile, list_references};
 
 /// The limit on all copies of one definition. Without it, nested views could grow an expression exponentially.
 const MAX_INLINED_NODES: usize = 4096;
@@ -32,6 +33,24 @@ pub(super) struct InlinedColumn {
     definition: Expr,
     remaining_copy_count: usize,
     is_partial: bool,
+}
+
+/// Each guarded reference binds its subquery again, and so any such references in that.
+pub(super) const MAX_INLINED_SUBQUERIES: usize = 16;
+
+/// An output that has or reads a partial subquery. A guarded reference joins a copy of its own, and pruning removes the first
+/// join if nothing else reads it.
+pub(super) struct InlinedSubquery {
+    expr: logical::Expr,
+    scope: Scope,
+    /// Those of the relation that `expr` reads.
+    input_columns: ColumnSet,
+}
+
+/// Returns whether `expr` depends only on the columns of `scope`.
+fn is_self_contained(expr: &logical::Expr, scope: &Scope) -> bool {
+    let is_own = |reference: &logical::Expr| matches!(reference, logical::Expr::OuterReferenceColumn(_, name) if scope.find_column(name).is_some());
+    !is_volatile(expr) && list_references(expr).into_iter().all(is_own)
 }
 
 /// PostgreSQL computes the outputs of such a query for all its rows.
@@ -88,6 +107,95 @@ impl Binder<'_> {
         }
     }
 
+    /// Binds the `exprs` of a projection, and records those that have a partial subquery.
+    pub(super) fn bind_outputs(
+        &mut self,
+        exprs: &[logical::Expr],
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Vec<ColumnId>> {
+        let is_candidate = |binder: &Self, expr: &logical::Expr| {
+            has_subquery(expr) || binder.reads_inlined_subquery(expr, scope)
+        };
+        let input_columns = (exprs.iter().any(|expr| is_candidate(self, expr))
+            && !follows_aggregation(input))
+        .then(|| input.collect_columns());
+        let (mut values, mut inlined_indexes) = (Vec::new(), Vec::new());
+        for (index, expr) in exprs.iter().enumerate() {
+            let (partial_count, unrepeatable_count) =
+                (self.partial_subquery_count, self.unrepeatable_subquery_count);
+            values.push(self.bind_expr(expr, scope, &mut [input])?);
+            if input_columns.is_some()
+                && (self.partial_subquery_count > partial_count || self.reads_inlined_subquery(expr, scope))
+                && self.unrepeatable_subquery_count == unrepeatable_count
+                && is_self_contained(expr, scope)
+            {
+                inlined_indexes.push(index);
+            }
+        }
+        self.protect_outputs(&values, input);
+        let columns = self.types.compute_columns(input, values);
+        // `inline_partial_outputs` finds their definitions again, if the inputs of those reach the reader.
+        columns.iter().for_each(|column| _ = self.inlined_columns.remove(column));
+        if let Some(input_columns) = input_columns {
+            inlined_indexes.retain(|&index| !input_columns.contains(&columns[index]));
+            for index in inlined_indexes.into_iter().take(MAX_INLINED_SUBQUERIES) {
+                let (expr, scope, input_columns) =
+                    (exprs[index].clone(), scope.clone(), input_columns.clone());
+                self.inlined_subqueries
+                    .insert(columns[index], InlinedSubquery { expr, scope, input_columns }.into());
+            }
+        }
+        Ok(columns)
+    }
+
+    pub(super) fn reads_inlined_subquery(&self, expr: &logical::Expr, scope: &Scope) -> bool {
+        let is_inlined = |column| self.inlined_subqueries.contains_key(&column);
+        !self.inlined_subqueries.is_empty()
+            && expr.column_refs().into_iter().filter_map(|name| scope.find_column(name)).any(is_inlined)
+    }
+
+    /// Gives a copy of a view or CTE, whose columns are the values of `renames`, the inlined subqueries of the original.
+    pub(super) fn copy_inlined_subqueries(&mut self, renames: &ColumnMap) {
+        let rename = |column: &ColumnId| *renames.get(column).unwrap_or(column);
+        let copies = self.inlined_subqueries.iter().filter_map(|(column, inlined)| {
+            let InlinedSubquery { expr, scope, input_columns } = &**inlined;
+            let copy = *renames.get(column)?;
+            let scope =
+                Scope { schema: scope.schema.clone(), columns: scope.columns.iter().map(rename).collect() };
+            let input_columns = input_columns.iter().map(rename).collect();
+            Some((copy, InlinedSubquery { expr: expr.clone(), scope, input_columns }.into()))
+        });
+        let copies = Vec::from_iter(copies);
+        self.inlined_subqueries.extend(copies);
+    }
+
+    /// Returns the value of `column` for the rows of `input` that pass the guard, if it is an [`InlinedSubquery`].
+    pub(super) fn bind_inlined_subquery(
+        &mut self,
+        column: ColumnId,
+        input: &mut Relation,
+    ) -> Result<Option<Expr>> {
+        let Some(inlined) = self.inlined_subqueries.get(&column).cloned().filter(|inlined| {
+            !self.guard.is_empty()
+                && !collect_columns(&self.guard).contains(&column)
+                && self.remaining_subquery_count > 0
+                && inlined.input_columns.is_subset(&input.collect_columns())
+        }) else {
+            return Ok(None);
+        };
+        self.remaining_subquery_count -= 1;
+        self.bind_expr(&inlined.expr, &inlined.scope, &mut [input]).map(Some)
+    }
+
+    /// Makes all later references to `columns` read their computed values.
+    pub(super) fn stop_inlining(&mut self, columns: &[ColumnId]) {
+        for column in columns {
+            self.inlined_columns.remove(column);
+            self.inlined_subqueries.remove(column);
+        }
+    }
+
     fn get_node_limit(&self, definition: &Expr) -> usize {
         if is_partial(definition, &self.types) {
             MAX_INLINED_NODES
@@ -134,11 +242,10 @@ impl Binder<'_> {
         }
     }
 
-    /// Returns the expression for one reference to `column`.
-    pub(super) fn read_column(&mut self, column: ColumnId) -> Expr {
+    /// Returns the expression for one reference to `column`. With `is_guarded`, the reference is in a subquery that has a guard.
+    pub(super) fn read_column(&mut self, column: ColumnId, is_guarded: bool) -> Expr {
         let Some(inlined) = self.inlined_columns.get_mut(&column) else { return Expr::Column(column) };
-        if !inlined.is_partial && !self.is_conditional && self.guard.is_empty() {
-            self.inlined_columns.remove(&column);
+        if !inlined.is_partial && !self.is_conditional && self.guard.is_empty() && !is_guarded {
             return Expr::Column(column);
         }
         let definition = inlined.definition.clone();
@@ -200,6 +307,7 @@ impl Binder<'_> {
 
     /// Stops inlining those of `columns` that could fail, or would not be NULL, in a row where an outer join sets all to NULL.
     pub(super) fn retain_strict_definitions(&mut self, columns: &ColumnSet) {
+        self.inlined_subqueries.retain(|column, _| !columns.contains(column));
         let types = &self.types;
         let replace = |column| {
             if columns.contains(&column) { build_null(&types[column]) } else { Expr::Column(column) }

@@ -21,6 +21,7 @@ mod unnest;
 mod window;
 
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use datafusion::common::{DFSchemaRef, TableReference};
 use datafusion::datasource::source_as_provider;
@@ -32,7 +33,7 @@ use tokio::runtime::Handle;
 pub use self::aggregate::VARIANCE_AGGREGATES;
 pub use self::as_of::is_as_of_condition;
 pub use self::exact_aggregate::derive_sum_type;
-use self::inlining::InlinedColumn;
+use self::inlining::{InlinedColumn, InlinedSubquery, MAX_INLINED_SUBQUERIES};
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
@@ -56,10 +57,15 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         outer_scopes: vec![],
         guard: vec![],
         inlined_columns: HashMap::new(),
+        inlined_subqueries: HashMap::new(),
+        remaining_subquery_count: MAX_INLINED_SUBQUERIES,
+        partial_subquery_count: 0,
+        unrepeatable_subquery_count: 0,
         volatile_conditions: ColumnSet::new(),
         operand_counts: HashMap::new(),
         needs_both_inputs: false,
         is_in_subquery: false,
+        is_in_guarded_subquery: false,
         is_conditional: false,
         partial_shared_indexes: HashSet::new(),
         inlined_shared_indexes: HashSet::new(),
@@ -126,6 +132,13 @@ struct Binder<'a> {
     /// The conditions under which a row reaches the subexpression being bound. None of them is ever NULL.
     guard: Vec<Expr>,
     inlined_columns: HashMap<ColumnId, InlinedColumn>,
+    inlined_subqueries: HashMap<ColumnId, Rc<InlinedSubquery>>,
+    /// How many more references can bind one of `inlined_subqueries`.
+    remaining_subquery_count: usize,
+    /// The subqueries with a partial expression that were bound so far.
+    partial_subquery_count: usize,
+    /// Those whose rows could differ if they were bound again.
+    unrepeatable_subquery_count: usize,
     /// The columns that hold a volatile term of a guard.
     volatile_conditions: ColumnSet,
     /// The number of operands of each UNION ALL, by the column that holds a row's operand index.
@@ -134,6 +147,8 @@ struct Binder<'a> {
     needs_both_inputs: bool,
     /// Whether the plan being bound is part of an expression.
     is_in_subquery: bool,
+    /// Whether some enclosing subquery has a guard.
+    is_in_guarded_subquery: bool,
     /// Whether the operand being bound follows the first one of a CASE or COALESCE.
     is_conditional: bool,
     /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
@@ -158,9 +173,7 @@ impl Binder<'_> {
             }
             LogicalPlan::Projection(projection) => {
                 let (mut bound, scope) = self.bind_input(&projection.input)?;
-                let exprs = self.bind_exprs(&projection.expr, &scope, &mut bound.relation)?;
-                self.protect_outputs(&exprs, &mut bound.relation);
-                bound.columns = self.types.compute_columns(&mut bound.relation, exprs);
+                bound.columns = self.bind_outputs(&projection.expr, &scope, &mut bound.relation)?;
                 Ok(bound)
             }
             LogicalPlan::Filter(filter) => {
@@ -183,6 +196,7 @@ impl Binder<'_> {
                     let max_rank = count.saturating_add(offset.unwrap_or(0));
                     window::limit_rank(&mut bound.relation, bound.order.clone(), max_rank, &mut self.types);
                 }
+                bound.columns.iter().for_each(|column| _ = self.inlined_subqueries.remove(column));
                 match (offset, count) {
                     (None, None) => {}
                     (Some(0), None) => bound.relation.add_barrier(),
@@ -195,7 +209,7 @@ impl Binder<'_> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
-                columns.iter().for_each(|column| _ = self.inlined_columns.remove(column));
+                self.stop_inlining(&columns);
                 // A grouping without keys would have a row even for no input.
                 if columns.is_empty() {
                     relation.add_operator(Operator::Limit { order: vec![], offset: 0, count: Some(1) });

@@ -104,6 +104,7 @@ impl Binder<'_> {
             let columns = known.columns.iter().copied().map(rename).collect();
             let [order, source_order] = [&known.order, &known.source_order]
                 .map(|keys| keys.iter().map(|key| SortKey { column: rename(key.column), ..*key }).collect());
+            self.copy_inlined_subqueries(&renames);
             return Ok(Bound { relation, columns, order, source_order });
         }
         let view_count = self.view_marks.len();

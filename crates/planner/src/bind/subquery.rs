@@ -15,8 +15,8 @@ use plimsoll_protocol::{Result, bail, error};
 use super::{Binder, Scope};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
-    build_null, build_predicate, collect_columns, decode_identity, encode_identity, negate_function,
-    split_conjuncts,
+    build_null, build_predicate, collect_columns, decode_identity, encode_identity, is_speculatable,
+    negate_function, split_conjuncts,
 };
 use crate::guard::{apply_guard, is_partial};
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
@@ -87,6 +87,7 @@ impl Binder<'_> {
                 input.add_filter(split_conjuncts(predicate));
                 continue;
             };
+            let input = self.skip_partial_joins(input, &quantified);
             self.skip_if_unreached(input, &mut quantified.relation)?;
             if let Some(comparison) = quantified.comparison.as_ref().filter(|_| quantified.is_negated) {
                 let is_known = self.join_null_check(input, &mut quantified.relation, comparison)?;
@@ -99,6 +100,30 @@ impl Binder<'_> {
             )?;
         }
         Ok(())
+    }
+
+    /// Returns the part of `input` that `filter` applies to. As in PostgreSQL, it precedes a left join that can fail, if
+    /// it reads only the left input and cannot fail itself.
+    fn skip_partial_joins<'r>(&self, input: &'r mut Relation, filter: &Quantified) -> &'r mut Relation {
+        let (mut depth, mut skipped_count, mut relation) = (0, 0, &*input);
+        while matches!(relation.operator, Operator::Filter(_) | Operator::Join { kind: JoinKind::Left, .. })
+            && relation.operator.is_deterministic()
+        {
+            depth += 1;
+            if relation.inputs.len() == 2 && relation.operator.has_partial_exprs(&self.types) {
+                let operand = filter.comparison.as_ref().map(|comparison| &comparison.operand);
+                let required = &filter.relation.collect_outer_columns() | &collect_columns(operand);
+                if required.is_subset(&relation.inputs[0].collect_columns())
+                    && operand.is_none_or(|operand| is_speculatable(operand, &self.types))
+                    && filter.relation.has_only(&Operator::has_deterministic_exprs)
+                    && !self.has_partial_exprs(&filter.relation)
+                {
+                    skipped_count = depth;
+                }
+            }
+            relation = &relation.inputs[0];
+        }
+        (0..skipped_count).fold(input, |relation, _| &mut relation.inputs[0])
     }
 
     /// Returns the input that has every column which `subquery` and `operand` read from `inputs`, and restricts
@@ -169,13 +194,22 @@ impl Binder<'_> {
         inputs: &mut [&mut Relation],
     ) -> Result<(Relation, Expr)> {
         self.outer_scopes.push(scope.clone());
+        let shared_count = self.shared.len();
+        let was_guarded = self.is_in_guarded_subquery;
+        self.is_in_guarded_subquery |= !self.guard.is_empty();
         let enclosing = (std::mem::take(&mut self.guard), std::mem::replace(&mut self.is_in_subquery, true));
         let bound = match inputs {
             [outer] => self.bind_correlated_plan(&subquery.subquery, scope, outer, &enclosing.0)?,
             _ => self.bind_plan(&subquery.subquery)?,
         };
         (self.guard, self.is_in_subquery) = enclosing;
+        self.is_in_guarded_subquery = was_guarded;
         self.outer_scopes.pop();
+        self.partial_subquery_count += usize::from(self.has_partial_exprs(&bound.relation));
+        let is_repeatable = |operator: &Operator| operator.is_barrier() || operator.is_deterministic();
+        let mut relations = self.shared[shared_count..].iter().chain(std::iter::once(&bound.relation));
+        self.unrepeatable_subquery_count +=
+            usize::from(!relations.all(|relation| relation.has_only(&is_repeatable)));
         let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
         Ok((bound.relation, value))
     }

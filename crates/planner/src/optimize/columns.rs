@@ -1,7 +1,7 @@
 //! Removes the columns that nothing reads.
 
-use crate::expression::collect_columns;
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Query, Relation};
+use crate::expression::{collect_columns, get_equality};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Query, Relation};
 
 /// Returns the columns that are read from each shared relation.
 pub fn prune_columns(query: &mut Query) -> Vec<ColumnSet> {
@@ -66,6 +66,9 @@ pub(super) fn prune_relation(
             outputs.retain(|column| required.contains(column));
             outputs.is_empty()
         }
+        Operator::Join { kind: JoinKind::Left, conditions } => {
+            is_unread_lookup(&relation.inputs[1], conditions, required)
+        }
         Operator::Filter(predicates) => predicates.is_empty(),
         Operator::Join { .. } | Operator::Unnest { .. } | Operator::Limit { .. } => false,
     };
@@ -75,6 +78,19 @@ pub(super) fn prune_relation(
     }
     required.extend(relation.operator.collect_references());
     relation.inputs.iter_mut().for_each(|input| prune_relation(input, required, shared_columns));
+}
+
+/// Returns whether nothing reads `groups`, the result of a subquery for each value of its domain, in which a left join on
+/// `conditions` finds at most one row.
+fn is_unread_lookup(groups: &Relation, conditions: &[Expr], required: &ColumnSet) -> bool {
+    let Operator::Aggregate { keys, .. } = &groups.operator else { return false };
+    let columns = groups.collect_columns();
+    let is_matched = |key: &ColumnId| {
+        conditions.iter().filter_map(get_equality).any(|operands| {
+            matches!(operands, (Expr::Column(left), Expr::Column(right), true) if right == key && !columns.contains(left))
+        })
+    };
+    required.is_disjoint(&columns) && keys.iter().all(is_matched)
 }
 
 /// Keeps the `items` whose counterpart in `columns` is required.

@@ -62,6 +62,7 @@ impl Planner<'_> {
             plimsoll_budget::check_budget();
             let expr = self.convert_ids(resolve_entry_cast(expr)?).map_err(wrap_error)?;
             has_char_operands |= is_char_cast(&expr);
+            self.record_paired_operands(&expr);
             let expr = match expr {
                 Expr::Column(column) => {
                     let leaf = &leaves[schema.index_of_column(&column)?];
@@ -126,6 +127,7 @@ impl Planner<'_> {
             && let (name @ ("lag" | "lead"), [value, _, default]) =
                 (window.fun.name(), &mut window.params.args[..])
         {
+            self.record_paired_values([&*value, default]);
             needs_padding_check = convert_padded_choices([value, default]).map_err(convert_error)?;
             unify_default(value, default, name).map_err(convert_error)?;
         }

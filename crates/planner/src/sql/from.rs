@@ -16,7 +16,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::clauses::refuse_clauses;
 use super::query::{NamedPlan, Planner, VIEW_MARK, apply_column_aliases};
-use super::scope::{NamedValue, Scope, format_case_hint};
+use super::scope::{NamedValue, Scope, format_case_hint, list_references};
 use super::spellings::Spellings;
 use super::subqueries::build_equality;
 use super::syntax::normalize_name;
@@ -114,6 +114,8 @@ impl Planner<'_> {
             let right_value = take_column(&mut right.scope, &name, &self.spellings)?.value;
             let NamedValue { name, value } = take_column(&mut left.scope, &name, &self.spellings)?;
             let sides = [value, right_value];
+            self.get_level().merged_references.extend(sides.iter().flat_map(list_references).cloned());
+            self.record_paired_values(&sides);
             equalities.push(build_equality(sides[0].clone(), sides[1].clone())?);
             let value = merge_values(sides, [&left.plan, &right.plan], join_type).map_err(convert_error)?;
             merged_columns.push(NamedValue { name, value: self.convert_ids(value)? });

@@ -47,7 +47,7 @@ pub use object_ids::{CONVERSION_OPERAND, IdConversion, IdConversions, split_id_c
 pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, name_item};
 use plimsoll_protocol::{Result, bail};
 pub use query::{CTE_MARK, VIEW_MARK};
-pub use scope::{get_subquery, is_volatile, is_volatile_plan};
+pub use scope::{get_subquery, is_volatile, is_volatile_plan, list_references};
 pub use set_functions::SERIES_NAME;
 pub use syntax::{build_number, convert_to_flow, normalize_name, visit_own_exprs};
 pub use table_modifiers::RESPELLED_LABEL;

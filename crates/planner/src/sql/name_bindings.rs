@@ -7,10 +7,13 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{self, Spanned};
 use datafusion::sql::sqlparser::tokenizer::Span;
+use plimsoll_expr::SqlType;
 
 use super::macros::find_changed_macro;
 use super::query::Planner;
@@ -18,6 +21,41 @@ use super::scope::{NamedValue, get_depth, list_references};
 
 /// The part of a binding for a function whose call had another value in 0.5.0.
 pub const CHANGED_CALL: &str = "changed call";
+
+/// The calls that convert their arguments to a common type.
+const PAIRING_FUNCTIONS: &[&str] = &[
+    "&&",
+    "<",
+    "<=",
+    "<>",
+    "<@",
+    "=",
+    ">",
+    ">=",
+    "@>",
+    "array_append",
+    "array_cat",
+    "array_contains",
+    "array_position",
+    "array_positions",
+    "array_prepend",
+    "array_remove",
+    "array_replace",
+    "between symmetric",
+    "build array",
+    "case",
+    "coalesce",
+    "contains",
+    "greatest",
+    "in array",
+    "in each",
+    "is distinct from",
+    "is not distinct from",
+    "least",
+    "nullif",
+    "simple case",
+    "||",
+];
 
 /// Each is a part of a query's text, and a column that it reads. A part can have several.
 pub type NameBindings = BTreeSet<(String, String)>;
@@ -55,6 +93,11 @@ impl Recording {
         self.add_exact_binding(part, column.to_lowercase());
     }
 
+    /// Tells apart the columns that have one name. `numbered_name` is from [`number_names`].
+    fn add_occurrence(&mut self, part: &str, numbered_name: &str) {
+        self.add_binding(&format!("the occurrence of {part}"), numbered_name);
+    }
+
     fn add_exact_binding(&mut self, part: &str, column: String) {
         plimsoll_budget::check_budget();
         self.bindings.insert((part.into(), column));
@@ -63,6 +106,31 @@ impl Recording {
 
 fn format_part(text: impl std::fmt::Display, span: Span) -> String {
     format!("{text} at {}:{}", span.start.line, span.start.column)
+}
+
+/// Returns each of `names` with its position among its namesakes, and their count.
+fn number_names<'n>(names: impl Iterator<Item = &'n String>) -> Vec<String> {
+    let mut counts = HashMap::<_, usize>::new();
+    let positions = Vec::from_iter(names.map(|name| {
+        plimsoll_budget::check_budget();
+        let name = name.to_lowercase();
+        (*counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1), name)
+    }));
+    positions.iter().map(|(position, name)| format!("{name} ({position} of {})", counts[name])).collect()
+}
+
+/// Returns the path in lower case of each field in `sql_type`, at any depth.
+fn list_field_paths(sql_type: &SqlType) -> Vec<String> {
+    let SqlType::Struct(fields) = sql_type else {
+        return sql_type.list_parts().into_iter().flat_map(list_field_paths).collect();
+    };
+    let mut paths = Vec::new();
+    for (name, field_type) in fields.iter() {
+        let name = name.to_lowercase();
+        paths.extend(list_field_paths(field_type).into_iter().map(|path| format!("{name}.{path}")));
+        paths.push(name);
+    }
+    paths
 }
 
 /// Returns the number of the relation of `reference` among those of its query.
@@ -78,8 +146,8 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns `outward query count.relation number.name` for each column that `value` reads. Its namesakes in the same
-    /// query count too, because the types of a join's sides decide which of them a merged column reads.
+    /// Returns `outward query count.relation number.name` for each column that `value` reads. The namesakes that a
+    /// join merges with it count too, because the types of the join's sides decide which of them a merged column reads.
     fn list_sources(&self, value: &Expr) -> Vec<String> {
         let mut sources = Vec::new();
         for reference in list_references(value) {
@@ -90,8 +158,10 @@ impl Planner<'_> {
             let Some(input) = inputs.iter().find(|input| input.value == *reference) else { continue };
             let namesakes = inputs.iter().filter(|other| other.name.eq_ignore_ascii_case(&input.name));
             let get_number = |input: &'_ NamedValue| get_relation_number(&input.value).map(String::from);
-            let (own, others): (Vec<_>, Vec<_>) =
+            let (own, mut others): (Vec<_>, Vec<_>) =
                 namesakes.partition(|other| get_number(other) == get_number(input));
+            let merged = &self.levels[depth].merged_references;
+            others.retain(|other| merged.contains(reference) && merged.contains(&other.value));
             let Some(number) = get_number(input) else { continue };
             sources.push(format!("{distance}.{number}.\"{}\"", input.name));
             // If its relation has the name in several letter cases, only the exact one identifies the column.
@@ -123,11 +193,13 @@ impl Planner<'_> {
         });
     }
 
-    /// Records that a number in a clause such as ORDER BY means `output`.
-    pub fn record_position(&self, output: &NamedValue) {
+    /// Records that a number in a clause such as ORDER BY means the output at `index`.
+    pub fn record_position(&self, index: usize) {
         self.record(|recording| {
-            let part = recording.number_construct("positional key");
-            self.add_output(recording, &part, output);
+            let (part, outputs) =
+                (recording.number_construct("positional key"), &self.levels[self.get_depth()].outputs);
+            self.add_output(recording, &part, &outputs[index]);
+            recording.add_occurrence(&part, &number_names(outputs.iter().map(|output| &output.name))[index]);
         });
     }
 
@@ -135,8 +207,12 @@ impl Planner<'_> {
     pub fn record_output_order(&self) {
         self.record(|recording| {
             let construct = recording.number_construct("ORDER BY ALL");
-            for (output, position) in self.levels[self.get_depth()].outputs.iter().zip(1..) {
-                self.add_output(recording, &format!("key {position} of {construct}"), output);
+            let outputs = &self.levels[self.get_depth()].outputs;
+            let numbered_names = number_names(outputs.iter().map(|output| &output.name));
+            for ((output, numbered_name), position) in outputs.iter().zip(numbered_names).zip(1..) {
+                let part = format!("key {position} of {construct}");
+                self.add_output(recording, &part, output);
+                recording.add_occurrence(&part, &numbered_name);
             }
         });
     }
@@ -168,11 +244,14 @@ impl Planner<'_> {
     pub fn record_column_aliases<'n>(
         &self,
         alias: Option<&ast::TableAlias>,
-        names: impl Iterator<Item = &'n String>,
+        names: impl Iterator<Item = &'n String> + Clone,
     ) {
         self.record(|recording| {
-            for (column, name) in alias.into_iter().flat_map(|alias| &alias.columns).zip(names) {
-                recording.add_binding(&format_part(format!("alias {}", column.name), column.name.span), name);
+            let columns = alias.into_iter().flat_map(|alias| &alias.columns);
+            for ((column, name), numbered_name) in columns.zip(names.clone()).zip(number_names(names)) {
+                let part = format_part(format!("alias {}", column.name), column.name.span);
+                recording.add_binding(&part, name);
+                recording.add_occurrence(&part, &numbered_name);
             }
         });
     }
@@ -201,6 +280,62 @@ impl Planner<'_> {
             let construct = recording.number_construct("set operation");
             for (left, right) in left_names.iter().zip(right_names) {
                 recording.add_binding(&format!("{} of {construct}", left.to_lowercase()), right);
+            }
+            for (left, right) in number_names(left_names.iter()).iter().zip(number_names(right_names.iter()))
+            {
+                recording.add_binding(&format!("{left} of {construct}"), &right);
+            }
+        });
+    }
+
+    /// Records the fields that the root of `expr` pairs, if it compares or combines structs.
+    pub fn record_paired_operands(&self, expr: &Expr) {
+        match expr {
+            // The last argument is the operator.
+            Expr::ScalarFunction(call) if matches!(call.name(), "all elements" | "any element") => {
+                self.record_paired_values(call.args.iter().take(2))
+            }
+            Expr::ScalarFunction(call) if PAIRING_FUNCTIONS.contains(&call.name()) => {
+                self.record_paired_values(&call.args)
+            }
+            Expr::InList(test) => self.record_paired_values([&*test.expr].into_iter().chain(&test.list)),
+            Expr::Between(test) => self.record_paired_values([&*test.expr, &test.low, &test.high]),
+            Expr::InSubquery(InSubquery { expr: value, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
+                self.record_paired_values([&**value, &Expr::ScalarSubquery(subquery.clone())])
+            }
+            _ => {}
+        }
+    }
+
+    /// `values` get a common type. Their columns are references.
+    pub fn record_paired_values<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) {
+        self.record_paired_types(
+            values.into_iter().filter_map(|value| value.get_type(&DFSchema::empty()).ok()),
+        )
+    }
+
+    /// The common type of structs pairs their fields by position, and a quoted literal lists them by position.
+    pub fn record_paired_types(&self, types: impl IntoIterator<Item = DataType>) {
+        self.record(|recording| {
+            let (mut path_lists, mut has_literal) = (Vec::new(), false);
+            for data_type in types {
+                plimsoll_budget::check_budget();
+                has_literal |= data_type == DataType::Utf8;
+                let paths = SqlType::from_arrow(&data_type).map(|sql_type| list_field_paths(&sql_type));
+                path_lists.extend(paths.ok().filter(|paths| !paths.is_empty()));
+            }
+            let Some((first_paths, others)) = path_lists.split_first() else { return };
+            if others.is_empty() && !has_literal {
+                return;
+            }
+            let construct = recording.number_construct("struct pairing");
+            let mut others = Vec::from(others);
+            others.dedup();
+            for (index, path) in first_paths.iter().enumerate() {
+                let partners = others.iter().filter_map(|paths| paths.get(index).cloned());
+                let partners = Vec::from_iter(partners.chain(has_literal.then(|| index.to_string())));
+                recording.add_binding(&format!("field {path} of {construct}"), &partners.join(", "));
             }
         });
     }

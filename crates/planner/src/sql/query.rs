@@ -68,6 +68,8 @@ pub struct Level {
     pub scopes: Vec<Scope>,
     /// The columns of all its relations, including those that a join hides.
     pub inputs: Vec<NamedValue>,
+    /// The references among `inputs` that USING or NATURAL merges.
+    pub merged_references: HashSet<Expr>,
     /// The output columns, once they are planned.
     pub outputs: Vec<NamedValue>,
     /// The clause being planned, if it precedes grouping.
@@ -403,6 +405,7 @@ impl<'a> Planner<'a> {
         });
         let mut rows: Vec<Vec<_>> = rows.collect::<Result<_>>()?;
         for index in 0..rows[0].len() {
+            self.record_paired_values(rows.iter().map(|row| &row[index]));
             self.convert_quoted_values(rows.iter_mut().map(|row| &mut row[index]).collect())?;
         }
         Ok(NamedPlan::from_field_names(build_values(rows).map_err(convert_error)?))
@@ -441,6 +444,9 @@ impl<'a> Planner<'a> {
             }
             _ => bail!(Unsupported, "{operator} {quantifier} is not supported"),
         };
+        for (left, right) in left.plan.schema().fields().iter().zip(right.plan.schema().fields()) {
+            self.record_paired_types([left, right].map(|field| field.data_type().clone()));
+        }
         left = self.convert_quoted_outputs(left, &right.plan)?;
         right = self.convert_quoted_outputs(right, &left.plan)?;
         // Duplicates are removed after the conversion, which can make different values equal.

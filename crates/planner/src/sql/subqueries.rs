@@ -124,6 +124,7 @@ impl Planner<'_> {
                 return Ok(None);
             }
         };
+        self.record_paired_operands(&planned);
         resolve_char_operands(planned).map(Some).map_err(convert_error)
     }
 
@@ -214,6 +215,10 @@ impl Planner<'_> {
             planner.record_outer_references(&source.outer_references);
             let (rows, columns) = planner.add_relation(source)?;
             let elements: Vec<_> = columns.into_iter().map(|column| column.value).collect();
+            operands
+                .iter()
+                .zip(&elements)
+                .for_each(|pair| planner.record_paired_values(<[_; 2]>::from(pair)));
             let pairs = operands.iter().cloned().zip(elements.iter().cloned());
             let equalities = pairs
                 .map(|(operand, element)| build_equality(operand, element))

@@ -105,7 +105,8 @@ pub fn rewrite_factor(factor: &mut TableFactor) -> Result<()> {
         }
         TableFactor::Table { alias, sample, .. } | TableFactor::Derived { alias, sample, .. } => {
             let Some(sample) = sample.take() else { return Ok(()) };
-            let alias = alias.clone();
+            // The sampled relation keeps the list of columns.
+            let alias = alias.clone().map(|alias| ast::TableAlias { columns: vec![], ..alias });
             (build_sample(factor, sample)?, alias)
         }
         _ => return Ok(()),

@@ -83,7 +83,7 @@ impl Planner<'_> {
         }
         match parse_position(&key, clause)? {
             Some(position @ 1..) if position as usize <= outputs.len() => {
-                self.record_position(&outputs[position as usize - 1]);
+                self.record_position(position as usize - 1);
                 Ok(position as usize - 1)
             }
             Some(position) => {

@@ -191,7 +191,9 @@ impl Planner<'_> {
         }
         let columns =
             values.into_iter().flat_map(|column| list_fields(&column.value).unwrap_or_else(|| vec![column]));
-        let mut item = FromItem::new(plan, columns.chain(position).collect(), None, Some(alias))?;
+        let columns = Vec::from_iter(columns.chain(position));
+        self.record_column_aliases(Some(&alias), columns.iter().map(|column| &column.name));
+        let mut item = FromItem::new(plan, columns, None, Some(alias))?;
         item.scope.whole_rows.extend(whole_row);
         Ok(Some(item))
     }
