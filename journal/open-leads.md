@@ -10,7 +10,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
 - An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- `COPY FROM` accepts `\.` within a text line, undefined WIN1252 bytes, and U+0000 in binary text.
 - Partition values `-0` and `1E-10` are text. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
 - Binary `regtype` parameters fail.
@@ -62,5 +61,5 @@ None has a test. Most come from reading the code, or were seen once.
 | Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
 | Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table |
-| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes. An unquoted password in a statement that misspells every keyword reaches the history |
-| Clients | A simple message's last command tag precedes its commit. Flight SQL drops warnings. ADBC describes a query and runs it separately, so a replaced table may be decoded with its old types. Not tried: Arrow's Java driver, and pgbouncer 1.21 |
+| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
+| Clients | Flight SQL drops warnings. Not tried: Arrow's Java driver, and pgbouncer 1.21 |

@@ -299,3 +299,23 @@ def test_stalled_delivery_ends_at_its_statement_timeout(cluster):
             cluster.execute(f"CANCEL QUERY '{query_id}'")
         assert session.exchange_messages(b"") == ["57014"]
         assert session.exchange_messages(build_message(b"Q", b"SELECT 1\0")) == []
+
+
+@pytest.mark.parametrize("cancelling_index", [0, 1, 2])
+def test_delivery_from_another_coordinator_is_cancellable(data, tmp_path, cancelling_index):
+    def is_cancelled():
+        with suppress(psycopg.errors.UndefinedObject):
+            cluster.coordinators[cancelling_index].execute(f"CANCEL QUERY '{query_id}'")
+            return True
+
+    with Cluster(ClusterConfig(data=data, worker_count=1), tmp_path, 3) as cluster:
+        first, second, _ = (
+            flight.connect(f"grpc://127.0.0.1:{node.flight_port}") for node in cluster.coordinators
+        )
+        info = first.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+        query_id, reader = info.app_metadata.decode(), second.do_get(info.endpoints[0].ticket)
+        wait_until(is_cancelled, "the cancellation is accepted", 30)
+        wait_until(lambda: not is_cancelled(), "the read has ended", 30)
+        with pytest.raises(flight.FlightCancelledError):
+            list(reader)
+        assert second.do_get(info.endpoints[0].ticket).read_all().num_rows == 300_000

@@ -3,6 +3,7 @@
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import adbc_driver_postgresql.dbapi as adbc_postgresql
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -139,6 +140,19 @@ def test_denied_table_fails_only_its_own_description(tmp_path):
             connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
             assert connection.execute(sql, ["%ed"]).fetchall() == [("permitted",)]
             assert sum("access to their files is denied" in message for message in messages) == 1
+
+
+def test_adbc_lists_tables_under_any_database_name(cluster):
+    with adbc_postgresql.connect(f"postgresql://analyst@127.0.0.1:{cluster.port}/freight") as client:
+        catalogs = client.adbc_get_objects(depth="tables").read_all().to_pylist()
+    schemas = [schema for catalog in catalogs for schema in catalog["catalog_db_schemas"]]
+    assert "shipments" in [table["table_name"] for schema in schemas for table in schema["db_schema_tables"]]
+
+
+def test_keywords_are_listed_as_for_jdbc(cluster):
+    sql = "SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{all}'::text[])"
+    words = cluster.fetch_value(sql).split(",")
+    assert "limit" in words and "all" not in words and "" not in words
 
 
 @pytest.mark.parametrize("name", ["system.users", "system.queries", "pg_class", "information_schema.tables"])

@@ -160,3 +160,10 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
 def test_parameter_has_the_value_that_it_has_in_postgres(connection, reference, sql, type_name, text):
     arguments = (sql, [(type_name, text)])
     assert fetch_text_or_sqlstate(connection, *arguments) == fetch_text_or_sqlstate(reference, *arguments)
+
+
+def test_parameters_are_quoted_literals_if_their_types_cannot_be_inferred(connection):
+    sql = """SELECT id, jsonb_build_object('id', id) || %(patch)s FROM shipments
+        WHERE city LIKE ANY (%(patterns)s::text[]) AND shipped_on >= %(day)s AND shipped_on <= %(day)s"""
+    parameters = {"patch": '{"z": 1}', "patterns": "{Z%}", "day": "2026-03-01"}
+    assert connection.execute(sql, parameters).fetchall() == [(1, {"id": 1, "z": 1})]

@@ -281,6 +281,16 @@ def test_long_values_list(cities):
     assert cities.execute("SELECT * FROM cities ORDER BY id").fetchall() == rows
 
 
+def test_volatile_default_may_have_several_kilobytes(connection):
+    connection.execute("CREATE TEMP TABLE padded (id int, pad text DEFAULT repeat(md5(random()::text), 100))")
+    with connection.cursor().copy("COPY padded (id) FROM STDIN") as copy:
+        copy.write(b"1\n" * 10_000)
+    connection.execute("INSERT INTO padded (id) VALUES " + ", ".join(["(2)"] * 10_000))
+    connection.execute("INSERT INTO padded VALUES " + ", ".join(["(3, DEFAULT)"] * 10_000))
+    sql = "SELECT count(DISTINCT left(pad, 32)), min(length(pad)) FROM padded"
+    assert connection.execute(sql).fetchall() == [(30_000, 3200)]
+
+
 def test_read_only_transaction_adds_rows_only_to_a_temporary_table(connection, cities):
     connection.execute("CREATE TEMP TABLE notes (id int); SET default_transaction_read_only = on")
     connection.execute("INSERT INTO notes VALUES (1); INSERT INTO notes SELECT id FROM shipments")
@@ -342,3 +352,9 @@ def test_upload_decodes_every_character_as_postgres_does(connection, postgres, e
             copy.write(content[start : start + 7])
     texts = connection.execute("SELECT text FROM characters ORDER BY position").fetchall()
     assert texts == [(text,) for _, text in expected]
+
+
+def test_utf16_of_one_column_of_which_psql_sends_a_letter_is_refused(cluster, cities, tmp_path):
+    (path := tmp_path / "ids.csv").write_bytes("id\n1\n2\n".encode("utf-16-le"))
+    assert "incomplete header" in run_psql(cluster, f"\\copy cities (id) FROM '{path}' csv header").stderr
+    copy_bytes(cities, "COPY cities (id) FROM STDIN (FORMAT csv, HEADER)", b"number")

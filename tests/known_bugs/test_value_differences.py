@@ -4,12 +4,6 @@ import psycopg
 import pytest
 
 
-@pytest.mark.xfail(raises=psycopg.errors.UndefinedTable, strict=True, reason="a known issue")
-def test_keywords_are_listed_as_for_jdbc(empty_cluster):
-    sql = "SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{a}'::text[])"
-    assert "limit" in empty_cluster.fetch_value(sql).split(",")
-
-
 @pytest.mark.xfail(raises=psycopg.errors.NumericValueOutOfRange, strict=True, reason="a known issue")
 def test_no_overflow_in_a_row_that_the_join_drops(empty_cluster):
     sql = """SELECT scaled FROM (SELECT id, x * 10 AS scaled

@@ -1,14 +1,17 @@
 """A statement reads one version of a table: the latest while writers commit, or an earlier one."""
 
+import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 
+import asyncpg
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.lake import commit_delete_file
 from harness.session import fetch_after_change, raises_sqlstate
 
@@ -169,3 +172,25 @@ def test_query_with_as_of_can_be_explained(table, command):
     write_deltalake(table.directory, pa.table({"id": [1]}))
     for clause in ["VERSION AS OF 0", "TIMESTAMP AS OF '2999-01-01'"]:
         assert f"Scan {table.name} [id]" in str(table.fetch_rows(f"{command} SELECT id FROM @ {clause}"))
+
+
+def test_version_parameter_leaves_the_types_of_other_parameters(tmp_path):
+    async def fetch_with_asyncpg(sql, *values):
+        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+        rows = await connection.fetch(sql, *values)
+        await connection.close()
+        return [tuple(row) for row in rows]
+
+    day, directory = date(2026, 3, 1), tmp_path / "data"
+    for id_ in (1, 2):
+        write_deltalake(directory / "orders", pa.table({"day": [day], "id": [id_]}), mode="overwrite")
+    with Cluster(ClusterConfig(directory, 1), tmp_path) as cluster, cluster.connect() as connection:
+        sql = """SELECT jsonb_build_object('id', id) || %(patch)s FROM orders TIMESTAMP AS OF %(time)s
+            WHERE day >= %(day)s AND day <= %(day)s"""
+        parameters = {"patch": '{"z": 1}', "time": "2100-01-01", "day": str(day)}
+        assert connection.execute(sql, parameters).fetchall() == [({"id": 2, "z": 1},)]
+        with raises_sqlstate("0A000", "AS OF"):
+            connection.execute(sql, {**parameters, "time": None})
+        sql = "SELECT id FROM orders TIMESTAMP AS OF $1 WHERE day = $2"
+        assert asyncio.run(fetch_with_asyncpg(sql, "2100-01-01", day)) == [(2,)]
+        assert asyncio.run(fetch_with_asyncpg("SELECT id FROM orders VERSION AS OF $1", "0")) == [(1,)]

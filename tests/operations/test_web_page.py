@@ -391,7 +391,7 @@ def test_query_id_prefix_may_be_upper_case_and_must_be_unique(cluster, page):
 
 
 def test_history_search_finds_a_sqlstate_and_comments(cluster, page):
-    for word in ["42P01"]:
+    for word in ["42P01", "nightly", "report"]:
         assert page.request.get(f"{get_url(cluster)}api/queries?search={word}").json()["ended_count"] == 1
 
 

@@ -30,7 +30,7 @@ use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::search_path::VisibleSchemas;
-use crate::table_versions::bind_table_version;
+use crate::table_versions::{bind_table_version, remove_unbound_version};
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
 /// Bounds how far repeated references to large parameters expand a query.
@@ -103,6 +103,8 @@ pub fn has_repeated_parameter(tree: &impl ast::Visit) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BindingMode {
     Query,
+    /// Like `Query`, for its columns. Its parameters may be NULL for lack of values.
+    Description,
     /// A parameter of unknown type stays a placeholder, so that its type can be inferred.
     TypeInference,
     /// A view must qualify the relations of `information_schema`.
@@ -118,6 +120,7 @@ struct BindingContext {
     settings: Settings,
     schemas: VisibleSchemas,
     backend_pid: i32,
+    database_name: String,
     catalog: Arc<Catalog>,
     dependencies: Option<Vec<Dependency>>,
 }
@@ -133,12 +136,13 @@ impl Session {
     ) -> Result<BoundQuery> {
         let text_bytes =
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
-        if mode == BindingMode::Query && !self.has_default_search_path() {
+        let needs_fresh_catalog = matches!(mode, BindingMode::Query | BindingMode::Description);
+        if needs_fresh_catalog && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
             self.refresh_search_path().await?;
         }
         // The name of a schema is checked against the cached catalog.
-        if mode == BindingMode::Query && sql.to_ascii_lowercase().contains("regnamespace") {
+        if needs_fresh_catalog && sql.to_ascii_lowercase().contains("regnamespace") {
             self.service.refresh_catalog_briefly().await;
         }
         let catalog = self.get_cached_catalog();
@@ -152,6 +156,7 @@ impl Session {
             is_writer: self.identity.role >= Role::Writer,
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
+            database_name: self.database_name.clone(),
         };
         let sql = pg_catalog::type_lookup::replace_type_lookup(sql).unwrap_or(sql).to_owned();
         let query = budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await?;
@@ -237,6 +242,7 @@ impl BindingContext {
             ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
+            ("$connected_database", []) => &self.database_name,
             ("$is_writer", []) => return Ok(Some((name, Value::Boolean(self.is_writer)))),
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
@@ -345,9 +351,13 @@ impl VisitorMut for Binder<'_> {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        pg_catalog::bind_keyword_call(factor);
         if let TableFactor::Table { name, .. } = factor {
             self.has_relations = true;
             self.reads_catalog |= pg_catalog::is_catalog_relation(name);
+        }
+        if matches!(self.context.mode, BindingMode::Description | BindingMode::TypeInference) {
+            remove_unbound_version(factor);
         }
         convert_to_flow(bind_result_call(factor).and_then(|()| bind_table_version(factor)))
     }

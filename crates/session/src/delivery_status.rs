@@ -6,10 +6,10 @@ use futures::FutureExt;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
 use plimsoll_store::SpanKind;
-use tokio::sync::SetOnce;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::maintenance::ListedState;
+use crate::result_reads::Cancellation;
 use crate::{Interrupt, RowStream, Service};
 
 /// Dropping it ends a finished query's timeline, and saves the query in the history.
@@ -59,12 +59,14 @@ impl Drop for DeliveryGuard {
 pub struct SendingGuard {
     /// With the task that forwards cancellations.
     delivery: Option<(Arc<DeliveryGuard>, AbortOnDropHandle<()>)>,
+    /// The same task for a later delivery. It holds the guard of the read.
+    _result_read: Option<AbortOnDropHandle<()>>,
     interrupt: Interrupt,
 }
 
 /// Passes a cancellation to `interrupt`, at once if it has already happened. The future returns the reason of either.
 fn forward_cancellation(
-    cancellation: Arc<SetOnce<Error>>,
+    cancellation: Cancellation,
     interrupt: &Interrupt,
 ) -> impl Future<Output = Error> + use<> {
     cancellation.get().into_iter().for_each(|reason| interrupt.trigger(reason.clone()));
@@ -98,7 +100,11 @@ impl RowStream {
                 .map(move |reason| service.record_query(service.cluster.fail_delivery(query_id, &reason)));
             Some((guard, AbortOnDropHandle::new(tokio::spawn(forwarding))))
         });
-        SendingGuard { delivery, interrupt: interrupt.clone() }
+        let _result_read = self.result_read.clone().map(|read| {
+            let forwarding = forward_cancellation(read.cancellation.clone(), interrupt).map(|_| drop(read));
+            AbortOnDropHandle::new(tokio::spawn(forwarding))
+        });
+        SendingGuard { delivery, _result_read, interrupt: interrupt.clone() }
     }
 }
 

@@ -32,6 +32,7 @@ mod plans;
 mod query;
 mod relations;
 mod resolver;
+mod result_reads;
 mod rows;
 mod saved_result;
 mod schemas;

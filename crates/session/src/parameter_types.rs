@@ -1,6 +1,6 @@
 //! The types of parameters that a client leaves to the server. Drivers encode each value for the type reported.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ops::{ControlFlow, RangeFrom};
 use std::sync::Arc;
 
@@ -88,6 +88,7 @@ impl Visitor for OutputParameterFinder {
 
 impl Session {
     /// Replaces each `Type::UNKNOWN` by the type that the parameter's context implies, or by `text`.
+    /// If the statement cannot be planned without values, a scalar stays unknown, and so binds as a quoted literal.
     pub async fn infer_parameter_types(&self, statement: &Statement, types: &mut [Type]) -> Result<()> {
         self.service.refresh_identity(&self.identity)?;
         let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
@@ -114,19 +115,24 @@ impl Session {
             }
             resolver.plan_query(query).await
         };
-        let mut inferred = match planning.await {
-            Ok(plan) => run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?,
+        let inferred = match planning.await {
+            Ok(plan) => {
+                Some(run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?)
+            }
             Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
             // A query that cannot be planned with placeholders may well be with values.
-            Err(_) => HashMap::new(),
+            Err(_) => None,
         };
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
         {
-            let data_type = inferred.remove(&format!("${number}")).unwrap_or(DataType::Utf8View);
+            let data_type =
+                inferred.as_ref().and_then(|inferred| inferred.get(&format!("${number}")).cloned());
+            let data_type = data_type.unwrap_or(DataType::Utf8View);
             *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
                 (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
                 (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
+                _ if inferred.is_none() => Type::UNKNOWN,
                 (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
                 (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
                 (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,

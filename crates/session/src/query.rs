@@ -54,7 +54,7 @@ enum Route {
 impl Session {
     pub(crate) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
         let resolver = Resolver::new(self, Purpose::Describe)?;
-        let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
+        let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Description).await?;
         if let Some(query_id) = query.whole_result_id {
             return Ok(self.read_manifest(query_id).await?.schema.clone());
         }
@@ -153,7 +153,10 @@ impl Session {
             if delivery_guard.is_some() {
                 self.service.withdraw_record(query_id).await;
             }
+            let result_read =
+                delivery_guard.is_none().then(|| self.service.begin_result_read(&self.identity, query_id));
             let mut rows = RowStream::read_result(&self.service, manifest).await?;
+            rows.result_read = result_read.map(Arc::new);
             rows.delivery_guard = delivery_guard.inspect(|guard| guard.end_verification());
             return rows.charge_account(&self.account).map(Route::Local);
         }

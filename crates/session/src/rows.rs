@@ -16,6 +16,7 @@ use plimsoll_store::{Manifest, ResultReader, decode_inline_result};
 
 use crate::Service;
 use crate::delivery_status::DeliveryGuard;
+use crate::result_reads::ResultReadGuard;
 
 /// A larger saved result is evictable.
 const MAX_RESIDENT_RESULT_BYTES: u64 = 16 << 10;
@@ -30,6 +31,8 @@ pub struct RowStream {
     pub(crate) charge: Option<Arc<Charge>>,
     /// Moves to the delivery that takes the last row.
     pub(crate) delivery_guard: Option<Arc<DeliveryGuard>>,
+    /// Exists instead of `delivery_guard` for any later delivery, until the last row is taken.
+    pub(crate) result_read: Option<Arc<ResultReadGuard>>,
 }
 
 #[derive(Clone)]
@@ -88,6 +91,7 @@ impl RowStream {
             source: RowSource::Saved(reader),
             charge: None,
             delivery_guard: None,
+            result_read: None,
         })
     }
 
@@ -105,6 +109,7 @@ impl RowStream {
             source: RowSource::Memory(batches.into()),
             charge: None,
             delivery_guard: None,
+            result_read: None,
         }
     }
 
@@ -129,6 +134,7 @@ impl RowStream {
     pub fn take_rows(&mut self, row_limit: Option<u64>) -> Range<u64> {
         let Range { start, end } = self.remaining_rows;
         self.remaining_rows.start = end.min(start.saturating_add(row_limit.unwrap_or(u64::MAX)));
+        self.result_read.take_if(|_| self.remaining_rows.is_empty());
         start..self.remaining_rows.start
     }
 

@@ -21,12 +21,23 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_table::Revision;
 
+use crate::binding::has_no_value;
 use crate::parser::parse_tree;
 
 const VERSION_PREFIX: char = 'v';
 const TIME_PREFIX: char = 't';
 /// It precedes the value of a time, in milliseconds since 1970.
 const INSTANT_PREFIX: char = 'i';
+
+/// A table whose version is a parameter without a value is described with its latest columns.
+pub fn remove_unbound_version(factor: &mut TableFactor) {
+    use TableVersion::{ForSystemTimeAsOf, TimestampAsOf, VersionAsOf};
+    if let TableFactor::Table { version, .. } = factor {
+        version.take_if(|version| {
+            matches!(version, VersionAsOf(expr) | TimestampAsOf(expr) | ForSystemTimeAsOf(expr) if has_no_value(expr))
+        });
+    }
+}
 
 pub fn bind_table_version(factor: &mut TableFactor) -> Result<()> {
     let TableFactor::Table { name, args: None, alias, version, .. } = factor else { return Ok(()) };

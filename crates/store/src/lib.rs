@@ -17,7 +17,7 @@ pub use catalog::entries::{
 };
 pub use catalog::model::{BOOTSTRAP_USER, Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;
-pub use collection::activity::Activity;
+pub use collection::activity::{Activity, ResultRead};
 pub use collection::claims::{Claims, TableClaim};
 pub use collection::collector::{Collector, Retention, build_lost_delivery_error};
 pub use exports::intent::ExportIntent;

@@ -212,7 +212,9 @@ impl DelimitedParser {
 
     fn check_header(&self, text: &[u8], names: &[&[u8]], has_line_break: bool) -> Result<()> {
         // psql truncates each line at its first zero byte, and what it leaves of such a file could pass for a header.
-        if !has_line_break && names.len() != self.column_names.len() {
+        let is_first_letter = text.len() == 1
+            && self.column_names.iter().all(|name| !text.eq_ignore_ascii_case(name.as_bytes()));
+        if !has_line_break && (names.len() != self.column_names.len() || is_first_letter) {
             bail!(
                 InvalidEncoding,
                 "the data is only an incomplete header; if the file is compressed or in UTF-16, convert it to UTF-8 text"

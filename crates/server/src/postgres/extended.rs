@@ -27,6 +27,8 @@ pub(super) struct PreparedStatement {
     /// An empty query has none.
     statement: Option<Arc<Statement>>,
     parameter_types: Vec<Type>,
+    /// The client is told `text` for a type that is still unknown then, so none may be inferred later.
+    are_types_final: bool,
     described_columns: DescribedColumns,
     byte_count: usize,
     /// For `statement`, which portals share.
@@ -122,6 +124,7 @@ impl Connection {
             PreparedStatement {
                 statement,
                 parameter_types,
+                are_types_final: false,
                 described_columns,
                 byte_count,
                 charge: Arc::new(charge),
@@ -131,7 +134,8 @@ impl Connection {
     }
 
     async fn infer_parameter_types(&mut self, prepared: &mut PreparedStatement) -> Result<()> {
-        let Some(statement) = &prepared.statement else { return Ok(()) };
+        let are_types_final = std::mem::replace(&mut prepared.are_types_final, true);
+        let Some(statement) = prepared.statement.as_ref().filter(|_| !are_types_final) else { return Ok(()) };
         let inference = self.session.infer_parameter_types(statement, &mut prepared.parameter_types);
         run_while_connected(&mut self.reader, &self.interrupt, inference).await
     }
@@ -142,7 +146,10 @@ impl Connection {
         let types = &prepared.parameter_types;
         let nulls = Parameter::build_nulls(types);
         let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
-        self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
+        let get_oid = |value_type: &Type| {
+            if *value_type == Type::UNKNOWN { Type::TEXT.oid() } else { value_type.oid() }
+        };
+        self.writer.queue_message(ParameterDescription::new(types.iter().map(get_oid).collect()))?;
         self.describe_columns(&mut prepared.described_columns, Description::Always, schema.as_deref(), &[])?;
         self.statements.insert(name, prepared);
         Ok(())

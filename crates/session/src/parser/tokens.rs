@@ -14,6 +14,8 @@ const MAX_EXPRESSION_TOKEN_COUNT: usize = 400;
 
 pub struct Tokens<'a> {
     source: &'a str,
+    /// The bytes of `source` between the statement's semicolons.
+    extent: Range<usize>,
     /// Each token, other than whitespace and comments, with its bytes in `source`. Never empty.
     tokens: Vec<(Token, Range<usize>)>,
     index: usize,
@@ -45,21 +47,28 @@ pub fn tokenize(source: &str) -> Result<impl Iterator<Item = (Token, Range<usize
 
 /// Returns the statements of `source` that are not empty.
 pub fn split_statements(source: &str) -> Result<Vec<Tokens<'_>>> {
-    let (mut statements, mut current) = (Vec::new(), Vec::new());
+    let (mut statements, mut current, mut start) = (Vec::new(), Vec::new(), 0);
     for (token, bytes) in tokenize(source)? {
         match token {
             Token::Whitespace(_) => {}
-            Token::SemiColon => statements.push(std::mem::take(&mut current)),
+            Token::SemiColon => {
+                statements.push((std::mem::take(&mut current), start..bytes.start));
+                start = bytes.end;
+            }
             other => current.push((other, bytes)),
         }
     }
-    let statements = statements.into_iter().chain([current]).filter(|tokens| !tokens.is_empty());
-    Ok(statements.map(|tokens| Tokens { source, tokens, index: 0 }).collect())
+    let statements = statements
+        .into_iter()
+        .chain([(current, start..source.len())])
+        .filter(|(tokens, _)| !tokens.is_empty());
+    Ok(statements.map(|(tokens, extent)| Tokens { source, extent, tokens, index: 0 }).collect())
 }
 
 impl<'a> Tokens<'a> {
+    /// Includes the comments before and after the statement, by which tools label it.
     pub fn get_sql(&self) -> &'a str {
-        self.get_text(0..self.tokens.len())
+        self.source[self.extent.clone()].trim()
     }
 
     pub fn rewind(&mut self) {

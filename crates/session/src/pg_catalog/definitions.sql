@@ -8,10 +8,13 @@ FROM (
     UNION ALL VALUES (11, 'pg_catalog', 10), (13000, 'information_schema', 10)
 ) AS n (oid, nspname, nspowner);
 
+-- ADBC lists only the schemas of the database with the name under which it has connected.
 CREATE VIEW pg_catalog.pg_database AS
-SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+SELECT oid, datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace,
-    'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl;
+    'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl
+FROM (VALUES (1, current_database()), (2, "$connected_database"())) AS d (oid, datname)
+WHERE oid = 1 OR datname <> current_database();
 
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
@@ -178,7 +181,7 @@ CREATE TABLE information_schema.referential_constraints (
 CREATE TABLE information_schema.routines (routine_schema text, routine_name text, routine_type text);
 
 -- The words that PostgreSQL quotes as names.
-CREATE FUNCTION "$is_keyword" RETURN strpos(
+CREATE FUNCTION "$keywords" RETURN (
     ' all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean '
     || 'both case cast char character check coalesce collate collation column concurrently constraint create '
     || 'cross current_catalog current_date current_role current_schema current_time current_timestamp '
@@ -190,9 +193,11 @@ CREATE FUNCTION "$is_keyword" RETURN strpos(
     || 'references returning right row select session_user setof similar smallint some substring symmetric '
     || 'table tablesample then time timestamp to trailing treat trim true union unique user using values '
     || 'varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists '
-    || 'xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable ',
-    ' ' || $1 || ' '
-) > 0;
+    || 'xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable '
+);
+CREATE FUNCTION "$is_keyword" RETURN strpos("$keywords"(), ' ' || $1 || ' ') > 0;
+CREATE VIEW pg_catalog."$pg_get_keywords" AS
+SELECT word FROM unnest(string_to_array(trim("$keywords"()), ' ')) AS keywords (word), pg_catalog."$session";
 
 CREATE FUNCTION "$quote_name" RETURN
 CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT "$is_keyword"($1) THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;

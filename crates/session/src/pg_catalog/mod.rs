@@ -134,6 +134,19 @@ pub fn qualify_information_schema(query: &mut ast::Query) -> Result<()> {
     Ok(())
 }
 
+/// Turns a call of `pg_get_keywords` into a reference to its view.
+pub fn bind_keyword_call(factor: &mut ast::TableFactor) {
+    const FUNCTION_NAME: &str = "pg_get_keywords";
+    if let ast::TableFactor::Table { name, args, alias, .. } = factor
+        && get_base_name(name) == FUNCTION_NAME
+        && args.take_if(|arguments| arguments.args.is_empty()).is_some()
+    {
+        *name = vec![Ident::new("pg_catalog"), Ident::with_quote('"', format!("${FUNCTION_NAME}"))].into();
+        let name = Ident::new(FUNCTION_NAME);
+        alias.get_or_insert(ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+    }
+}
+
 pub fn is_catalog_relation(name: &ObjectName) -> bool {
     find_named_view(name).is_some()
 }

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use plimsoll_budget::Reservation;
 use plimsoll_page::Batch;
-use plimsoll_pgformat::input::{InputFormat, RecordConverter, RecordReader, count_batch_rows};
+use plimsoll_pgformat::input::{InputFormat, RecordConverter, RecordReader};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::mpsc;
 
@@ -48,7 +48,8 @@ impl Execution<'_> {
         let fields = target.insertion.list_fields(column_count)?;
         let converter = Arc::new(RecordConverter::new(format, &fields, &target.settings)?);
         let names = fields.iter().map(|field| field.name().clone()).collect();
-        let reader = RecordReader::new(format, names, count_batch_rows(target.columns.len()))?;
+        let default_bytes = target.estimate_default_bytes(&target.insertion.list_indexes(column_count)?);
+        let reader = RecordReader::new(format, names, target.count_batch_rows(default_bytes))?;
         let ((sender, input), (conversion_sender, mut conversions)) =
             (mpsc::channel(2), mpsc::channel(MAX_QUEUED_BATCH_COUNT));
         let is_binary = matches!(format, InputFormat::Binary);
@@ -57,7 +58,7 @@ impl Execution<'_> {
             let conversion_sender = conversion_sender;
             // An error waits for its turn, so that of the first line is reported.
             if let Err(error) =
-                self.read_input(input, reader, (&converter, &target), &conversion_sender).await
+                self.read_input(input, reader, (&converter, &target), default_bytes, &conversion_sender).await
             {
                 _ = conversion_sender.send(std::future::ready(Err(error)).boxed()).await;
             }
@@ -78,6 +79,7 @@ impl Execution<'_> {
         mut input: mpsc::Receiver<CopyInput>,
         mut reader: RecordReader,
         (converter, target): (&Arc<RecordConverter>, &Arc<WriteTarget>),
+        default_bytes: usize,
         conversions: &mpsc::Sender<Conversion>,
     ) -> Result<()> {
         let mut charge = self.session.account.create_charge();
@@ -97,7 +99,7 @@ impl Execution<'_> {
             }
             let byte_count = TEXT_COPY_COUNT * records.get_byte_count()
                 + converter.count_implied_bytes(&records)
-                + VALUE_BYTES * records.get_row_count() * target.columns.len();
+                + records.get_row_count() * (VALUE_BYTES * target.columns.len() + default_bytes);
             let reservation = self.session.service.memory.statements.reserve(byte_count).await?;
             let (converter, target) = (converter.clone(), target.clone());
             let conversion = spawn_work(move || {

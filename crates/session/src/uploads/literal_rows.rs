@@ -6,7 +6,6 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::interleave;
 use arrow::datatypes::DataType;
 use plimsoll_page::Batch;
-use plimsoll_pgformat::input::count_batch_rows;
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::check_assignment;
 use plimsoll_protocol::Result;
@@ -171,9 +170,11 @@ impl LiteralRows {
             });
             target.complete_rows(arrays.collect::<Result<_>>()?, |_, error| error)
         };
+        let has_one_row = self.entries.len() == self.column_count;
+        let default_bytes = if has_one_row { 0 } else { target.estimate_default_bytes(&[]) };
         Ok(Some(
             self.entries
-                .chunks(self.column_count * count_batch_rows(target.columns.len()))
+                .chunks(self.column_count * target.count_batch_rows(default_bytes))
                 .map(convert_chunk),
         ))
     }

@@ -10,7 +10,7 @@ use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
 use plimsoll_expr::{CompiledExpr, DateInput};
 use plimsoll_page::Batch;
-use plimsoll_pgformat::input::{InputSettings, TextConverter};
+use plimsoll_pgformat::input::{InputSettings, TextConverter, count_batch_rows};
 use plimsoll_planner::{InsertionTarget, SessionTimes, get_result_schema, get_time_zone};
 use plimsoll_protocol::result::ColumnConstraint;
 use plimsoll_protocol::{Error, Result, bail};
@@ -24,6 +24,10 @@ use crate::managed_table::get_data_type;
 use crate::namespace::quote_name;
 use crate::resolver::{Purpose, Resolver};
 use crate::table_writes::{find_column_index, get_writable_columns, list_constraints};
+
+const MAX_BATCH_DEFAULT_BYTES: usize = 512 << 10;
+/// The size of a volatile default can vary.
+const DEFAULT_SAMPLE_COUNT: usize = 8;
 
 pub struct WriteTarget {
     pub key: RelationKey,
@@ -160,6 +164,23 @@ impl WriteTarget {
             Some(default) => default.evaluate(&Batch::new(Vec::new(), row_count)),
             None => Ok(new_null_array(self.insertion.schema.field(column_index).data_type(), row_count)),
         }
+    }
+
+    /// Estimates the size of one row's defaults, other than those of the columns at `given_indexes`.
+    pub fn estimate_default_bytes(&self, given_indexes: &[usize]) -> usize {
+        let measure_default = |default: &CompiledExpr| {
+            // An error is reported for the first row that needs the default.
+            let samples =
+                (0..DEFAULT_SAMPLE_COUNT).flat_map(|_| default.evaluate(&Batch::new(Vec::new(), 1)));
+            samples.map(|value| Batch::new(vec![value], 1).get_decoded_bytes()).max().unwrap_or(0)
+        };
+        let defaults = self.defaults.iter().enumerate().filter(|(index, _)| !given_indexes.contains(index));
+        defaults.filter_map(|(_, default)| default.as_ref()).map(measure_default).sum()
+    }
+
+    /// Returns how many rows to put in one batch, if each gets defaults of `default_bytes`.
+    pub fn count_batch_rows(&self, default_bytes: usize) -> usize {
+        count_batch_rows(self.columns.len()).min(MAX_BATCH_DEFAULT_BYTES.div_ceil(default_bytes.max(1)))
     }
 
     /// Adds the other columns to `arrays`, which are those of the statement, and enforces the constraints.

@@ -34,6 +34,16 @@ pub struct Activity {
     pub writing_query_ids: BTreeSet<String>,
 }
 
+/// A delivery of a saved result, other than the first on the query's coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultRead {
+    /// A cancellation names this instead of `query_id`, so that it stops no later read.
+    pub read_id: String,
+    pub query_id: String,
+    pub user_name: String,
+    pub user_created_at: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredActivity {
     /// Makes each write differ from the last. It is only compared for equality.
@@ -54,6 +64,8 @@ pub(crate) struct StoredActivity {
     pub claimed_table_versions: BTreeMap<RelationId, u64>,
     #[serde(default)]
     pub writing_query_ids: BTreeSet<String>,
+    #[serde(default)]
+    pub result_reads: Vec<ResultRead>,
 }
 
 impl Document for StoredActivity {
@@ -73,6 +85,7 @@ impl Store {
             is_abandoned: false,
             claimed_table_versions: activity.claims.table_versions.clone(),
             writing_query_ids: activity.writing_query_ids,
+            result_reads: activity.claims.result_reads.clone(),
         };
         if stored.live_queries.is_empty()
             && stored.ended_queries.is_empty()
@@ -156,13 +169,22 @@ impl Store {
 
     /// Returns the queries that any coordinator lists as live.
     pub async fn read_activity(&self) -> Result<Vec<QueryRecord>> {
-        let mut queries = Vec::new();
+        self.read_activity_entries(|activity| activity.live_queries).await
+    }
+
+    /// Returns those that any coordinator lists.
+    pub async fn read_result_reads(&self) -> Result<Vec<ResultRead>> {
+        self.read_activity_entries(|activity| activity.result_reads).await
+    }
+
+    async fn read_activity_entries<T>(&self, get_entries: fn(StoredActivity) -> Vec<T>) -> Result<Vec<T>> {
+        let mut entries = Vec::new();
         for object in self.list_objects(ACTIVITY_PREFIX).await? {
             let activity = self.read_document::<StoredActivity>(object.location.as_ref()).await;
             let activity = skip_unreadable(activity)?.flatten();
-            queries.extend(activity.into_iter().flat_map(|activity| activity.live_queries));
+            entries.extend(activity.into_iter().flat_map(get_entries));
         }
-        Ok(queries)
+        Ok(entries)
     }
 
     pub async fn request_cancellation(&self, query_id: QueryId) -> Result<()> {

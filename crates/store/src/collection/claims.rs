@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::catalog::model::FileRemoval;
-use crate::{Catalog, Manifest, RelationId, Store};
+use crate::{Catalog, Manifest, RelationId, ResultRead, Store};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claims {
@@ -19,6 +19,8 @@ pub struct Claims {
     pub temporary_query_ids: BTreeSet<String>,
     /// The oldest version of the catalog at which each table is being read. Its size does not grow with the files.
     pub table_versions: BTreeMap<RelationId, u64>,
+    /// The coordinator adds these. They keep no file.
+    pub result_reads: Vec<ResultRead>,
 }
 
 impl Claims {
