@@ -62,4 +62,4 @@ None has a test. Most come from reading the code, or were seen once.
 | Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table |
 | SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
-| Clients | Flight SQL drops warnings. Not tried: Arrow's Java driver, and pgbouncer 1.21 |
+| Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |

@@ -173,3 +173,14 @@ def test_rows_of_a_query_that_gives_a_warning_before_it_reaches_the_workers(tmp_
         with flight_sql.connect(url, autocommit=True) as client, client.cursor() as cursor:
             cursor.execute("SELECT column_name FROM information_schema.columns WHERE table_schema = 'public'")
             assert cursor.fetch_arrow_table().num_rows == 51_000
+
+
+@pytest.mark.parametrize("template", ["{}", "ARRAY[NULL, {}]", "ROW(1, ARRAY[{}])"])
+@pytest.mark.parametrize("source", ["", "FROM shipments"])
+def test_end_of_a_day_is_refused_as_an_arrow_time(flight_client, template, source):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT " + template.format("time '23:59:59.999999'") + source)
+        cursor.fetch_arrow_table().validate(full=True)
+        with pytest.raises((flight_sql.Error, OSError, pa.ArrowException), match="22008"):
+            cursor.execute("SELECT " + template.format("time '24:00'") + source)
+            cursor.fetch_arrow_table()

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness.postgres import fetch_text_or_sqlstate, run_postgres
+from harness.session import fetch_with_id
 from sql_fuzz.probes import DOMAINS, GROUPS, PLACEHOLDER, TEMPLATES
 
 TABLE_SQL = (
@@ -163,7 +164,8 @@ def test_parameter_has_the_value_that_it_has_in_postgres(connection, reference, 
 
 
 def test_parameters_are_quoted_literals_if_their_types_cannot_be_inferred(connection):
-    sql = """SELECT id, jsonb_build_object('id', id) || %(patch)s FROM shipments
-        WHERE city LIKE ANY (%(patterns)s::text[]) AND shipped_on >= %(day)s AND shipped_on <= %(day)s"""
-    parameters = {"patch": '{"z": 1}', "patterns": "{Z%}", "day": "2026-03-01"}
+    query_id, _ = fetch_with_id(connection, "TABLE shipments")
+    sql = """SELECT id, jsonb_build_object('id', id) || %(patch)s FROM query_result(%(query_id)s)
+        WHERE shipped_on >= %(day)s AND shipped_on <= %(day)s"""
+    parameters = {"patch": '{"z": 1}', "query_id": query_id, "day": "2026-03-01"}
     assert connection.execute(sql, parameters).fetchall() == [(1, {"id": 1, "z": 1})]

@@ -7,6 +7,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 import pyarrow as pa
 import pytest
+from pyarrow import flight
 from pyiceberg.exceptions import NoSuchNamespaceError, NoSuchTableError
 from pyiceberg.types import IntegerType
 
@@ -14,6 +15,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.lake import commit_delete_file
 from harness.process import wait_until
 from harness.session import raises_sqlstate
+from harness.wire import build_flight_descriptor
 
 
 class CatalogHandler(BaseHTTPRequestHandler):
@@ -384,3 +386,11 @@ def test_auth_type_none_requests_no_token(cluster, server, tmp_path):
     cluster.coordinators[0].start()
     cluster.wait_until_whole()
     assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+
+
+def test_flight_sql_reports_omitted_tables(cluster, server):
+    server.edit_response = lambda path, status, content: (403, {})
+    with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
+        info = client.get_flight_info(build_flight_descriptor("TABLE information_schema.tables"))
+        assert b"--iceberg-catalog are omitted" in info.endpoints[0].app_metadata
+        assert client.get_flight_info(build_flight_descriptor("SELECT 1")).endpoints[0].app_metadata == b""

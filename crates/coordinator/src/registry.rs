@@ -1,12 +1,12 @@
 //! The statements that this coordinator is running, and those that ended last.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, ErrorKind, error};
-use plimsoll_store::{QueryRecord, QueryStatistics, SpanKind, Timeline};
+use plimsoll_store::{QueryRecord, QueryStatistics, ResultRead, SpanKind, Timeline};
 use serde::Serialize;
 use tokio::sync::SetOnce;
 
@@ -122,6 +122,8 @@ pub(crate) struct Registry {
     ended: VecDeque<QueryInfo>,
     /// The queries that left `ended` during their delivery. They are listed only while rows are being sent.
     evicted: VecDeque<QueryInfo>,
+    /// By their own ids, each with its cancellation.
+    result_reads: BTreeMap<QueryId, (ResultRead, Arc<SetOnce<Error>>)>,
 }
 
 /// Returns the oldest entry of `queries` if it had to make room.
@@ -218,6 +220,10 @@ impl State {
 
     fn cancel_query(&mut self, query_id: QueryId, error: Error, now: Duration) -> bool {
         // The first reason stands.
+        if let Some((_, cancellation)) = self.registry.result_reads.get(&query_id) {
+            _ = cancellation.set(error);
+            return true;
+        }
         let Some(info) = self.registry.live.get(&query_id) else {
             let delivery = self.registry.find_delivery(query_id, DeliveryState::InProgress);
             return delivery.map(|info| _ = info.cancellation.set(error)).is_some();
@@ -377,7 +383,37 @@ impl Cluster {
         self.shared.update_state(|state, now| state.registry.close_delivery(query_id, now))
     }
 
-    /// Returns false if the query is neither live nor being delivered on this coordinator.
+    /// Lists a read of a saved result until [`Self::end_result_read`]. Returns its id, and what cancels it.
+    pub fn begin_result_read(
+        &self,
+        user_name: &str,
+        user_created_at: u64,
+        query_id: QueryId,
+    ) -> (QueryId, Arc<SetOnce<Error>>) {
+        let (read_id, cancellation) = (QueryId(rand::random()), Arc::new(SetOnce::new()));
+        let read = ResultRead {
+            read_id: read_id.to_string(),
+            query_id: query_id.to_string(),
+            user_name: user_name.into(),
+            user_created_at,
+        };
+        self.shared.update_state(|state, _| {
+            state.registry.result_reads.insert(read_id, (read, cancellation.clone()))
+        });
+        (read_id, cancellation)
+    }
+
+    pub fn end_result_read(&self, read_id: QueryId) {
+        self.shared.update_state(|state, _| state.registry.result_reads.remove(&read_id));
+    }
+
+    pub fn list_result_reads(&self) -> Vec<ResultRead> {
+        self.shared.update_state(|state, _| {
+            state.registry.result_reads.values().map(|(read, _)| read.clone()).collect()
+        })
+    }
+
+    /// Also takes the id of a read. Returns false if the query is neither live nor being delivered on this coordinator.
     pub fn cancel_query(&self, query_id: QueryId) -> bool {
         let error = error!(Cancelled, "canceling statement due to user request");
         self.shared.update_state(|state, now| state.cancel_query(query_id, error, now))

@@ -165,7 +165,7 @@ impl Service {
         let ended_ids = omitted_ids.iter().filter(|query_id| !is_renewal || self.may_be_unsaved(query_id));
         let ended_queries = Vec::from_iter(ended_ids.filter_map(|query_id| self.find_record(query_id)));
         // A query takes its claims before it ends, so in this order it is in at least one of the two.
-        let claims = Claims { result_reads: self.list_result_reads(), ..self.store.list_claims() };
+        let claims = Claims { result_reads: self.cluster.list_result_reads(), ..self.store.list_claims() };
         let live_states =
             live_queries.iter().map(|record| (record.query_id.clone(), ListedState::Incomplete));
         let ended_states = ended_queries.iter().map(|record| (record.query_id.clone(), ListedState::Ended));
@@ -221,10 +221,9 @@ impl Service {
     async fn synchronize_with_store(&self) -> Result<()> {
         let catalog = self.store.read_catalog().await;
         self.renew_activity().await?;
-        if !self.listed_query_ids.lock().is_empty() || !self.result_reads.lock().is_empty() {
+        if !self.listed_query_ids.lock().is_empty() || !self.cluster.list_result_reads().is_empty() {
             for query_id in self.store.list_cancellations().await? {
                 self.cluster.cancel_query(query_id);
-                self.cancel_result_read(query_id);
             }
         }
         catalog.map(|catalog| self.uncache_dropped_tables(&catalog))
@@ -232,8 +231,8 @@ impl Service {
 
     /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed, and the reads of its result.
     pub(crate) async fn cancel_query_anywhere(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
-        let local_read_ids = identity.select_result_reads(self.list_result_reads(), query_id);
-        local_read_ids.iter().for_each(|&read_id| self.cancel_result_read(read_id));
+        let local_read_ids = identity.select_result_reads(self.cluster.list_result_reads(), query_id);
+        local_read_ids.iter().for_each(|&read_id| _ = self.cluster.cancel_query(read_id));
         let outcome = self.cancel_query(identity, query_id);
         // A cancellation on this coordinator must not need the store.
         if outcome.is_ok() || !local_read_ids.is_empty() {

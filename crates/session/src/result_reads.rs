@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
+use plimsoll_protocol::Error;
 use plimsoll_protocol::execution::QueryId;
-use plimsoll_protocol::{Error, error};
 use plimsoll_store::ResultRead;
 use tokio::sync::SetOnce;
 
@@ -21,7 +21,7 @@ pub(crate) struct ResultReadGuard {
 
 impl Drop for ResultReadGuard {
     fn drop(&mut self) {
-        self.service.result_reads.lock().remove(&self.read_id);
+        self.service.cluster.end_result_read(self.read_id);
     }
 }
 
@@ -42,25 +42,8 @@ impl Service {
         identity: &Identity,
         query_id: QueryId,
     ) -> ResultReadGuard {
-        let (read_id, cancellation) = (QueryId(rand::random()), Cancellation::default());
-        let read = ResultRead {
-            read_id: read_id.to_string(),
-            query_id: query_id.to_string(),
-            user_name: identity.user_name.clone(),
-            user_created_at: identity.created_at,
-        };
-        self.result_reads.lock().insert(read_id, (read, cancellation.clone()));
+        let (read_id, cancellation) =
+            self.cluster.begin_result_read(&identity.user_name, identity.created_at, query_id);
         ResultReadGuard { service: self.clone(), read_id, cancellation }
-    }
-
-    pub(crate) fn list_result_reads(&self) -> Vec<ResultRead> {
-        self.result_reads.lock().values().map(|(read, _)| read.clone()).collect()
-    }
-
-    /// Does nothing unless the read is in progress on this coordinator.
-    pub(crate) fn cancel_result_read(&self, read_id: QueryId) {
-        if let Some((_, cancellation)) = self.result_reads.lock().get(&read_id) {
-            _ = cancellation.set(error!(Cancelled, "canceling statement due to user request"));
-        }
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::array::{ArrayData, RecordBatch, RecordBatchOptions, Time64MicrosecondArray};
+use arrow::compute::{cast, max};
+use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
@@ -96,6 +97,16 @@ fn check_row_size(batch: &RecordBatch, max_bytes: usize) -> Result<()> {
     Ok(())
 }
 
+/// PostgreSQL has the time 24:00:00, and Arrow does not.
+fn check_times(data: &ArrayData) -> Result<()> {
+    if *data.data_type() == DataType::Time64(TimeUnit::Microsecond)
+        && max(&Time64MicrosecondArray::from(data.clone())) >= Some(MICROSECONDS_IN_DAY)
+    {
+        bail!(DatetimeOverflow, "Arrow has no time 24:00:00; cast the column to text or to interval");
+    }
+    data.child_data().iter().try_for_each(check_times)
+}
+
 fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(column, field)| match is_numeric_type(column.data_type()) {
@@ -108,7 +119,8 @@ fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
         }
         false => Ok(cast(column, field.data_type())?),
     });
-    let columns = columns.collect::<Result<_>>()?;
+    let columns: Vec<_> = columns.collect::<Result<_>>()?;
+    columns.iter().try_for_each(|column| check_times(&column.to_data()))?;
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &options)?;
     // No column of a result is a dictionary.

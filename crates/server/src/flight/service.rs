@@ -20,7 +20,7 @@ use tonic::{Code, Request, Response, Status, Streaming};
 
 use super::encoding::{decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
-use super::statements::{Handle, build_inline_info, create_interrupt};
+use super::statements::{Handle, Notices, build_inline_info, create_interrupt};
 use super::transport::{RowBody, RowResponse};
 use super::{FlightServer, convert_error};
 
@@ -125,18 +125,15 @@ impl FlightService for FlightServer {
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         build_reply(async {
-            let session = self.open_session(request.metadata()).await?;
+            let mut session = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let info = match find_statement(&command)? {
                 Some(handle) => handle.build_flight_info(&self.service, session).await?,
                 None => {
                     let batch = create_interrupt(&session.0).run(build_metadata(&session.0, command)).await?;
-                    build_inline_info(
-                        &self.service,
-                        RowStream::from_batches(batch.schema(), vec![batch]),
-                        None,
-                    )
-                    .await?
+                    let rows = RowStream::from_batches(batch.schema(), vec![batch]);
+                    Notices::receive_all(&mut session.1)
+                        .annotate_info(build_inline_info(&self.service, rows, None).await?)
                 }
             };
             Ok(info.with_descriptor(request.into_inner()))

@@ -14,6 +14,7 @@ use plimsoll_session::{
     Interrupt, Notice, Response, RowStream, Service, Session, Statement, run_with_observer,
 };
 use prost::Message;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::sync::CancellationToken;
 
 use super::authentication::RequestSession;
@@ -41,6 +42,35 @@ pub struct HandleParameter {
     type_oid: u32,
     #[prost(string, optional, tag = "2")]
     text: Option<String>,
+}
+
+/// What the PostgreSQL protocol sends as notices.
+#[derive(Default)]
+pub struct Notices {
+    query_id: Option<QueryId>,
+    warnings: Vec<&'static str>,
+}
+
+impl Notices {
+    pub fn receive_all(receiver: &mut UnboundedReceiver<Notice>) -> Self {
+        let mut notices = Self::default();
+        while let Ok(notice) = receiver.try_recv() {
+            match notice {
+                Notice::QueryStarted(query_id) => _ = notices.query_id.get_or_insert(query_id),
+                Notice::Warning(message) if !notices.warnings.contains(&message) => {
+                    notices.warnings.push(message)
+                }
+                _ => {}
+            }
+        }
+        notices
+    }
+
+    /// The metadata of `info` is the query id, and that of its endpoint a line for each warning.
+    pub fn annotate_info(&self, mut info: FlightInfo) -> FlightInfo {
+        info.endpoint.iter_mut().for_each(|endpoint| endpoint.app_metadata = self.warnings.join("\n").into());
+        info.with_app_metadata(self.query_id.map(|query_id| query_id.to_string()).unwrap_or_default())
+    }
 }
 
 pub fn create_interrupt(session: &Session) -> Interrupt {
@@ -112,12 +142,12 @@ impl Handle {
         Ok(tag.rsplit(' ').next().and_then(|word| word.parse().ok()).unwrap_or(-1))
     }
 
-    /// Returns the response, and the query id if there is one. Dropping the future cancels the statement.
+    /// Dropping the future cancels the statement.
     async fn execute(
         &self,
         (mut session, mut notices): RequestSession,
         interrupt: Interrupt,
-    ) -> Result<(Response, Option<QueryId>)> {
+    ) -> Result<(Response, Notices)> {
         let (statement, parameters) =
             (self.parse_statement(&session, &interrupt).await?, self.list_parameters());
         let abandoned = CancellationToken::new();
@@ -136,11 +166,7 @@ impl Handle {
         let response = execution
             .await
             .map_err(|_| error!(Internal, "internal error; the coordinator's log has details"))??;
-        let query_id = std::iter::from_fn(|| notices.try_recv().ok()).find_map(|notice| match notice {
-            Notice::QueryStarted(query_id) => Some(query_id),
-            _ => None,
-        });
-        Ok((response, query_id))
+        Ok((response, Notices::receive_all(&mut notices)))
     }
 
     /// Like [`Self::execute`], and gives the `numeric` columns of any rows their decimal types.
@@ -148,12 +174,12 @@ impl Handle {
         &self,
         session: RequestSession,
         interrupt: &Interrupt,
-    ) -> Result<(Response, Option<QueryId>)> {
-        let (mut response, query_id) = self.execute(session, interrupt.clone()).await?;
+    ) -> Result<(Response, Notices)> {
+        let (mut response, notices) = self.execute(session, interrupt.clone()).await?;
         if let Response::Rows { rows, .. } = &mut response {
             interrupt.run(rows.choose_decimal_types(NumericExtent::choose_plain_type)).await?;
         }
-        Ok((response, query_id))
+        Ok((response, notices))
     }
 
     pub async fn build_flight_info(
@@ -163,8 +189,8 @@ impl Handle {
     ) -> Result<FlightInfo> {
         session.0.omits_saved_rows = true;
         let interrupt = create_interrupt(&session.0);
-        let (response, query_id) = self.execute_for_arrow(session, &interrupt).await?;
-        let info = match (response, query_id) {
+        let (response, notices) = self.execute_for_arrow(session, &interrupt).await?;
+        let info = match (response, notices.query_id) {
             (Response::Rows { rows, tag: None }, Some(query_id)) => build_ticket_info(
                 &rows.schema,
                 &Self::from_sql(format!("SELECT * FROM query_result('{query_id}')")),
@@ -179,7 +205,7 @@ impl Handle {
                 .await
             }
         };
-        Ok(info?.with_app_metadata(query_id.map(|query_id| query_id.to_string()).unwrap_or_default()))
+        Ok(notices.annotate_info(info?))
     }
 
     pub async fn fetch_rows(&self, session: RequestSession, interrupt: &Interrupt) -> Result<RowStream> {

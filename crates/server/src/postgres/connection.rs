@@ -105,7 +105,12 @@ impl Connection {
     pub async fn run(mut self) {
         let outcome = self.serve_requests().await;
         self.portals.clear();
+        let is_shutdown = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Shutdown);
         self.writer.close(outcome).await;
+        // This client may be about to send more, which a closed socket would answer with a reset.
+        if is_shutdown && (self.is_reset || self.is_closing) {
+            self.reader.discard_input().await;
+        }
     }
 
     async fn serve_requests(&mut self) -> Result<()> {
@@ -223,7 +228,7 @@ impl Connection {
         if !self.is_closing || is_cleanup {
             return Ok(());
         }
-        // Closing a socket that has unread input discards the replies that are not sent yet.
+        // The client must be able to read its earlier replies before the end of the connection.
         if self.is_pipelined || self.writer.has_pending_output() {
             self.writer.wait_for_cleanup_timeout().await;
         }

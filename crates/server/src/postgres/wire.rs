@@ -13,7 +13,7 @@ use pgwire::tokio::server::MaybeTls;
 use plimsoll_budget::{Account, Charge};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::described_columns::CHANGED_RESULT_MESSAGE;
 use crate::peer_monitor::PeerMonitor;
@@ -192,6 +192,11 @@ impl Reader {
     pub async fn wait_for_disconnection(&mut self) {
         self.buffer_until_close().await;
         self.is_disconnected = true;
+    }
+
+    /// Reads until the client closes its end, for at most [`CLEANUP_TIMEOUT`].
+    pub async fn discard_input(&mut self) {
+        _ = timeout(CLEANUP_TIMEOUT, tokio::io::copy(&mut self.input, &mut tokio::io::sink())).await;
     }
 
     async fn buffer_until_close(&mut self) {
