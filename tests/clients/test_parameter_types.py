@@ -1,8 +1,10 @@
 """The types in ParameterDescription, compared with those of a PostgreSQL server."""
 
+import asyncio
 import itertools
 import re
 
+import asyncpg
 import psycopg
 import pytest
 
@@ -39,6 +41,9 @@ STATEMENTS = [
     "(WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a) UNION ALL SELECT day FROM t",
     "INSERT INTO t (day) WITH a AS (SELECT id + $1 FROM t) SELECT $2 FROM a",
     "SELECT current_setting($1), percentile_cont($2::float8[]) WITHIN GROUP (ORDER BY id) FROM t",
+    "INSERT INTO t (id) VALUES ($2) RETURNING price + $1, $2, day = ANY ($3)",
+    "INSERT INTO t (city) SELECT $1 FROM t WHERE id = $2 RETURNING $1::int, id + $3",
+    "INSERT INTO t DEFAULT VALUES RETURNING $1, weight * $2",
     "SELECT (WITH unused AS (SELECT day < $1) SELECT 1) FROM t",
     "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
 ]
@@ -149,6 +154,7 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT $1 = 'a', city = $1, $1 || 'x', length($1) FROM t", "varchar", "a  "),
         ("SELECT 'a ' = ANY ($1)", None, "{b,a\\ }"),
         ("SELECT 'b'::char(2) = ANY ($1)", None, '{"b ",c}'),
+        ("SELECT ($1)::date = current_date", "text", "today"),
         ("SELECT 'b'::char(2) <> ALL ($1)", None, '{"b ",c}'),
         ("SELECT 'b'::char(2) = ANY ($1::text[])", None, '{"b ",c}'),
         (
@@ -169,3 +175,24 @@ def test_parameters_are_quoted_literals_if_their_types_cannot_be_inferred(connec
         WHERE shipped_on >= %(day)s AND shipped_on <= %(day)s"""
     parameters = {"patch": '{"z": 1}', "query_id": query_id, "day": "2026-03-01"}
     assert connection.execute(sql, parameters).fetchall() == [(1, {"id": 1, "z": 1})]
+
+
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("INSERT INTO returned VALUES (1) RETURNING weight + $1", 2, 3),
+        ("SELECT percentile_cont($1::float8[]) WITHIN GROUP (ORDER BY 2.0::float8)", [0.5], [2.0]),
+        ("SELECT current_setting($1)", "TimeZone", "UTC"),
+        ("SELECT 'a'::char(3) = ANY ($1)", ["a "], True),
+    ],
+)
+def test_statement_runs_after_it_is_described(cluster, sql, value, expected):
+    async def fetch_value():
+        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+        try:
+            return await connection.fetchval(sql, value)
+        finally:
+            await connection.close()
+
+    cluster.execute("CREATE TABLE IF NOT EXISTS returned (weight integer)")
+    assert asyncio.run(fetch_value()) == expected

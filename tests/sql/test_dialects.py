@@ -260,3 +260,16 @@ def test_field_function_is_the_grouping_key_of_its_definition(connection):
     sql = "SELECT {} FROM events GROUP BY extract(hour FROM moment) ORDER BY 1"
     expected = connection.execute(sql.format("extract(hour FROM moment)")).fetchall()
     assert connection.execute(sql.format("hour(moment)")).fetchall() == expected
+
+
+def test_date_add_is_the_grouping_key_of_its_sum(connection):
+    sql = "SELECT {} FROM (SELECT moment, k * interval '1 day' AS span FROM events) e GROUP BY {} ORDER BY 1"
+    rows = connection.execute(sql.format("date_add(moment, span)", "moment + span")).fetchall()
+    assert rows == connection.execute(sql.format("moment + span", "date_add(moment, span)")).fetchall()
+
+
+@pytest.mark.parametrize("call", ["hour({})", "date_part('hour', {})", "extract(hour FROM {})"])
+def test_untyped_value_keeps_its_time_of_day(connection, call):
+    assert connection.execute(f"SELECT {call.format('%s')}", ["2026-01-01 05:06:07"]).fetchone() == (5,)
+    connection.pgconn.prepare(b"", f"SELECT {call.format('$1')}".encode())
+    assert connection.pgconn.describe_prepared(b"").param_type(0) == psycopg.postgres.types["timestamptz"].oid

@@ -91,6 +91,8 @@ SELECT ARRAY['int4'::regtype, 'int8']::text
 SELECT 'pg_toast'::regnamespace, 'pg_toast'::regnamespace::oid, 99::regnamespace
 SELECT '_int4'::regtype, 'pg_catalog._text'::regtype::oid, '_int4'::regtype = 'int[]'::regtype
 SELECT '_integer'::regtype
+SELECT '"int4"'::regtype, 'pg_catalog."text"[]'::regtype
+SELECT '"integer"'::regtype
 SELECT (-1)::regclass, (-2)::regtype::text, (id - 5)::regnamespace FROM items ORDER BY id
 SELECT name 'a', oid '7', regtype 'int4'
 SET search_path = missing
@@ -114,6 +116,12 @@ SELECT to_timestamp('01.1234567', 'SS.FF3')
 SELECT time '01:00' < interval '2 hours', interval '1 day' = time '24:00'
 SELECT t IN (interval '1 hour', interval '1 day'), t BETWEEN interval '0' AND interval '25 hours',
     t IN (SELECT interval '60 minutes'), t = interval '25 hours' FROM (VALUES (time '01:00')) v (t)
+""",
+    "date_that_its_zone_skips": """
+SET TimeZone = 'Pacific/Apia'
+SELECT day, day = '2011-12-31'::timestamptz, day < '2011-12-31'::timestamptz, day = '2012-01-01'::timestamptz
+    FROM (SELECT date '2011-12-28' + n AS day FROM generate_series(1, 4) n) days ORDER BY 1
+SET TimeZone = 'UTC'
 """,
     "named_argument": "SELECT make_interval(days := 2), make_interval(1, hours => 2, mins := 3)",
     "values_as_subquery": """
@@ -165,6 +173,8 @@ def test_script_has_the_outcomes_of_postgres(connection, postgres, name):
         ("SELECT id FROM items GROUP BY ALL ROLLUP (id)", "GROUP BY ALL"),
         ("SELECT j.id FROM items AS l JOIN items AS r USING (id) AS j", "alias after USING"),
         ("SELECT (1, 2) < ANY (SELECT id, id FROM items)", "= ANY"),
+        ("SELECT ARRAY[tags]::varchar(1)[] FROM items", "omit the length"),
+        ("SELECT ARRAY[x]::numeric(50,1)[] FROM (SELECT ARRAY[1.26] AS x) q", "omit the length"),
         ("CREATE TABLE refused AS SELECT row()", "no fields"),
         ("CREATE TABLE refused AS SELECT ARRAY[row(1, row())]", "no fields"),
     ],
@@ -194,3 +204,10 @@ def test_unnested_array_is_in_its_row_once(connection):
     for relation in ["unnest(a) AS x", "unnest(a, a) AS u (x, y)"]:
         sql = f"SELECT count(*) FROM lists, {relation} WHERE x = ANY(a)"
         assert connection.execute(sql).fetchall() == [(4,)]
+
+
+@pytest.mark.parametrize("query", ["SELECT s FROM pairs", "TABLE pairs", "TABLE pairs UNION TABLE pairs"])
+def test_row_is_one_value_beside_a_subquery_of_structs(connection, query):
+    sql = f"""WITH pairs AS (SELECT ROW(id, divisor) AS s FROM items)
+        SELECT (1, 1) = ANY ({query}), (1, 2) < ALL ({query}), (2, 0) IN ({query})"""
+    assert connection.execute(sql).fetchall() == [(True, False, True)]

@@ -41,24 +41,17 @@ def test_view_whose_label_would_change_fails_until_it_is_redefined(tmp_path):
         ]
 
 
-def test_view_whose_call_would_change_fails_until_it_is_redefined(tmp_path):
+def test_calls_in_a_view_keep_their_values_until_it_is_redefined(tmp_path):
     config = ClusterConfig(worker_count=1)
-    outputs = {
-        "by_listagg": "listagg(a)",
-        "by_date_add": "max(date_add(date '2026-03-01', '3'))::text",
-        "unchanged": "listagg(a, '') || max(date_add(date '2026-03-01', '3 days'))::date",
-    }
-    definitions = "; ".join(
-        f"CREATE OR REPLACE VIEW {name} AS SELECT {output} FROM (VALUES ('a'), ('a')) v (a)"
-        for name, output in outputs.items()
-    )
+    definition = """CREATE OR REPLACE VIEW v AS
+        SELECT listagg(label), max(date_add(date '2026-03-01', '3'))::text FROM parcels"""
     with Cluster(config, tmp_path) as cluster:
-        cluster.execute(definitions)
+        cluster.execute("CREATE TABLE parcels AS SELECT 'a' AS label FROM generate_series(1, 2)")
+        cluster.execute(definition)
     remove_bindings(tmp_path)
     with Cluster(config, tmp_path) as cluster:
-        assert cluster.fetch_value("TABLE unchanged") == "aa2026-03-04"
-        for name in ["by_listagg", "by_date_add"]:
-            with raises_sqlstate("0A000", "redefine"):
-                cluster.execute(f"TABLE {name}")
-        cluster.execute(definitions)
-        assert cluster.fetch_rows("SELECT * FROM by_listagg, by_date_add") == [("a,a", "2026-03-04")]
+        for column in ["id", "depot"]:
+            assert cluster.fetch_rows("SELECT listagg, max FROM v") == [("aa", "2026-03-01 00:00:03")]
+            cluster.execute(f"ALTER TABLE parcels ADD COLUMN {column} integer")
+        cluster.execute(definition)
+        assert cluster.fetch_rows("TABLE v") == [("a,a", "2026-03-04")]

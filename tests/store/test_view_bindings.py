@@ -141,9 +141,13 @@ def test_new_view_does_not_move_to_another_table(other, connection, removal, end
         connection.execute(ending)
 
 
-def write_item(path, item):
-    pq.write_table(pa.table({"item": [item], "items": [[item]]}), path.with_name(".next"))
+def replace_file(path, columns):
+    pq.write_table(pa.table(columns), path.with_name(".next"))
     path.with_name(".next").rename(path)
+
+
+def write_item(path, item):
+    replace_file(path, {"item": [item], "items": [[item]]})
 
 
 @pytest.mark.parametrize(
@@ -178,6 +182,30 @@ def test_view_fails_if_it_would_pair_other_fields(
             connection.execute("TABLE report")
     else:
         assert sorted(connection.execute("TABLE report")) == expected
+
+
+@pytest.mark.parametrize(
+    ("query", "before", "after"),
+    [
+        (
+            "SELECT qty FROM (SELECT (a).*, (b).* FROM {}) q",
+            {"a": [{"id": 1, "qty": 2}], "b": [{"sku": 3}]},
+            {"a": [{"id": 1}], "b": [{"sku": 3, "qty": 9}]},
+        ),
+        ("SELECT (a).qty FROM {}", {"a": [{"Qty": 2}]}, {"a": [{"Qty": 2, "qty": 9}]}),
+        ("SELECT a.qty FROM {}", {"a": [{"Qty": 2}]}, {"a": [{"Qty": 2, "qty": 9}]}),
+    ],
+)
+def test_view_fails_if_a_name_would_mean_another_field(
+    connection, directory, tmp_path_factory, query, before, after
+):
+    path = directory / f"{tmp_path_factory.mktemp('orders').name}.parquet"
+    replace_file(path, before)
+    connection.execute(f"CREATE OR REPLACE TEMPORARY VIEW quantities AS {query.format(path.stem)}")
+    assert connection.execute("TABLE quantities").fetchall() == [(2,)]
+    replace_file(path, after)
+    with raises_sqlstate("42703", "redefine"):
+        connection.execute("TABLE quantities")
 
 
 def test_column_of_another_letter_case_does_not_take_a_name(other):

@@ -60,7 +60,7 @@ pub use sql::{
     CHANGED_CALL, CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget,
     MAX_SQL_BYTES, RESPELLED_LABEL, RelationTargets, VERSION_SEPARATOR, build_number, choose_name,
     convert_to_flow, create_logical_plan, derive_name, derive_type_name, is_table_function, name_item,
-    normalize_name, parse_sql, remove_version,
+    normalize_name, parse_sql, remove_version, restore_earlier_calls,
 };
 pub use table::{ListingObserver, ParquetTable, UNLIMITED_LENGTH, observe_listing, reopen_tables};
 use tokio::runtime::Handle;

@@ -415,7 +415,7 @@ impl<'a> Binder<'a> {
     /// A string parameter that is cast stays a quoted literal, which has the same value and can be cast to more types.
     fn bind_cast_operand(&mut self, expr: &mut Expr) -> Result<()> {
         if let Expr::Cast { expr: operand, .. } = expr
-            && let Some(parameter) = self.find_parameter(operand)?
+            && let Some(parameter) = self.find_parameter(skip_parentheses(operand))?
             && !self.context.is_placeholder_kept(parameter)
         {
             **operand = self.build_literal(parameter)?;
@@ -451,7 +451,7 @@ impl<'a> Binder<'a> {
             self.build_literal(&Parameter { value_type, text }).map(cast_element)
         });
         // The quoted literals of `ARRAY[...]` are `text`, and those of `[...]` have no type.
-        let named = parameter.value_type != Type::UNKNOWN;
+        let named = !matches!(parameter.value_type, Type::UNKNOWN | Type::VARCHAR_ARRAY);
         **right = Expr::Array(ast::Array { elem: elements.collect::<Result<_>>()?, named });
         Ok(())
     }
@@ -520,6 +520,10 @@ pub fn get_parameter_number(expr: &Expr) -> Option<usize> {
         },
         _ => None,
     }
+}
+
+fn skip_parentheses(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { skip_parentheses(inner) } else { expr }
 }
 
 /// Returns `expr` without its parentheses and array casts, and the element type of each cast, outermost first.

@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_expr::{IdType, SqlType};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
 
-use crate::binding::{BindingMode, count_parameters};
+use crate::binding::{BindingMode, BoundQuery, count_parameters};
 use crate::command::Insertion;
+use crate::parser::tokens::tokenize;
 use crate::pg_catalog::type_lookup::replace_type_lookup;
 use crate::resolver::{Purpose, Resolver};
+use crate::uploads::bind_returning;
 use crate::{Command, Session, Statement};
 
 /// The columns of a result whose precision and scale may depend on the value of a parameter.
@@ -91,6 +94,44 @@ impl Session {
     /// If the statement cannot be planned without values, a scalar stays unknown, and so binds as a quoted literal.
     pub async fn infer_parameter_types(&self, statement: &Statement, types: &mut [Type]) -> Result<()> {
         self.service.refresh_identity(&self.identity)?;
+        let declared_types = types.to_vec();
+        self.infer_query_types(statement, types).await?;
+        match &statement.command {
+            Command::Insert(insertion) => self.infer_returning_types(insertion, &declared_types, types).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces the `types` of the parameters that only the `RETURNING` list has, and whose `declared_types` are unknown.
+    async fn infer_returning_types(
+        &self,
+        insertion: &Insertion,
+        declared_types: &[Type],
+        types: &mut [Type],
+    ) -> Result<()> {
+        let Some(returning) = insertion.returning.as_ref().filter(|query| query.parameter_count > 0) else {
+            return Ok(());
+        };
+        let source_numbers =
+            HashSet::<usize>::from_iter(tokenize(&insertion.query.sql)?.filter_map(|token| {
+                if let (Token::Placeholder(name), _) = token { name.get(1..)?.parse().ok() } else { None }
+            }));
+        for (index, declared_type) in declared_types.iter().enumerate() {
+            if !source_numbers.contains(&(index + 1)) {
+                types[index] = declared_type.clone();
+            }
+        }
+        if !types.contains(&Type::UNKNOWN) {
+            return Ok(());
+        }
+        let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
+        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        self.register_inserted_rows(&resolver, &target, Default::default()).await?;
+        let query = bind_returning(&resolver, returning, &nulls, &target, BindingMode::TypeInference).await;
+        infer_bound_types(&resolver, query, types).await
+    }
+
+    async fn infer_query_types(&self, statement: &Statement, types: &mut [Type]) -> Result<()> {
         let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
             return Ok(());
         };
@@ -104,42 +145,50 @@ impl Session {
                 .infer_parameter_types(&resolver, &self.resolve_target(&resolver, target).await?, types)
                 .await;
         }
-        let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
-        let array_numbers: HashSet<_> =
-            query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
-        let planning = async {
-            let mut query = query?;
+        let binding = async {
+            let mut query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await?;
             if let Command::Insert(insertion) = &statement.command {
                 query.insertion_target =
                     Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
             }
-            resolver.plan_query(query).await
+            Ok(query)
         };
-        let inferred = match planning.await {
-            Ok(plan) => {
-                Some(run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?)
-            }
-            Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
-            // A query that cannot be planned with placeholders may well be with values.
-            Err(_) => None,
-        };
-        for (value_type, number) in
-            types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
-        {
-            let data_type =
-                inferred.as_ref().and_then(|inferred| inferred.get(&format!("${number}")).cloned());
-            let data_type = data_type.unwrap_or(DataType::Utf8View);
-            *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
-                (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
-                (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
-                _ if inferred.is_none() => Type::UNKNOWN,
-                (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
-                (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
-                (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
-                (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,
-                _ => get_postgres_type(&data_type),
-            };
-        }
-        Ok(())
+        infer_bound_types(&resolver, binding.await, types).await
     }
+}
+
+/// Replaces each unknown one of `types` by that of its placeholder in `query`.
+async fn infer_bound_types(
+    resolver: &Resolver<'_>,
+    query: Result<BoundQuery>,
+    types: &mut [Type],
+) -> Result<()> {
+    let array_numbers: HashSet<_> =
+        query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
+    let planning = async { resolver.plan_query(query?).await };
+    let inferred = match planning.await {
+        Ok(plan) => Some(run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?),
+        Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
+        // A query that cannot be planned with placeholders may well be with values.
+        Err(_) => None,
+    };
+    for (value_type, number) in
+        types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
+    {
+        let data_type = inferred.as_ref().and_then(|inferred| inferred.get(&format!("${number}")).cloned());
+        let data_type = data_type.unwrap_or(DataType::Utf8View);
+        *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
+            (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
+            // Beside a `char(n)`, the trailing spaces of a `varchar` do not count either.
+            (Ok(SqlType::Bpchar), true) => Type::VARCHAR_ARRAY,
+            (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
+            _ if inferred.is_none() => Type::UNKNOWN,
+            (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
+            (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
+            (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
+            (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,
+            _ => get_postgres_type(&data_type),
+        };
+    }
+    Ok(())
 }

@@ -42,7 +42,7 @@ use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
 };
-use crate::view_bindings::{check_bindings, check_earlier_values, locate_dependencies};
+use crate::view_bindings::{check_bindings, check_earlier_labels, locate_dependencies};
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -274,16 +274,13 @@ impl<'a> Resolver<'a> {
             Definition::View { sql, bindings, .. } => {
                 let needs_check = match bindings {
                     Some(recorded) => !recorded.is_empty(),
-                    None => {
-                        let sql = sql.to_ascii_lowercase();
-                        ["date_add", "listagg", "unpivot"].into_iter().any(|word| sql.contains(word))
-                    }
+                    None => sql.to_ascii_lowercase().contains("unpivot"),
                 };
                 let recorder = needs_check.then(Arc::<BindingRecorder>::default);
                 let view = self.open_stored_view(key, &relation.definition, depth, recorder.clone()).await?;
                 match (bindings, recorder.map(|recorder| recorder.take_bindings())) {
                     (Some(recorded), Some(current)) => check_bindings(name, recorded, &current)?,
-                    (None, Some(current)) => check_earlier_values(name, &current)?,
+                    (None, Some(current)) => check_earlier_labels(name, &current)?,
                     (_, None) => {}
                 }
                 Ok(view)
@@ -298,14 +295,21 @@ impl<'a> Resolver<'a> {
         depth: usize,
         recorder: Option<Arc<BindingRecorder>>,
     ) -> Result<Arc<dyn TableProvider>> {
-        let Definition::View { sql, column_names, renamed_columns, dependencies, time_zone, .. } = definition
+        let Definition::View {
+            sql, column_names, renamed_columns, dependencies, time_zone, bindings, ..
+        } = definition
         else {
             bail!(Internal, "\"{}\" is not a view", key.name)
         };
         let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
         let literal_zone = literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
         let dependencies = locate_dependencies(key, &self.get_namespace().await?.catalog, dependencies)?;
-        let query = BoundQuery { recorder, ..self.bind_stored_view(sql, dependencies).await? };
+        let mut query = BoundQuery { recorder, ..self.bind_stored_view(sql, dependencies).await? };
+        if let datafusion::sql::parser::Statement::Statement(statement) = &mut query.statement
+            && bindings.iter().flatten().all(|(part, _)| part != plimsoll_planner::CHANGED_CALL)
+        {
+            plimsoll_planner::restore_earlier_calls(statement);
+        }
         let planning =
             self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
         let view = build_view_table(planning.await?);

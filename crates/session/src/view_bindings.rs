@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plimsoll_planner::{BindingRecorder, CHANGED_CALL, NameBindings, RESPELLED_LABEL};
+use plimsoll_planner::{BindingRecorder, NameBindings, RESPELLED_LABEL};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Dependency, Relation, RelationKey, SchemaId};
 
@@ -25,14 +25,8 @@ pub fn check_bindings(view_name: &str, recorded: &NameBindings, current: &NameBi
     }
 }
 
-/// Fails if a view of an earlier release, whose bindings are now `current`, had other values.
-pub fn check_earlier_values(view_name: &str, current: &NameBindings) -> Result<()> {
-    if let Some((_, name)) = current.iter().find(|(part, _)| part == CHANGED_CALL) {
-        bail!(
-            Unsupported,
-            "a call of {name} in view \"{view_name}\" now has another value; redefine the view"
-        );
-    }
+/// Fails if a view of an earlier release, whose bindings are now `current`, had other labels in UNPIVOT.
+pub fn check_earlier_labels(view_name: &str, current: &NameBindings) -> Result<()> {
     match current.iter().find(|(part, _)| part.starts_with(RESPELLED_LABEL)) {
         Some((_, label)) => bail!(
             Unsupported,
@@ -155,7 +149,7 @@ impl Session {
             let opening = resolver.open_stored_view(&view_key, &view.definition, 0, Some(recorder.clone()));
             if Box::pin(opening).await.is_ok()
                 && let current = recorder.take_bindings()
-                && check_earlier_values(&view_key.name, &current).is_ok()
+                && check_earlier_labels(&view_key.name, &current).is_ok()
             {
                 *bindings = Some(current);
                 upgrades.push((view_key, view.clone(), upgraded.into()));

@@ -283,6 +283,13 @@ impl Binder<'_> {
             Expr::Literal(key, _) => Some(key),
             call => evaluate_constant(&call).ok(),
         };
+        // A zone can skip a whole day, which then starts at the same instant as the next.
+        if (narrow_type, common_type) == (&Date32, &build_timestamptz_type())
+            && let Expr::Literal(Scalar::Integer(day), _) = narrow
+            && self.cast(Expr::Literal(Scalar::Integer(day - 1), Date32), common_type).ok()? == wide
+        {
+            return None;
+        }
         (compute_key(self.cast(narrow.clone(), common_type).ok()?)? == compute_key(wide)?).then_some(narrow)
     }
 }

@@ -283,6 +283,10 @@ impl Binder<'_> {
             Expr::Literal(Scalar::Text(name), _) => Some(Unit::parse(name)?),
             _ => None,
         };
+        // As a date, an untyped value would lose its time.
+        if self.get_known_type(&arguments[1])?.is_null() {
+            arguments[1] = self.cast(arguments[1].clone(), &build_timestamptz_type())?;
+        }
         let source_type = self.get_known_type(&arguments[1])?;
         if source_type == build_timestamptz_type() {
             let instant = arguments.remove(1);

@@ -23,7 +23,8 @@ use crate::sql::SERIES_NAME;
 const MAX_INLINED_VALUES: usize = 1 << 20;
 /// The values of a longer series of integers would fill most of a plan.
 const MAX_LISTED_SERIES_LENGTH: usize = 100_000;
-const SERIES_BLOCK_LENGTH: usize = MAX_INLINED_VALUES.isqrt();
+/// It is less than the number of blocks, so the offsets are their join's build side, which keeps the rows in order.
+const SERIES_BLOCK_LENGTH: usize = 256;
 
 impl Binder<'_> {
     /// Binds `exprs`, which read no input, and returns them with the single row that they apply to.
@@ -98,7 +99,7 @@ impl Binder<'_> {
             };
             let key = SortKey { column, is_descending, nulls_first: false };
             if rows.len() > MAX_LISTED_SERIES_LENGTH && self.types[column] == DataType::Int64 {
-                // Unlike a list, a join does not produce its rows in order.
+                // A distributed join need not produce its rows in order.
                 let bound = self.multiply_series(rows);
                 return Ok(Bound { order: vec![SortKey { column: bound.columns[0], ..key }], ..bound });
             }

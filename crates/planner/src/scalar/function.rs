@@ -28,7 +28,8 @@ pub const RANGE_OFFSETS: &str = "range offsets";
 pub const COUNT_OFFSETS: &str = "count offsets";
 /// Stands for each element of its argument in turn. A projection of it becomes an operator.
 pub const ARRAY_ELEMENT: &str = "array element";
-/// Encloses an entry of `ARRAY[...]` inside its cast to the element type, until the entry's type is known.
+/// Encloses an entry of `ARRAY[...]` inside its cast to the element type, until the entry's type is known. A second
+/// argument names that type, if no array can be cast to it.
 pub(super) const ARRAY_ENTRY: &str = "array entry";
 /// Starts the condition of an ASOF join.
 pub const AS_OF_MARK: &str = "as of";
@@ -136,7 +137,7 @@ impl SqlFunction {
             (RANGE_OFFSETS | COUNT_OFFSETS | AS_OF_MARK, _) => {
                 Ok(Expr::Literal(Scalar::Null, DataType::Boolean))
             }
-            (ARRAY_ENTRY, [_]) => Ok(arguments.remove(0)),
+            (ARRAY_ENTRY, [_] | [_, _]) => Ok(arguments.remove(0)),
             (WITH_TIES, [_]) => binder.cast(arguments.remove(0), &DataType::Int64),
             (BPCHAR_MARK, [_]) => binder.cast(arguments.remove(0), &DataType::Utf8View),
             (CHAR_CAST, [value]) if plimsoll_expr::is_number(&value.get_type(input_types)) => {

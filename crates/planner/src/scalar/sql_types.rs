@@ -9,13 +9,13 @@ use datafusion::sql::sqlparser::ast::{
     ValueWithSpan,
 };
 use plimsoll_expr::{IdType, build_timestamptz_type};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Result, bail, error};
 
 use super::function::{ARRAY_ENTRY, BPCHAR_MARK, CHAR_CAST};
 use super::literals::{is_quoted, is_untyped};
 use super::padding::{check_padded_cast, get_padded_length};
 use super::row_comparison::{list_array_elements, take_array_elements};
-use super::syntax::{build_call, build_text, get_function_name, remove_parentheses};
+use super::syntax::{build_call, build_text, get_function_name, list_arguments, remove_parentheses};
 use crate::sql::{build_number, derive_type_name};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -136,12 +136,17 @@ fn build_array_cast(mut expr: Expr, element_type: SqlType) -> Result<Expr> {
     let expr = match elements {
         Some(elements) if elements.is_empty() => build_text("{}"),
         Some(elements) => {
+            let refused_type = (has_second_step(&element_type)).then(|| build_text(element_type.to_string()));
             let elements = elements.into_iter().map(|element| {
                 plimsoll_budget::check_budget();
                 let is_untyped =
                     is_untyped(&element) || matches!(remove_parentheses(&element), Expr::Value(_));
                 build_cast(
-                    if is_untyped { element } else { build_call(ARRAY_ENTRY, [element]) },
+                    if is_untyped {
+                        element
+                    } else {
+                        build_call(ARRAY_ENTRY, [element].into_iter().chain(refused_type.clone()))
+                    },
                     element_type.clone(),
                 )
             });
@@ -183,13 +188,21 @@ fn build_array_cast(mut expr: Expr, element_type: SqlType) -> Result<Expr> {
     Ok(build_named_cast(expr, &EngineType::Array(target.into()).get_physical_type().to_string()))
 }
 
+/// Whether a cast to `sql_type` applies a function, which takes no array, to the result of a first cast.
+fn has_second_step(sql_type: &SqlType) -> bool {
+    let operand = Expr::Identifier("operand".into());
+    matches!(build_cast(operand.clone(), sql_type.clone()), Ok(Expr::Function(cast))
+        if list_arguments(&cast).is_some_and(|arguments| arguments.first() != Some(&operand)))
+}
+
 /// Completes the root of `expr`, if it is the cast of an entry of `ARRAY[...]`. An entry that is an array stays one.
 pub fn resolve_entry_cast(expr: logical::Expr) -> datafusion::common::Result<logical::Expr> {
     use plimsoll_expr::SqlType as EngineType;
     let logical::Expr::ScalarFunction(mut call) = expr else { return Ok(expr) };
-    let entry = match call.args.first_mut() {
+    let (entry, refused_type) = match call.args.first_mut() {
         Some(logical::Expr::ScalarFunction(mark)) if mark.name() == ARRAY_ENTRY => {
-            mark.args.pop().unwrap_or_default()
+            let mut arguments = std::mem::take(&mut mark.args).into_iter();
+            (arguments.next().unwrap_or_default(), arguments.next())
         }
         _ => return Ok(logical::Expr::ScalarFunction(call)),
     };
@@ -197,6 +210,12 @@ pub fn resolve_entry_cast(expr: logical::Expr) -> datafusion::common::Result<log
     if !matches!(EngineType::from_arrow(&entry.get_type(&schema)?), Ok(EngineType::Array(_))) {
         call.args[0] = entry;
         return Ok(logical::Expr::ScalarFunction(call));
+    }
+    if let Some(logical::Expr::Literal(name, _)) = refused_type {
+        return Err(super::wrap_error(error!(
+            Unsupported,
+            "a cast to {name}[] is not supported for an array inside ARRAY[...]: omit the length or precision"
+        )));
     }
     call.args[0] = logical::Expr::default();
     let element_type = logical::Expr::ScalarFunction(call).get_type(&schema)?;

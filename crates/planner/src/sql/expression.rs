@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -21,9 +21,9 @@ use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use super::unnest::{build_field_access, convert_set_call, list_fields};
 use crate::convert_error;
 use crate::scalar::{
-    ARRAY_ELEMENT, build_checked_bpchar, convert_nested_syntax, convert_padded_choices, defer_choice_type,
-    has_char_type, is_char_cast, resolve_char_operands, resolve_entry_cast, type_array_elements,
-    type_in_list, unify_default, wrap_error,
+    ARRAY_ELEMENT, build_checked_bpchar, build_logical_call, build_logical_cast, convert_nested_syntax,
+    convert_padded_choices, defer_choice_type, has_char_type, is_char_cast, resolve_char_operands,
+    resolve_entry_cast, type_array_elements, type_in_list, unify_default, wrap_error,
 };
 
 impl Planner<'_> {
@@ -63,6 +63,7 @@ impl Planner<'_> {
             let expr = self.convert_ids(resolve_entry_cast(expr)?).map_err(wrap_error)?;
             has_char_operands |= is_char_cast(&expr);
             self.record_paired_operands(&expr);
+            self.record_field_access(&expr);
             let expr = match expr {
                 Expr::Column(column) => {
                     let leaf = &leaves[schema.index_of_column(&column)?];
@@ -75,9 +76,10 @@ impl Planner<'_> {
                 Expr::ScalarFunction(ref call) if call.name() == ARRAY_ELEMENT => {
                     self.add_set_call(expr).map_err(wrap_error)?
                 }
+                Expr::ScalarFunction(call) if call.name() == "add offset" => convert_to_addition(call)?,
                 Expr::ScalarFunction(call) if call.name() == "in array" => type_array_elements(call)?,
                 Expr::ScalarFunction(ref call) if matches!(call.name(), "is null" | "is not null") => {
-                    call.args.iter().for_each(|operand| self.record_expansion(operand));
+                    call.args.iter().for_each(|operand| self.record_expansion(operand, false));
                     expr
                 }
                 Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
@@ -265,6 +267,16 @@ fn is_redundant_cast(call: &ScalarFunction) -> bool {
         return false;
     };
     target.try_as_str().flatten() == Some(&field.data_type().to_string())
+}
+
+/// Returns the `+` that a `call` of `date_add` stands for, so that both are one grouping key.
+fn convert_to_addition(mut call: ScalarFunction) -> datafusion::common::Result<Expr> {
+    let (schema, interval_type) = (DFSchema::empty(), DataType::Interval(IntervalUnit::MonthDayNano));
+    let adds_days = Expr::ScalarFunction(call.clone()).get_type(&schema)? == DataType::Date32;
+    if !adds_days && call.args[1].get_type(&schema)? != interval_type {
+        call.args[1] = build_logical_cast(std::mem::take(&mut call.args[1]), &interval_type);
+    }
+    Ok(build_logical_call("+", call.args))
 }
 
 fn count_text_bytes(expr: &Expr) -> usize {

@@ -3,13 +3,16 @@
 //! A definition has the placeholder `$n` for argument `n`, and its largest one is its argument count.
 //! An argument can be volatile, so only an aggregate of one argument may repeat a placeholder.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Value,
+    CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments, Statement, Value, visit_expressions_mut,
 };
 use plimsoll_protocol::{Result, bail};
 
 use super::set_functions::get_positional_argument;
-use super::syntax::{fill_template, normalize_name, remove_parentheses, take_expr};
+use super::syntax::{fill_template, normalize_name, take_expr};
 use crate::scalar::{bind_shared_operands, get_function_name, has_clause, share_volatile_operand};
 
 /// Each name with a definition.
@@ -164,17 +167,33 @@ pub fn find_changed_macro(expr: &Expr) -> Option<String> {
     let Expr::Function(call @ Function { args: FunctionArguments::List(list), .. }) = expr else {
         return None;
     };
-    let is_quoted_integer = |offset: &Expr| {
-        let mut offset = offset.clone();
-        remove_parentheses(&mut offset);
-        matches!(offset, Expr::Value(literal)
-            if literal.clone().into_string().is_some_and(|text| text.trim_ascii().parse::<i32>().is_ok()))
+    let is_interval = |offset: &Expr| {
+        matches!(offset, Expr::Interval(_) | Expr::Cast { data_type: DataType::Interval { .. }, .. })
     };
     get_function_name(&call.name).filter(|name| match (name.as_str(), &list.args[..]) {
         ("listagg", [_]) => call.within_group.is_empty(),
-        ("date_add", [_, offset]) => get_positional_argument(offset).is_some_and(is_quoted_integer),
+        ("date_add", [_, offset]) => !get_positional_argument(offset).is_none_or(is_interval),
         _ => false,
     })
+}
+
+/// Gives each call in `statement` that [`find_changed_macro`] finds the value that it had in 0.5.0.
+pub fn restore_earlier_calls(statement: &mut Statement) {
+    _ = visit_expressions_mut(statement, |expr| {
+        if find_changed_macro(expr).is_some()
+            && let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr
+        {
+            if let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(offset))] = &mut list.args[..] {
+                let (expr, data_type) =
+                    (take_expr(offset).into(), DataType::Interval { fields: None, precision: None });
+                *offset = Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None };
+            } else {
+                let separator = Expr::value(Value::SingleQuotedString(String::new()));
+                list.args.push(FunctionArg::Unnamed(FunctionArgExpr::Expr(separator)));
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 fn has_order(call: &Function) -> bool {

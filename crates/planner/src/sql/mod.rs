@@ -42,6 +42,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use from::{RelationTargets, VERSION_SEPARATOR, remove_version};
 pub use insertion::{InsertionTarget, has_set_call, lower_inserted_value};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, check_nesting, clone_unchecked_expr};
+pub use macros::restore_earlier_calls;
 pub use name_bindings::{BindingRecorder, CHANGED_CALL, NameBindings};
 pub use object_ids::{CONVERSION_OPERAND, IdConversion, IdConversions, split_id_conversion};
 pub use outputs::{DEFAULT_NAME, choose_name, derive_name, derive_type_name, name_item};

@@ -19,7 +19,7 @@ use super::macros::find_changed_macro;
 use super::query::Planner;
 use super::scope::{NamedValue, get_depth, list_references};
 
-/// The part of a binding for a function whose call had another value in 0.5.0.
+/// The part of a binding for a function whose call may have had another value in 0.5.0. A view without it keeps that value.
 pub const CHANGED_CALL: &str = "changed call";
 
 /// The calls that convert their arguments to a common type.
@@ -191,6 +191,13 @@ impl Planner<'_> {
                 .into_iter()
                 .for_each(|source| recording.add_exact_binding(&part, source));
         });
+        let mut access = value;
+        while let Expr::ScalarFunction(call) = access
+            && call.name() == "get field"
+        {
+            self.record_field_access(access);
+            access = &call.args[0];
+        }
     }
 
     /// Records that a number in a clause such as ORDER BY means the output at `index`.
@@ -270,6 +277,50 @@ impl Planner<'_> {
                 self.list_sources(&column.value)
                     .into_iter()
                     .for_each(|source| recording.add_exact_binding(&part, source));
+            }
+        });
+    }
+
+    /// A field that a wildcard expands must not move from one struct to another.
+    pub fn record_expanded_fields(&self, record: &Expr, fields: &[(String, SqlType)]) {
+        self.record(|recording| {
+            for source in self.list_sources(record) {
+                for (name, _) in fields {
+                    recording.add_exact_binding(
+                        &format!("expanded field {}", name.to_lowercase()),
+                        source.clone(),
+                    );
+                }
+            }
+        });
+    }
+
+    /// If the root of `expr` reads a field whose struct has its name in several letter cases, only the exact one identifies it.
+    pub fn record_field_access(&self, expr: &Expr) {
+        self.record(|recording| {
+            if let Expr::ScalarFunction(call) = expr
+                && let ("get field" | "subscript of", [record, Expr::Literal(name, _)]) =
+                    (call.name(), &call.args[..])
+                && let (Some(Some(name)), Ok(data_type)) =
+                    (name.try_as_str(), record.get_type(&DFSchema::empty()))
+                && let Ok(SqlType::Struct(fields)) = SqlType::from_arrow(&data_type)
+            {
+                let part = format!(
+                    "field {name} of {}",
+                    self.list_sources(record).pop().unwrap_or_default().to_lowercase()
+                );
+                let namesakes = Vec::from_iter(
+                    fields
+                        .iter()
+                        .map(|field| &field.0)
+                        .filter(|other| other.to_lowercase() == name.to_lowercase()),
+                );
+                if let [only] = namesakes[..] {
+                    recording.add_binding(&part, "its only spelling");
+                    recording.add_exact_binding(&part, format!("\"{only}\""));
+                } else {
+                    recording.add_exact_binding(&part, format!("\"{name}\""));
+                }
             }
         });
     }

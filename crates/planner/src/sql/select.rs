@@ -102,7 +102,7 @@ impl Planner<'_> {
                     && let Some([record]) = list_arguments(&call).as_deref() =>
             {
                 let record = self.plan_expr(record.clone())?;
-                self.record_expansion(&record);
+                self.record_expansion(&record, true);
                 return list_fields(&record)
                     .ok_or_else(|| error!(WrongObjectType, "the value before .* is not a struct"));
             }

@@ -8,12 +8,14 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuant
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::{Result, bail};
 
 use super::outputs::DEFAULT_NAME;
 use super::query::{NamedPlan, Planner, mark_repeated};
 use super::scope::{is_volatile, list_references};
 use super::syntax::{quote_name, take_expr};
+use super::unnest::list_fields;
 use crate::convert_error;
 use crate::scalar::{build_logical_call, resolve_char_operands};
 
@@ -102,8 +104,8 @@ impl Planner<'_> {
                 Expr::Exists(Exists::new(build_subquery(self.plan_query(*subquery)?), negated))
             }
             ast::Expr::InSubquery { expr: operand, subquery, negated } => match *operand {
-                ast::Expr::Tuple(operands) => {
-                    let test = self.plan_row_membership(operands, *subquery)?;
+                row @ ast::Expr::Tuple(_) => {
+                    let test = self.plan_set_comparison(row, Operator::Eq, SetQuantifier::Any, *subquery)?;
                     if negated { !test } else { test }
                 }
                 operand => {
@@ -135,28 +137,34 @@ impl Planner<'_> {
         quantifier: SetQuantifier,
         query: ast::Query,
     ) -> Result<Expr> {
-        // A row is one value beside a single column, which is a struct.
-        let has_several_outputs = query
-            .body
-            .as_select()
-            .is_none_or(|select| !matches!(select.projection[..], [ast::SelectItem::ExprWithAlias { .. }]));
-        Ok(match (operand, operator, quantifier) {
-            (ast::Expr::Tuple(operands), Operator::Eq, SetQuantifier::Any) if has_several_outputs => {
-                self.plan_row_membership(operands, query)?
+        let previous_count = self.query_count;
+        let ast::Expr::Tuple(fields) = operand else {
+            let operand = Box::new(self.plan_expr(operand)?);
+            let subquery = build_subquery(self.plan_operand_query(query, 1)?);
+            return Ok(Expr::SetComparison(SetComparison::new(operand, subquery, operator, quantifier)));
+        };
+        let fields = fields.into_iter().map(|field| self.plan_expr(field)).collect::<Result<Vec<_>>>()?;
+        let source = self.plan_query(query)?;
+        // A row is one value beside a single struct.
+        if let [column] = &source.plan.schema().fields()[..]
+            && let Ok(SqlType::Struct(_)) = SqlType::from_arrow(column.data_type())
+            && !matches!(&fields[..], [field] if list_fields(field).is_some())
+        {
+            let arguments = (1..).zip(fields).flat_map(|(number, field)| [lit(format!("f{number}")), field]);
+            let row = Box::new(self.convert_ids(build_logical_call("build row", arguments.collect()))?);
+            let subquery = build_subquery(self.check_operand_columns(source, 1)?);
+            return Ok(Expr::SetComparison(SetComparison::new(row, subquery, operator, quantifier)));
+        }
+        match (operator, quantifier) {
+            (Operator::Eq, SetQuantifier::Any) => self.plan_row_membership(fields, source, previous_count),
+            (Operator::NotEq, SetQuantifier::All) => {
+                Ok(!self.plan_row_membership(fields, source, previous_count)?)
             }
-            (ast::Expr::Tuple(operands), Operator::NotEq, SetQuantifier::All) if has_several_outputs => {
-                !self.plan_row_membership(operands, query)?
-            }
-            (ast::Expr::Tuple(_), ..) if has_several_outputs => bail!(
+            _ => bail!(
                 Unsupported,
                 "a row is compared with the rows of a subquery only by IN, NOT IN, = ANY or <> ALL"
             ),
-            (operand, ..) => {
-                let operand = Box::new(self.plan_expr(operand)?);
-                let subquery = build_subquery(self.plan_operand_query(query, 1)?);
-                Expr::SetComparison(SetComparison::new(operand, subquery, operator, quantifier))
-            }
-        })
+        }
     }
 
     /// Returns the value of `query`, and the name of its column.
@@ -168,6 +176,10 @@ impl Planner<'_> {
 
     pub fn plan_operand_query(&mut self, query: ast::Query, column_count: usize) -> Result<NamedPlan> {
         let query = self.plan_query(query)?;
+        self.check_operand_columns(query, column_count)
+    }
+
+    fn check_operand_columns(&self, query: NamedPlan, column_count: usize) -> Result<NamedPlan> {
         if query.names.len() != column_count {
             bail!(Syntax, "the subquery has {} columns, but must have {column_count}", query.names.len());
         }
@@ -190,10 +202,13 @@ impl Planner<'_> {
     ///
     /// If no row is equal, the result is NULL if some row is not known to differ. Only rows that have a NULL can
     /// be such, so each side's rows with a NULL are compared with the other side, and all else is a hash join.
-    fn plan_row_membership(&mut self, operands: Vec<ast::Expr>, query: ast::Query) -> Result<Expr> {
-        let previous_count = self.query_count;
-        let operands =
-            operands.into_iter().map(|operand| self.plan_expr(operand)).collect::<Result<Vec<_>>>()?;
+    /// `previous_count` is the `query_count` before `operands` and `source` were planned.
+    fn plan_row_membership(
+        &mut self,
+        operands: Vec<Expr>,
+        source: NamedPlan,
+        previous_count: usize,
+    ) -> Result<Expr> {
         // The operands move into subqueries, which would evaluate them again for each of their rows.
         if operands.iter().any(is_volatile) {
             bail!(
@@ -201,7 +216,7 @@ impl Planner<'_> {
                 "a volatile function in a row before IN (SELECT ...) is not supported: call it in a subquery in FROM"
             );
         }
-        let mut source = self.plan_operand_query(query, operands.len())?;
+        let mut source = self.check_operand_columns(source, operands.len())?;
         self.query_count = previous_count + ROW_COPY_COUNT * (self.query_count - previous_count);
         if self.query_count > MAX_QUERY_COUNT {
             bail!(

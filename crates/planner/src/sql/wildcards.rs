@@ -14,10 +14,13 @@ use super::syntax::normalize_name;
 
 impl Planner<'_> {
     /// Records that the statement depends on which fields `record` has, if it is a struct.
-    pub fn record_expansion(&mut self, record: &Expr) {
+    pub fn record_expansion(&mut self, record: &Expr, is_wildcard: bool) {
         if let Ok(data_type) = record.get_type(&DFSchema::empty())
             && let Ok(SqlType::Struct(fields)) = SqlType::from_arrow(&data_type)
         {
+            if is_wildcard {
+                self.record_expanded_fields(record, &fields);
+            }
             self.expanded_structs.insert(fields.iter().map(|(name, _)| name.clone()).collect());
         }
     }
@@ -31,7 +34,7 @@ impl Planner<'_> {
                     && let ("get field", [record, _]) = (call.name(), &call.args[..])
                 {
                     if previous_record.replace(record) != Some(record) {
-                        self.record_expansion(record);
+                        self.record_expansion(record, true);
                     }
                     return Ok(TreeNodeRecursion::Jump);
                 }

@@ -202,8 +202,8 @@ impl Expander {
         }
         let name = text.trim().to_lowercase();
         let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
-        // Only the catalog has the names of array types, such as `_int4`.
-        if name.trim_start_matches('"').starts_with('_') {
+        // Only the catalog has quoted names, and those of array types, such as `_int4`.
+        if name.starts_with('_') || name.contains('"') && !name.starts_with("\"char\"") {
             return Ok(None);
         }
         let parse_type = || {

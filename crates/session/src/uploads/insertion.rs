@@ -17,7 +17,7 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, DataFiles};
 
 use super::WriteTarget;
-use crate::binding::BindingMode;
+use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Insertion, Query};
 use crate::local::LOCAL_SHAPE;
 use crate::query::Execution;
@@ -129,6 +129,19 @@ impl Session {
         target: &WriteTarget,
         files: DataFiles,
     ) -> Result<Arc<LogicalPlan>> {
+        self.register_inserted_rows(resolver, target, files).await?;
+        let query = bind_returning(resolver, query, parameters, target, BindingMode::Query).await?;
+        let plan = resolver.plan_query(query).await?;
+        check_returning_plan(&plan).map(|()| plan)
+    }
+
+    /// Makes `files` the relation that a `RETURNING` list reads.
+    pub(crate) async fn register_inserted_rows(
+        &self,
+        resolver: &Resolver<'_>,
+        target: &WriteTarget,
+        files: DataFiles,
+    ) -> Result<()> {
         let columns = Vec::from_iter(target.columns.iter().map(|column| Column {
             sql_type: column.get_declared_type(),
             has_inferred_scale: false,
@@ -138,17 +151,24 @@ impl Session {
             .service
             .open_managed_files(None, &target.key.name, &columns, &Default::default(), files)
             .await?;
-        resolver.register_system_table(INSERTED_ROWS_NAME, table)?;
-        let mut query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
-        if let Statement::Statement(statement) = &mut query.statement {
-            let catalog = &resolver.get_namespace().await?.catalog;
-            let qualifier =
-                [catalog.get_schema_name(target.key.schema_id).unwrap_or_default(), &target.key.name];
-            _ = statement.visit(&mut SchemaRemover { qualifier, query_depth: 0 });
-        }
-        let plan = resolver.plan_query(query).await?;
-        check_returning_plan(&plan).map(|()| plan)
+        resolver.register_system_table(INSERTED_ROWS_NAME, table)
     }
+}
+
+pub async fn bind_returning(
+    resolver: &Resolver<'_>,
+    query: &Query,
+    parameters: &[Parameter],
+    target: &WriteTarget,
+    mode: BindingMode,
+) -> Result<BoundQuery> {
+    let mut query = resolver.bind_sql(&query.sql, parameters, mode).await?;
+    if let Statement::Statement(statement) = &mut query.statement {
+        let catalog = &resolver.get_namespace().await?.catalog;
+        let qualifier = [catalog.get_schema_name(target.key.schema_id).unwrap_or_default(), &target.key.name];
+        _ = statement.visit(&mut SchemaRemover { qualifier, query_depth: 0 });
+    }
+    Ok(query)
 }
 
 impl Execution<'_> {

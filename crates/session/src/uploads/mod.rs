@@ -10,6 +10,6 @@ mod writer;
 
 pub use buffer::{BufferedTable, InsertBuffer};
 pub use copy::{CopyInput, CopyRequest};
-pub use insertion::INSERTED_ROWS_NAME;
+pub use insertion::{INSERTED_ROWS_NAME, bind_returning};
 pub use literal_rows::{Entry, Literal, LiteralRows};
 pub use target::WriteTarget;
