@@ -1,7 +1,7 @@
 //! Rows and their descriptions as protocol messages. A delivery that is cut short never sends its tag.
 
 use arrow::datatypes::Schema;
-use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::copy::CopyOutResponse;
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::response::CommandComplete;
 use plimsoll_pgformat::{RowEncoder, RowFormat, Type, ValueFormat, get_postgres_type, get_type_size};
@@ -122,12 +122,13 @@ impl Connection {
         self.send_delivery(delivery, interrupt).await
     }
 
+    /// Returns the count of rows sent, and the trailer, which the caller sends before `CopyDone`.
     pub async fn send_copy(
         &mut self,
         mut rows: RowStream,
         format: RowFormat,
         interrupt: &Interrupt,
-    ) -> Result<u64> {
+    ) -> Result<(u64, Vec<u8>)> {
         let (code, column_count) = (i8::from(format == RowFormat::BinaryCopy), rows.schema.fields().len());
         self.writer.queue_message(CopyOutResponse::new(
             code,
@@ -151,10 +152,7 @@ impl Connection {
         self.writer.queue_encoded(&header);
         row_count +=
             self.send_delivery(service.encode_rows(&mut rows, None, encoder.clone()), interrupt).await?;
-        if row_count > 0 {
-            self.writer.queue_encoded(&encoder.encode_trailer());
-        }
-        self.writer.queue_message(CopyDone::new()).map(|()| row_count)
+        Ok((row_count, if row_count > 0 { encoder.encode_trailer() } else { Vec::new() }))
     }
 
     fn build_encoder(&self, format: RowFormat, message_type: u8) -> RowEncoder {

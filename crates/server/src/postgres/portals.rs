@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use futures::future::join_all;
+use pgwire::messages::copy::CopyDone;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use plimsoll_budget::Charge;
@@ -187,6 +188,10 @@ impl Connection {
         mut description: Description,
     ) -> Result<Option<String>> {
         let (mut portal, interrupt) = (self.take_portal(name)?, self.interrupt.clone());
+        let is_insertion = matches!(
+            &portal.state,
+            PortalState::Bound { statement: Some(statement), .. } if statement.has_returning_clause()
+        );
         let response = match portal.state {
             PortalState::Open { rows, tag } => {
                 self.session.refresh_identity()?;
@@ -247,7 +252,14 @@ impl Connection {
                     portal.described_columns.verify_copied_columns(&rows.schema)?;
                     self.send_copy(rows, format, &interrupt).await
                 };
-                return Ok(Some(format!("COPY {}", guard.finish(sending.await).await?)));
+                let (row_count, trailer) = guard.finish(sending.await).await?;
+                // Drivers take the end of a `COPY` for its success, and ADBC discards an error after the tag.
+                if is_insertion && description != Description::RowsOnly {
+                    self.commit_if_sync_follows(&interrupt).await?;
+                }
+                self.writer.queue_encoded(&trailer);
+                self.writer.queue_message(CopyDone::new())?;
+                return Ok(Some(format!("COPY {row_count}")));
             }
         };
         let guard = rows.begin_sending(&interrupt);
@@ -267,6 +279,17 @@ impl Connection {
             true => self.writer.queue_message(PortalSuspended::new()).map(|()| None),
             false => Ok(Some(tag.unwrap_or_else(|| format!("SELECT {row_count}")))),
         }
+    }
+
+    /// A client that awaits a reply has sent `Sync` or `Flush`, so the next message arrives without one.
+    async fn commit_if_sync_follows(&mut self, interrupt: &Interrupt) -> Result<()> {
+        if self.session.get_transaction_status() == TransactionStatus::Idle {
+            interrupt.run(self.reader.wait_for_header()).await?;
+            if self.reader.is_sync_next() {
+                self.session.end_implicit_transaction(interrupt).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A portal is put back only after success, so one that failed can never resume with rows missing.

@@ -184,6 +184,14 @@ impl Reader {
         self.buffer[0] == b'E' && name == Some(portal_name.as_bytes())
     }
 
+    /// Waits until the type of the next message is known. Cancel-safe.
+    pub async fn wait_for_header(&mut self) -> Result<()> {
+        while self.buffer.len() < HEADER_BYTES {
+            self.fill_buffer().await?;
+        }
+        Ok(())
+    }
+
     pub fn is_sync_next(&self) -> bool {
         matches!(self.find_frame(), Ok(Some(_))) && self.buffer[0] == b'S'
     }

@@ -133,14 +133,12 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         target.column_names = tokens.parse_list(Tokens::parse_identifier)?;
     }
     tokens.expect_words("as")?;
-    let sql = tokens.take_until(if kind == "table" { &["with data", "with no data"] } else { &[] });
-    let query = parse_query(sql)?;
+    // Elsewhere, `WITH data` starts a CTE.
+    let has_data =
+        kind != "table" || tokens.remove_suffix("with data") || !tokens.remove_suffix("with no data");
+    let query = parse_query(tokens.take_rest())?;
     Ok(Some(match kind {
-        "table" => Command::CreateTable {
-            target,
-            query,
-            has_data: tokens.take_any(&["with data", "with no data"]) != Some("with no data"),
-        },
+        "table" => Command::CreateTable { target, query, has_data },
         _ => Command::CreateView { target, query },
     }))
 }

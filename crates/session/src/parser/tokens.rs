@@ -119,6 +119,14 @@ impl<'a> Tokens<'a> {
         alternatives.iter().copied().find(|words| self.take_words(words))
     }
 
+    /// Removes `words` if they end the statement.
+    pub fn remove_suffix(&mut self, words: &str) -> bool {
+        let start = self.tokens.len().saturating_sub(words.split(' ').count());
+        let is_match = start > self.index && self.has_words_at(start, words);
+        self.tokens.truncate(if is_match { start } else { self.tokens.len() });
+        is_match
+    }
+
     pub fn expect_words(&mut self, words: &str) -> Result<()> {
         if self.take_words(words) { Ok(()) } else { Err(self.build_error(&words.to_uppercase())) }
     }

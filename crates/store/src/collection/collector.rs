@@ -160,7 +160,12 @@ impl Collector {
         if is_expiry_due && let Err(error) = self.expire_objects(&pass).await {
             tracing::warn!("cannot delete expired objects: {error}");
         }
-        self.collect_tables(&mut pass).await?;
+        // The reserve must get the freed space before the writers that wait for it.
+        if (self.collect_tables(&mut pass).await? || is_expiry_due)
+            && let Err(error) = self.store.refill_reserve().await
+        {
+            tracing::warn!("cannot refill the reserve: {error}");
+        }
         match self.read_resumed_records().await {
             Ok(records) => {
                 lost_queries.retain(|query| records.iter().all(|record| record.query_id != query.query_id));
@@ -177,9 +182,6 @@ impl Collector {
         }
         if is_expiry_due && let Err(error) = self.store.write_checkpoint(&self.deleted_keys).await {
             tracing::warn!("cannot write the catalog's checkpoint: {error}");
-        }
-        if is_expiry_due && let Err(error) = self.store.refill_reserve().await {
-            tracing::warn!("cannot refill the reserve: {error}");
         }
         Ok(lost_queries)
     }

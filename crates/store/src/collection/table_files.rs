@@ -79,7 +79,8 @@ impl Store {
 }
 
 impl Collector {
-    pub(super) async fn collect_tables(&mut self, pass: &mut Pass) -> Result<()> {
+    /// Returns whether it has deleted a file.
+    pub(super) async fn collect_tables(&mut self, pass: &mut Pass) -> Result<bool> {
         let attempts = self.store.list_attempts(ResultTarget::Table).await?;
         let catalog = self.store.read_catalog().await?;
         let mut candidates = &attempts - &catalog.list_referenced_attempts();
@@ -138,7 +139,7 @@ impl Collector {
     }
 
     /// Deletes each directory of `attempts` in which nothing is needed, and the removed files in the others.
-    async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<()> {
+    async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<bool> {
         let catalog = self.store.get_cached_catalog();
         let (mut retained, mut expired_keys) = (catalog.list_referenced_attempts(), Vec::new());
         let backup_attempts = self.list_retained_attempts(&catalog).await?;
@@ -152,6 +153,7 @@ impl Collector {
                 expired_keys.push((attempt_id, key));
             }
         }
+        let mut has_deleted = false;
         for &attempt_id in attempts.difference(&retained) {
             let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
             // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
@@ -159,13 +161,15 @@ impl Collector {
                 && catalog.ended_writes.contains_key(&attempt_id.query_id.to_string())
             {
                 self.store.delete_unused_directory(&catalog, &directory).await?;
+                has_deleted = true;
             }
         }
         for (_, key) in expired_keys.into_iter().filter(|(attempt_id, _)| retained.contains(attempt_id)) {
             self.store.delete_unused_file(&catalog, key).await?;
             self.deleted_keys.insert(key.clone());
+            has_deleted = true;
         }
-        Ok(())
+        Ok(has_deleted)
     }
 
     /// Returns whether the file or directory at `key` has gone unclaimed for the orphan timeout. Within that time, a
