@@ -11,7 +11,7 @@ Found by the clients and SQL testers (models).
 | `plimsoll sql` refused a self-signed certificate | webpki refuses a CA's certificate as a server's | It is accepted if `--tls-ca` has exactly it, and its dates and name are valid | `tests/clients/test_certificates.py` |
 | An upload failed with 54000 if a volatile default had several kilobytes | A batch's length ignored the defaults | Samples of them limit it, and are reserved. One that is only rarely large can still fail a batch | `test_volatile_default_may_have_several_kilobytes` |
 | A read-only transaction could not insert into a temporary table | Every write was refused | `INSERT` and `COPY FROM` check their target | `test_read_only_transaction_adds_rows_only_to_a_temporary_table` |
-| `WITH DATA` and `AND NO CHAIN` were syntax errors | They were not parsed | They are | `optional_clauses` in `tests/sql/test_statement_forms.py` |
+| `WITH DATA` and `AND NO CHAIN` were syntax errors | They were not parsed | They are. A first attempt also matched a CTE named `data`, so only the last words count | `optional_clauses` in `tests/sql/test_statement_forms.py` |
 
 These are absent features, and stay so:
 

@@ -358,3 +358,18 @@ def test_utf16_of_one_column_of_which_psql_sends_a_letter_is_refused(cluster, ci
     (path := tmp_path / "ids.csv").write_bytes("id\n1\n2\n".encode("utf-16-le"))
     assert "incomplete header" in run_psql(cluster, f"\\copy cities (id) FROM '{path}' csv header").stderr
     copy_bytes(cities, "COPY cities (id) FROM STDIN (FORMAT csv, HEADER)", b"number")
+
+
+def test_adbc_reports_the_failed_commit_of_returned_rows(cluster):
+    """The rows exceed the connection's buffers, so the commit waits for the client."""
+    cluster.execute("CREATE OR REPLACE TABLE returned (note text)")
+    url = f"postgresql://analyst@127.0.0.1:{cluster.port}/plimsoll"
+    with adbc_postgresql.connect(url, autocommit=True) as client, client.cursor() as cursor:
+        cursor.execute("INSERT INTO returned SELECT repeat(md5(value::text), 8) FROM numbers RETURNING note")
+        cluster.execute("ALTER TABLE returned ADD COLUMN priority int DEFAULT 3")
+        with pytest.raises((adbc_postgresql.Error, OSError, pa.ArrowException), match="returned"):
+            cursor.fetch_arrow_table()
+    with adbc_postgresql.connect(url, autocommit=True) as client, client.cursor() as cursor:
+        cursor.execute("INSERT INTO returned VALUES ('a') RETURNING priority")
+        assert cursor.fetchall() == [(3,)]
+        assert cluster.fetch_rows("TABLE returned") == [("a", 3)]

@@ -54,6 +54,9 @@ def start_container(pod, directory, environment):
         script += f"mount --rbind {source} {root}{path}; "
     script += f'exec chroot --userspec=65532:65532 {root} "$@"'
     command = ["unshare", "--mount", "sh", "-c", script, "-", *container["command"], *container["args"]]
+    image_variables = json.loads((directory / "bundle/config.json").read_text())["process"]["env"]
+    state_variable = [each.split("=", 1) for each in image_variables if each.startswith("STATE_DIRECTORY=")]
+    environment = {**environment, **dict(state_variable)}
     return closing(Process(command, directory / f"{container['name']}.log", environment=environment))
 
 
@@ -62,9 +65,9 @@ def run_chart(directory):
     run_command("ip", "link", "set", "lo", "up")
     manifests = yaml.safe_load_all(render_chart("coordinator.replicas=1", "worker.memoryCapMiB=256"))
     pods = [each["spec"]["template"]["spec"] for each in manifests if each["kind"] == "StatefulSet"]
-    for name in ("secrets", "tls", "state"):
+    for name in ("secrets", "tls", "state", "coordinator-state"):
         (directory / name).mkdir()
-    (directory / "state").chmod(0o777)
+        (directory / name).chmod(0o777)
     (directory / "secrets/cluster-secret").write_text("0" * 64)
     (directory / "secrets/admin-password").write_text(PASSWORD)
     certificate = trustme.CA().issue_cert("127.0.0.1")
@@ -86,6 +89,7 @@ def run_chart(directory):
         connection.execute("COPY numbers TO 'numbers.csv'")
         assert connection.execute("SELECT sum(n) FROM numbers").fetchall() == [(5050,)]
         assert urllib.request.urlopen("http://127.0.0.1:8434/readyz").status == 200
+        assert any((directory / "coordinator-state").glob(".stores/*")), "the newest version is recorded"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the containers need namespaces")

@@ -86,3 +86,13 @@ def test_many_small_writes_of_a_rollback_together_may_use_the_reserve(bucket, cl
     wait_until(
         lambda: bucket.list_keys("store/tables/") == table_keys, "the uncommitted files are deleted", 40
     )
+
+
+def test_reserve_is_rewritten_in_the_pass_that_deletes_a_table(bucket, cluster):
+    """Otherwise writers take the space of each dropped table, until no block is left."""
+    refuse_writes(bucket, 5, "store/catalog/")
+    cluster.execute("DROP TABLE archive")
+    wait_until(lambda: not bucket.list_keys("store/tables/"), "the table's files are deleted", 60)
+    bucket.requests.clear()
+    wait_until(lambda: bucket.count_requests("LIST", "store/activity") >= 2, "the pass has ended", 60)
+    assert count_blocks(bucket) == 6

@@ -30,6 +30,10 @@ coordinator:
   arguments: []
   resources:
     requests: { cpu: "2", memory: 4Gi }
+  # For the record of the store's newest version, by which a coordinator notices that the store has lost it.
+  volume:
+    size: 1Gi
+    storageClassName: ""
   nodeSelector: {}
   tolerations: []
 

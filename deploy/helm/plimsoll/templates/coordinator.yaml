@@ -54,12 +54,23 @@ spec:
             - { name: secrets, mountPath: /etc/plimsoll/secrets, readOnly: true }
             - { name: tls, mountPath: /etc/plimsoll/tls, readOnly: true }
             - { name: staging, mountPath: /tmp }
+            - { name: coordinator-state, mountPath: /var/lib/plimsoll }
       volumes:
         - { name: staging, emptyDir: {} }
         - name: secrets
           secret: { secretName: {{ .Values.secretName }} }
         - name: tls
           secret: { secretName: {{ .Values.tlsSecretName }} }
+  volumeClaimTemplates:
+    - metadata:
+        name: coordinator-state
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.coordinator.volume.storageClassName }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ .Values.coordinator.volume.size }} }
 ---
 # Gives each coordinator a name, which workers must resolve before it can be ready.
 apiVersion: v1
