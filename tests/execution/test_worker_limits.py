@@ -113,3 +113,12 @@ def test_long_string_of_a_few_expanded_rows_spills_no_others(tmp_path, expansion
         length = "max(CASE WHEN id < 4 THEN length(body || body || body) END)"
         sql = f"SELECT count(*), {length} FROM manifests {expansion}"
         assert cluster.fetch_rows(sql) == [(120_000, 816_666)]
+
+
+def test_join_on_1600_keys(tmp_path):
+    columns = ", ".join(f"id * {index} AS c{index}" for index in range(1600))
+    data = write_table(tmp_path / "tables", "wide", f"SELECT {columns} FROM range(3) t(id)")
+    with Cluster(ClusterConfig(data, 1, memory_cap_bytes=500_000_000), tmp_path / "state") as cluster:
+        for operator, expected in [("EXCEPT", [0]), ("INTERSECT ALL", [1, 2])]:
+            rows = cluster.fetch_rows(f"TABLE wide {operator} SELECT * FROM wide WHERE c1 > 0")
+            assert sorted(row[1] for row in rows) == expected

@@ -250,7 +250,11 @@ fn compile_condition(
             vec![Expr::Column(key.probe_column), Expr::Column(probe_column_count + key.build_column)],
         )
     });
-    let equality = equalities.reduce(|left, right| build_boolean(Function::And, vec![left, right]));
+    // One call for each key would nest too deeply for a thread's stack.
+    let equality = match Vec::from_iter(equalities) {
+        equalities if equalities.len() > 1 => Some(build_boolean(Function::And, equalities)),
+        mut equalities => equalities.pop(),
+    };
     let predicate = match (equality, spec.residual.clone()) {
         // The residual may fail, so it must not see a pair that only shares a hash.
         (Some(equality), Some(residual)) => {
