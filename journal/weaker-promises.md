@@ -15,6 +15,6 @@ The brief promises a retry or an error within 60 s of a crash, pause or cut, and
 | Two causes of preemption | Four | The new ones start a quarantined query in time, and keep underestimated queries from blocking short ones. None fails a query | Yes |
 | A drained query is retried elsewhere | From the third drain, on half as many workers | A query that is longer than the interval of a rolling restart ends during it | Yes |
 | A crash is noticed at once; retries follow after 1, 2 and 4 s; a paused coordinator stops delaying others after 3 s; a process discounts its own pause; control messages have a CRC-32C; a background panic exits with status 1 | The same | Restored in [Failures](../docs/cluster.md#failures), after a check against the code | Yes |
-| A query never waits on an idle cluster | It can wait for a fill | Later runs of a recurring join move no rows. `SET partition_cache = off` restores the old behaviour | Yes: queries may queue |
+| A query never waits on an idle cluster | It can wait for a fill | Later runs of a recurring join move no rows. The run that fills is slower, which is a known issue. `SET partition_cache = off` restores the old behaviour | Yes: queries may queue |
 | A group that overruns its estimate reruns alone | Only its costly members do | The other members keep their work, and [go before those reruns](bugs/evicted-members-delay-their-pass.md) | Yes |
 | No query's data stays on a worker's disk after 30 s | The partition cache keeps tables' rows | As for the wait. `--partition-cache-size 0` restores the old behaviour | Yes: the cache holds no spill file or reservation, and yields its space to spilling |
