@@ -72,6 +72,12 @@ def test_cancellations_under_load_take_at_most_two_seconds(tmp_path):
     assert summary["longest_cancellation_seconds"] <= 2
 
 
+@needs_root
+def test_missing_bucket_fails_80_statements_and_loses_no_write(tmp_path):
+    summary = run_fault_check(tmp_path, "--compound", "--only=remove store's bucket")
+    assert summary == {"case_count": 1, "failure_count": 0}
+
+
 @pytest.mark.parametrize(
     ("shared_attempts", "digest", "expected_count"),
     [([1, 2], "digest", 1), ([1, 2], None, 0), ([1], "digest", 0), ([2], "digest", 0)],
