@@ -80,7 +80,7 @@ def test_failing_staging_disk_restarts_without_its_worker(s3_config, data, tmp_p
         check_fault_is_hidden(cluster, data, "cannot stage", sql)
 
 
-@pytest.mark.parametrize("use", ["spilling"])
+@pytest.mark.parametrize("use", ["spilling", "staging"])
 def test_removed_spill_directory_is_created_again(s3_config, data, tmp_path, use):
     config = replace(s3_config, worker_count=1, worker_arguments=["--spill-quota=1GB"])
     if use == "spilling":

@@ -172,9 +172,11 @@ impl PartFile {
                 OpenFile::Part(Box::new(DirectoryFile::create(store, key, check_wait)?))
             }
             None => {
-                let creation = store
-                    .storage
-                    .access_staged_file(|| tempfile::tempfile_in(&destination.staging_directory));
+                let creation = store.storage.access_staged_file(|| {
+                    plimsoll_spill::access_spill_directory(&destination.staging_directory, |path| {
+                        tempfile::tempfile_in(path)
+                    })
+                });
                 OpenFile::Staging(creation.map_err(convert_error)?)
             }
         };
