@@ -23,6 +23,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
+- A long query that ends in a gather needs up to two attempts for each cut worker, so eight or more may fail it ([a cut of several workers](bugs/cut-of-a-rack.md)).
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.

@@ -71,6 +71,9 @@ OUTAGE_CASES = {"hang store with waiting statements": hang_store, "remove store'
 class GroupRunner(CaseRunner):
     """Like a case of the matrix, but its faults begin on several workers together."""
 
+    # Two cut senders can blame one healthy receiver in turn, and a second exclusion lasts 32 s.
+    max_exclusion_seconds = 45
+
     def run_fault(self, request: Request) -> None:
         worker_count, name = GROUP_CASES[self.case.fault_name]
         faults = select_faults(self.case.store_kind)

@@ -84,6 +84,8 @@ def write_tables(directory: Path) -> None:
 
 
 class CaseRunner:
+    max_exclusion_seconds = MAX_EXCLUSION_SECONDS
+
     def __init__(
         self, case: Case, data_directory: Path, directory: Path, seed: int, stack: ExitStack
     ) -> None:
@@ -129,7 +131,7 @@ class CaseRunner:
         ) < MIN_QUERY_SECONDS:
             self.violations.append(f"a query took only {seconds:.1f} s")
         for name, seconds in self.exclusion_seconds.items():
-            if seconds > MAX_EXCLUSION_SECONDS:
+            if seconds > self.max_exclusion_seconds:
                 self.violations.append(f"the healthy {name} was excluded for {seconds} s")
 
     def run_fault(self, request: Request) -> None:

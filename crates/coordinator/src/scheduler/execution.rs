@@ -63,7 +63,7 @@ impl Unit {
     }
 }
 
-/// The first report that a worker cannot reach a peer. It is held for a tick, in which a crash of that peer would show.
+/// The first report that a worker cannot reach a peer.
 pub struct LinkFailure {
     /// The reporter and the peer of that report, and of each one since.
     pub links: BTreeSet<(ConnectionId, WorkerId)>,
@@ -235,6 +235,14 @@ impl Execution {
 
     pub fn is_running_on(&self, connection: ConnectionId) -> bool {
         self.run.is_some() && self.partitions.contains_key(&connection)
+    }
+
+    /// Returns the failure of links once it has been held for a tick, in which a crash of the peer would show. A query's
+    /// second one suggests that several workers are cut, so it waits for the reports of those whose timers are later.
+    pub fn take_link_failure(&mut self, now: Duration) -> Option<LinkFailure> {
+        let hold_duration =
+            self.requirements.link_failure_time.map_or(TICK_INTERVAL, |_| MIN_SILENCE_TIMEOUT);
+        self.run.as_mut()?.link_failure.take_if(|failure| now >= failure.reported_at + hold_duration)
     }
 
     pub fn is_quarantined(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_DURATION, Registration, TICK_INTERVAL};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_DURATION, Registration};
 use plimsoll_protocol::execution::{ExecutionId, QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 use plimsoll_protocol::plan::StageId;
@@ -170,11 +170,8 @@ impl Scheduler {
             }
         }
         for execution_id in Vec::from_iter(self.workload.executions.keys().copied()) {
-            let run =
-                self.workload.executions.get_mut(&execution_id).and_then(|execution| execution.run.as_mut());
-            if let Some(failure) = run.and_then(|run| {
-                run.link_failure.take_if(|failure| now >= failure.reported_at + TICK_INTERVAL)
-            }) {
+            let execution = self.workload.executions.get_mut(&execution_id);
+            if let Some(failure) = execution.and_then(|execution| execution.take_link_failure(now)) {
                 self.handle_link_failure(execution_id, failure, now);
             }
         }
