@@ -5,8 +5,8 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `generate_series(1, 300000)` exceeded the plan's limit | The plan listed each value | Over 100,000 integers are the sums of two short lists. Their rows are sorted where their order shows |
-| `x IN (0, 10 / x)` failed for 0 | The kernel evaluates all elements | The list is split before each element that can fail, and earlier elements guard a subquery |
+| `generate_series(1, 300000)` exceeded the plan's limit | The plan listed each value | Over 100,000 integers are the sums of two short lists. A first fix sorted them, which spilled computed rows and defeated `LIMIT`; their join emits them in order |
+| `x IN (0, 10 / x)` failed for 0 | The kernel evaluates all elements | The list is split before each element that can fail, and earlier elements guard a subquery. A first fix split any list, and thousands of parts exceeded the plan's limits; at most 16 are made |
 | `t, unnest(a) x WHERE x = ANY(a)` failed for an array of over 4 MiB | The row had a copy of the outer column | `Unnest` reads the column itself |
 | A view with `EXISTS (SELECT * FROM t, u)` failed after a column moved | The wildcard's columns were recorded | An unread wildcard is removed. Test: `test_view_follows_a_change_that_keeps_its_meaning` |
 | Describing `current_setting($1)` or `percentile_cont($1::float8[])` failed | Both required a literal, and a description binds NULL | Both accept NULL. Test: `test_clauses_give_the_types_of_postgres` |

@@ -154,6 +154,7 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT $1 = 'a', city = $1, $1 || 'x', length($1) FROM t", "varchar", "a  "),
         ("SELECT 'a ' = ANY ($1)", None, "{b,a\\ }"),
         ("SELECT 'b'::char(2) = ANY ($1)", None, '{"b ",c}'),
+        ("SELECT 'b'::char(2) = ANY ($1), 'c'::char(2) = ANY ($1)", None, '{"b ","c "}'),
         ("SELECT ($1)::date = current_date", "text", "today"),
         ("SELECT 'b'::char(2) <> ALL ($1)", None, '{"b ",c}'),
         ("SELECT 'b'::char(2) = ANY ($1::text[])", None, '{"b ",c}'),

@@ -77,6 +77,9 @@ SELECT count(*), sum(n), min(n) FROM generate_series(3145728, 3, -3) n
 SELECT count(*), max(n) FROM generate_series(-9223372036854775807, 9223372036854775807, 60000000000000) n
 SELECT n FROM generate_series(300000, 1, -1) n WHERE n % 50000 = 7
 SELECT n FROM generate_series(1, 300000) n OFFSET 299997
+SELECT n, 10 / (n - 99999) FROM generate_series(1, 100001) n LIMIT 2
+SELECT count(*), max(n) FROM generate_series(1, 102400) n
+SELECT count(*) FROM generate_series(9223372036854000000, 9223372036854775807, 3) n WHERE n % 2 = 0
 SELECT sum(n * number) FROM (SELECT n, row_number() OVER () AS number FROM generate_series(1, 250000) n) q
 """,
     "quoted_literal_beside_an_object_id": """
@@ -211,3 +214,8 @@ def test_row_is_one_value_beside_a_subquery_of_structs(connection, query):
     sql = f"""WITH pairs AS (SELECT ROW(id, divisor) AS s FROM items)
         SELECT (1, 1) = ANY ({query}), (1, 2) < ALL ({query}), (2, 0) IN ({query})"""
     assert connection.execute(sql).fetchall() == [(True, False, True)]
+
+
+def test_long_in_list_of_computed_elements_is_not_split(connection):
+    elements = ", ".join(f"divisor + {number}" for number in range(20_000))
+    assert connection.execute(f"SELECT count(*) FROM items WHERE id IN ({elements})").fetchall() == [(2,)]

@@ -19,6 +19,8 @@ use crate::scale_separation::convert_to_decimals;
 const MAX_FOLDED_BYTES: usize = 4096;
 /// The largest value that is repeated for the parts of its IN list.
 const MAX_COPIED_NODES: usize = 32;
+/// An IN list with more elements that can fail stays whole, because each part adds calls to the plan.
+const MAX_LIST_PARTS: usize = 16;
 
 pub fn simplify_expr(expr: Expr, types: &[DataType]) -> Expr {
     let Expr::Call { function, arguments, data_type } = expr else { return expr };
@@ -135,7 +137,8 @@ fn split_fallible_elements(operands: &[Expr], types: &[DataType]) -> Option<Vec<
     let lists = Vec::from_iter(elements.chunk_by(|_, next| is_infallible(next, types)));
     let is_copyable = || count_nodes(value) <= MAX_COPIED_NODES && is_deterministic(value);
     let build_test = |list: &[Expr]| build_predicate(Function::In, [&operands[..1], list].concat());
-    (lists.len() > 1 && is_copyable()).then(|| lists.into_iter().map(build_test).collect())
+    ((2..=MAX_LIST_PARTS).contains(&lists.len()) && is_copyable())
+        .then(|| lists.into_iter().map(build_test).collect())
 }
 
 fn simplify_case(mut arguments: Vec<Expr>, data_type: DataType) -> Expr {

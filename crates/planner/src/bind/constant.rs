@@ -14,8 +14,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_bigint, build_cast, collect_columns};
-use crate::relation::{Expr, JoinKind, Relation, SortKey};
+use crate::expression::{build_bigint, build_cast, build_predicate, collect_columns};
+use crate::relation::{ColumnId, Expr, JoinKind, Relation, SortKey};
 use crate::simplify::simplify_expr;
 use crate::sql::SERIES_NAME;
 
@@ -99,9 +99,11 @@ impl Binder<'_> {
             };
             let key = SortKey { column, is_descending, nulls_first: false };
             if rows.len() > MAX_LISTED_SERIES_LENGTH && self.types[column] == DataType::Int64 {
-                // A distributed join need not produce its rows in order.
-                let bound = self.multiply_series(rows);
-                return Ok(Bound { order: vec![SortKey { column: bound.columns[0], ..key }], ..bound });
+                let (relation, column) = self.multiply_series(rows);
+                return Ok(Bound {
+                    source_order: vec![SortKey { column, ..key }],
+                    ..Bound::new(relation, vec![column])
+                });
             }
             source_order.push(key);
         }
@@ -109,21 +111,35 @@ impl Binder<'_> {
     }
 
     /// Returns the `rows` of a series of integers as the sums of each block's start and each offset in a block.
-    fn multiply_series(&mut self, rows: Vec<Vec<Scalar>>) -> Bound {
-        let (blocks, remainder) = rows.as_chunks::<SERIES_BLOCK_LENGTH>();
-        let [start, offset, last] = [(); 3].map(|()| self.types.add_column(DataType::Int64));
-        let subtract_start = |row: &Vec<Scalar>| match (&row[..], &rows[0][..]) {
-            ([Scalar::Integer(value)], [Scalar::Integer(first)]) => vec![Scalar::Integer(value - first)],
+    fn multiply_series(&mut self, rows: Vec<Vec<Scalar>>) -> (Relation, ColumnId) {
+        let get_value = |index: usize| match rows[index][..] {
+            [Scalar::Integer(value)] => value,
             _ => unreachable!("a series has one integer in each row"),
         };
-        let offsets = Relation::build_values(vec![offset], blocks[0].iter().map(subtract_start).collect());
-        let mut relation =
-            Relation::build_values(vec![start], blocks.iter().map(|block| block[0].clone()).collect());
-        relation.add_join(JoinKind::Inner, offsets, vec![]);
+        let get_offset = |index: usize| Scalar::Integer(get_value(index) - get_value(0));
+        let [start, offset] = [(); 2].map(|()| self.types.add_column(DataType::Int64));
+        let starts = rows.iter().step_by(SERIES_BLOCK_LENGTH).cloned();
+        let offsets = (0..SERIES_BLOCK_LENGTH).map(|index| vec![get_offset(index)]);
+        // The last block may be shorter.
+        let last_index = (rows.len() - 1) % SERIES_BLOCK_LENGTH;
+        let compare = |function, column, value| {
+            build_predicate(function, [Expr::Column(column), Expr::Literal(value, DataType::Int64)])
+        };
+        let is_within =
+            if get_value(1) > get_value(0) { Function::LessOrEqual } else { Function::GreaterOrEqual };
+        let terms = [
+            compare(Function::NotEqual, start, Scalar::Integer(get_value(rows.len() - 1 - last_index))),
+            compare(is_within, offset, get_offset(last_index)),
+        ];
+        let mut relation = Relation::build_values(vec![start], starts.collect());
+        relation.add_join(
+            JoinKind::Inner,
+            Relation::build_values(vec![offset], offsets.collect()),
+            vec![build_predicate(Function::Or, terms)],
+        );
         let sum = Expr::build_call(Function::Add, [start, offset].map(Expr::Column).into(), DataType::Int64);
         let value = self.types.compute_column(&mut relation, sum);
-        let last_rows = Relation::build_values(vec![last], remainder.to_vec());
-        self.build_union(vec![Bound::new(relation, vec![value]), Bound::new(last_rows, vec![last])])
+        (relation, value)
     }
 
     /// Evaluates the argument of `clause`, which is LIMIT or OFFSET. NULL is the same as no argument.
