@@ -129,6 +129,18 @@ def test_wide_cube(cluster):
     assert cluster.fetch_rows(sql) == [tuple(range(19, 59))]
 
 
+def test_list_just_longer_than_a_power_of_two(cluster):
+    elements = ",".join(map(str, range(66_000)))
+    assert cluster.fetch_value(f"SELECT bool_or(id IN ({elements})) FROM small")
+
+
+@pytest.mark.parametrize("refusal_probability", [0.3, 1])
+def test_rows_are_deferred_in_order_if_their_scratch_is_refused(tables, tmp_path, refusal_probability):
+    arguments = [AUDIT_ARGUMENT, f"--refusal-probability={refusal_probability}"]
+    with Cluster(ClusterConfig(tables, 1, 1, worker_arguments=arguments), tmp_path) as cluster:
+        test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables)
+
+
 def test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables):
     sql = f"SELECT id, {LONG_VALUE} FROM (SELECT * FROM small ORDER BY id LIMIT 2500) t ORDER BY id"
     assert_matches_duckdb(cluster, connect_duckdb(tables), sql, ordered=True)

@@ -51,11 +51,17 @@ pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef>
             data_type,
         ),
         _ => {
-            let integers = collect_values!(Vec<_>, Scalar::Integer(value) => *value);
-            let nulls = Some(integers.iter().map(Option::is_some).collect());
+            // A vector of the 128-bit values would exceed what a plan reserves for each literal of a list.
+            if let Some(other) =
+                scalars.iter().find(|scalar| !matches!(scalar, Scalar::Null | Scalar::Integer(_)))
+            {
+                return Err(error!(Internal, "{other:?} is not a value of type {data_type}"));
+            }
+            let get_integer = |scalar: &Scalar| if let &Scalar::Integer(value) = scalar { value } else { 0 };
+            let nulls = Some(scalars.iter().map(|scalar| *scalar != Scalar::Null).collect());
             match_physical_type!(data_type,
                 Native => {
-                    let values = integers.iter().map(|value| value.unwrap_or(0) as Native).collect();
+                    let values = scalars.iter().map(|scalar| get_integer(scalar) as Native).collect();
                     build_primitive_array::<Native>(values, nulls, data_type)
                 },
                 _ => unreachable!("string types are matched above"),

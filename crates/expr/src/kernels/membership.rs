@@ -159,7 +159,9 @@ pub(super) fn plan_call<'a>(arguments: &'a [Expr], common_type: &DataType) -> Re
         }
         _ => None,
     };
-    let literals: Vec<_> = arguments[1..].iter().filter_map(get_literal).cloned().collect();
+    // A vector that grew by doubling would exceed what the plan reserves for each literal.
+    let mut literals = Vec::with_capacity(arguments.len());
+    literals.extend(arguments[1..].iter().filter_map(get_literal).cloned());
     let uses_set = literals.len() > MAX_COMPARED_LITERALS;
     let set = uses_set.then(|| LiteralSet::new(&literals, common_type)).transpose()?;
     let kernel: Kernel = Box::new(move |call| {
