@@ -172,6 +172,10 @@ struct PieceSender {
 impl Write for PieceSender {
     /// The first write after a flush never blocks, so an encoder may then be dropped on any thread.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // A piece of a column that compresses well can take minutes to fill.
+        if self.sender.is_closed() {
+            return Err(io::Error::other("the export has ended"));
+        }
         if self.piece.len() >= PIECE_BYTES {
             self.flush()?;
         }

@@ -4,6 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use plimsoll_page::unwrap_tagged_array;
 use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::text_input::parse_value;
@@ -142,6 +143,8 @@ impl PartStream<'_> {
             }
             let parts = Vec::from_iter(self.parts.by_ref().take(self.chunk_length));
             assert!(!parts.is_empty(), "each part is read once");
+            // The stream has also skipped the parts of all other fields.
+            report_steps(4 * CHUNK_PART_COUNT)?;
             let columns = &[decode_in_budget(&parts, &self.cast.0, budget)?];
             let converted = self
                 .cast

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_page::KeyLayout;
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::{JSON, JSONB, TEXT_ARRAY, convert_to_text, get_document, is_jsonb, require_kind, write_document};
@@ -126,6 +127,8 @@ fn find_path<'a>(document: &'a str, mut steps: Parts, is_jsonb: bool) -> Result<
             return count_entries(document).map(|_| step.is_none().then_some(part));
         }
     };
+    // Each member that repeats a name reads the next step again.
+    report_steps(step.len())?;
     let (step, mut found) = (convert_to_text(&step)?, None);
     if is_jsonb || Kind::from_document(document) != Kind::Object {
         return find_entry(document, step)?.map_or(Ok(None), |entry| find_path(entry, steps, is_jsonb));
