@@ -14,8 +14,8 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.postgres import run_statement
-from harness.process import read_peak_rss_bytes
-from harness.session import raises_sqlstate
+from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_thread_files, wait_until
+from harness.session import raises_sqlstate, run_in_background
 from harness.wire import SYNC, RawSession, build_message, build_parse
 
 BUDGET_BYTES = 640 << 20
@@ -262,3 +262,36 @@ def test_parquet_export_of_padded_numerics(cluster, connection, tables, tmp_path
     batches = pq.ParquetFile(tmp_path / "state/store/exports/weights.parquet").iter_batches(10)
     texts = {text for batch in batches for text in batch[0].flatten().unique().to_pylist()}
     assert texts == {f"{weight}.{'0' * 1000}" for weight in range(100)}
+
+
+def test_cancelled_parquet_export_stops_encoding(cluster, connection, tables):
+    details = {f"f{index}": True for index in range(1500)}
+    pq.write_table(pa.table({"details": [details]}), tables / "claims.parquet")
+    source = "SELECT array_agg(details) FROM claims, generate_series(1, 2500)"
+    sql = f"COPY (SELECT t.* FROM ({source}) t, generate_series(1, 8)) TO 'claims.parquet'"
+    pid = cluster.coordinators[0].pid
+    with run_in_background(connection, sql) as (_, future):
+        wait_until(lambda: future.done() or read_cpu_seconds(pid) > 3, "the coordinator encodes", 120)
+    end_seconds = read_cpu_seconds(pid)
+
+    def is_idle():
+        return not any("State:\tR" in status for [status] in read_thread_files(pid, "status"))
+
+    wait_until(is_idle, "no thread computes")
+    assert read_cpu_seconds(pid) < end_seconds + 10
+
+
+@pytest.mark.parametrize("method", ["copy", "insert"])
+def test_jsonb_exponents_are_reserved(cluster, connection, method):
+    document, row_count = f"[{'1e1999,' * 500}1]", 400
+    connection.execute("CREATE TABLE readings (document jsonb)")
+    if method == "copy":
+        run_statement(connection, "COPY readings FROM STDIN", [f"{document}\n".encode() * row_count])
+    else:
+        connection.execute(
+            f"INSERT INTO readings VALUES {', '.join(['(%s)'] * row_count)}", [document] * row_count
+        )
+    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES * 2 // 3
+    assert cluster.fetch_rows("SELECT count(*), max(document ->> 0) FROM readings") == [
+        (row_count, str(10**1999))
+    ]

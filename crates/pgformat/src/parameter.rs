@@ -15,7 +15,7 @@ use crate::types::get_array_type;
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 /// A binary `numeric` omits its leading and trailing zeros. The type has this many digits on each side of the point.
-const MAX_IMPLIED_ZEROS: i32 = 2000;
+pub(crate) const MAX_IMPLIED_ZEROS: i32 = 2000;
 
 /// The limit on the text of all parameters of a statement, which can be far longer than their request.
 const MAX_TEXT_BYTES: usize = 16 << 20;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Field};
-use plimsoll_expr::{Binder, CompiledExpr, DateInput, build_array, evaluate_constant};
-use plimsoll_page::Batch;
+use plimsoll_expr::{Binder, CompiledExpr, DateInput, SqlType, build_array, evaluate_constant};
+use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
 use super::encoding::parse_utf8;
 use super::{InputFormat, Records};
+use crate::parameter::MAX_IMPLIED_ZEROS;
 use crate::{Parameter, Type, ValueFormat, count_implied_bytes, get_postgres_type};
 
 /// What the meaning of a date or a time depends on.
@@ -66,7 +67,33 @@ struct ColumnConverter {
     name: String,
     /// The type of its fields, if they are in the binary format.
     binary_type: Option<Type>,
+    has_jsonb: bool,
     converter: TextConverter,
+}
+
+/// Whether `data_type` is `jsonb`, or has such a part.
+pub fn has_jsonb(data_type: &DataType) -> bool {
+    SqlType::from_arrow(data_type)
+        .is_ok_and(|sql_type| sql_type.contains_type(|part| *part == SqlType::Jsonb))
+}
+
+/// Estimates the memory for converting `text` to `jsonb`, which has a key for each number, and spells out its exponent.
+pub fn estimate_jsonb_bytes(text: &[u8]) -> usize {
+    /// The value exists alone, and in its array.
+    const COPY_COUNT: usize = 2;
+    const NUMBER_KEY_BYTES: usize = 10;
+    let estimate_number_bytes = |word: &[u8]| {
+        let exponent = word
+            .rsplitn(2, |byte| byte.eq_ignore_ascii_case(&b'e'))
+            .next()
+            .filter(|it| it.len() < word.len());
+        let exponent = exponent.and_then(|digits| str::from_utf8(digits).ok()?.parse::<i16>().ok());
+        NUMBER_KEY_BYTES + usize::from(exponent.unwrap_or(0).unsigned_abs()).min(MAX_IMPLIED_ZEROS as usize)
+    };
+    let words = text.split(|byte| !byte.is_ascii_alphanumeric() && !b"+-._".contains(byte));
+    let numbers =
+        words.filter(|word| !word.is_empty() && word.iter().all(|byte| b"0123456789+-.eE".contains(byte)));
+    COPY_COUNT * numbers.map(estimate_number_bytes).sum::<usize>().min(MAX_ROW_BYTES)
 }
 
 fn decode_binary_field(binary_type: &Type, bytes: &[u8]) -> Result<String> {
@@ -114,16 +141,21 @@ impl RecordConverter {
                 name: field.name().clone(),
                 binary_type: matches!(format, InputFormat::Binary)
                     .then(|| get_postgres_type(field.data_type())),
+                has_jsonb: has_jsonb(field.data_type()),
                 converter: TextConverter::new(vec![field.data_type().clone()], settings)?,
             })
         };
         fields.iter().map(build_column).collect::<Result<_>>().map(Self)
     }
 
-    /// Returns the bytes by which the text of binary `records` can exceed their own size many times.
+    /// Returns the bytes that converting `records` takes beyond a few copies of them, for the zeros that they omit.
     pub fn count_implied_bytes(&self, records: &Records) -> usize {
         let count_field_bytes = |(field, column): (_, &ColumnConverter)| {
-            Some(count_implied_bytes(column.binary_type.as_ref()?, records.get_bytes(field)?))
+            let bytes = records.get_bytes(field)?;
+            match column.has_jsonb {
+                true => Some(estimate_jsonb_bytes(bytes)),
+                false => Some(count_implied_bytes(column.binary_type.as_ref()?, bytes)),
+            }
         };
         records.fields.iter().zip(self.0.iter().cycle()).filter_map(count_field_bytes).sum()
     }

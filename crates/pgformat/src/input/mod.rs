@@ -15,7 +15,7 @@ use plimsoll_page::{MAX_BATCH_ROWS, MAX_ROW_BYTES};
 use plimsoll_protocol::{Error, Result, error};
 
 use self::binary::BinaryParser;
-pub use self::conversion::{InputSettings, RecordConverter, TextConverter};
+pub use self::conversion::{InputSettings, RecordConverter, TextConverter, estimate_jsonb_bytes, has_jsonb};
 use self::delimited::DelimitedParser;
 pub use self::encoding::TextEncoding;
 use self::encoding::Transcoder;
@@ -23,6 +23,8 @@ use crate::DelimitedFormat;
 
 /// The input that is collected before any of it is parsed, and after which a set of [`Records`] ends.
 const CHUNK_BYTES: usize = 256 << 10;
+/// A batch ends at this [estimate](estimate_jsonb_bytes), since a `jsonb` can have 300 times the size of its text.
+pub const MAX_JSONB_CHUNK_BYTES: usize = 4 << 20;
 /// A batch of this many values has about the size that operators expect.
 const MAX_VALUE_COUNT: usize = 32 << 10;
 /// The text of a `bytea` has two bytes for each of its own.
@@ -123,6 +125,7 @@ pub struct RecordReader {
     /// The unparsed bytes at which parsing resumes. It doubles for a long row, so that the time stays linear.
     required_bytes: usize,
     max_row_count: usize,
+    has_jsonb: bool,
     line_number: u64,
     has_input: bool,
     has_input_ended: bool,
@@ -146,12 +149,18 @@ impl RecordReader {
             parsed_bytes: 0,
             required_bytes: CHUNK_BYTES,
             max_row_count,
+            has_jsonb: false,
             line_number: 1,
             has_input: false,
             has_input_ended: false,
             has_trailer: false,
             failure: None,
         })
+    }
+
+    /// If `has_jsonb`, a set of [`Records`] also ends at [`MAX_JSONB_CHUNK_BYTES`].
+    pub fn with_jsonb(self, has_jsonb: bool) -> Self {
+        Self { has_jsonb, ..self }
     }
 
     pub fn get_buffer_bytes(&self) -> usize {
@@ -194,17 +203,24 @@ impl RecordReader {
     /// Returns the next rows, of which there may be none.
     pub fn read_records(&mut self) -> Result<Records> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        let (mut records, mut may_continue) = (Records::default(), true);
+        let (mut records, mut may_continue, mut jsonb_bytes) = (Records::default(), true, 0);
         self.required_bytes = CHUNK_BYTES;
         while may_continue
             && self.parsed_bytes < self.buffer.len()
             && records.get_row_count() < self.max_row_count
             && records.bytes.len() < CHUNK_BYTES
+            && jsonb_bytes < MAX_JSONB_CHUNK_BYTES
         {
+            let field_count = records.fields.len();
             may_continue = self.read_item(&mut records).unwrap_or_else(|error| {
                 self.failure = Some(add_line_number(error, self.line_number));
                 false
             });
+            if self.has_jsonb {
+                let fields =
+                    records.fields[field_count..].iter().filter_map(|field| records.get_bytes(field));
+                jsonb_bytes += fields.map(estimate_jsonb_bytes).sum::<usize>();
+            }
         }
         Ok(records)
     }

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use plimsoll_budget::Reservation;
 use plimsoll_page::Batch;
-use plimsoll_pgformat::input::{InputFormat, RecordConverter, RecordReader};
+use plimsoll_pgformat::input::{InputFormat, RecordConverter, RecordReader, has_jsonb};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::mpsc;
 
@@ -49,7 +49,8 @@ impl Execution<'_> {
         let converter = Arc::new(RecordConverter::new(format, &fields, &target.settings)?);
         let names = fields.iter().map(|field| field.name().clone()).collect();
         let default_bytes = target.estimate_default_bytes(&target.insertion.list_indexes(column_count)?);
-        let reader = RecordReader::new(format, names, target.count_batch_rows(default_bytes))?;
+        let reader = RecordReader::new(format, names, target.count_batch_rows(default_bytes))?
+            .with_jsonb(fields.iter().any(|field| has_jsonb(field.data_type())));
         let ((sender, input), (conversion_sender, mut conversions)) =
             (mpsc::channel(2), mpsc::channel(MAX_QUEUED_BATCH_COUNT));
         let is_binary = matches!(format, InputFormat::Binary);

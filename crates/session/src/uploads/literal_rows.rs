@@ -5,10 +5,11 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::interleave;
 use arrow::datatypes::DataType;
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, MAX_ROW_BYTES};
+use plimsoll_pgformat::input::{MAX_JSONB_CHUNK_BYTES, estimate_jsonb_bytes, has_jsonb};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::check_assignment;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 use plimsoll_store::ColumnType;
 
 use super::WriteTarget;
@@ -154,6 +155,9 @@ impl LiteralRows {
         }
         let cast_types = self.resolve_cast_types(resolver, target).await?;
         let column_indexes = target.insertion.list_indexes(self.column_count)?;
+        let column_types =
+            column_indexes.iter().map(|&index| target.insertion.schema.field(index).data_type());
+        let may_expand = cast_types.iter().chain(column_types).any(has_jsonb);
         let convert_chunk = move |entries: &'a [Entry]| {
             let arrays = column_indexes.iter().enumerate().map(|(position, &column_index)| {
                 let (groups, indexes) =
@@ -168,15 +172,64 @@ impl LiteralRows {
                     )?),
                 }
             });
+            let mut byte_count = 0;
+            let arrays = arrays.map(|array: Result<ArrayRef>| {
+                let array = array?;
+                byte_count += Batch::new(vec![array.clone()], array.len()).get_decoded_bytes();
+                if array.len() == 1 && byte_count > 2 * MAX_ROW_BYTES {
+                    bail!(LimitExceeded, "a row exceeds the row size limit of {MAX_ROW_BYTES} bytes");
+                }
+                Ok(array)
+            });
             target.complete_rows(arrays.collect::<Result<_>>()?, |_, error| error)
         };
         let has_one_row = self.entries.len() == self.column_count;
         let default_bytes = if has_one_row { 0 } else { target.estimate_default_bytes(&[]) };
-        Ok(Some(
-            self.entries
-                .chunks(self.column_count * target.count_batch_rows(default_bytes))
-                .map(convert_chunk),
-        ))
+        let chunks = self.entries.chunks(self.column_count * target.count_batch_rows(default_bytes));
+        let divide_chunk = move |mut entries: &'a [Entry]| {
+            std::iter::from_fn(move || {
+                let length = if may_expand {
+                    self.count_jsonb_chunk_entries(entries, parameters)
+                } else {
+                    entries.len()
+                };
+                entries.split_off(..length).filter(|chunk| !chunk.is_empty())
+            })
+        };
+        Ok(Some(chunks.flat_map(divide_chunk).map(convert_chunk)))
+    }
+
+    /// Counts the leading `entries` that fit in [`MAX_JSONB_CHUNK_BYTES`] if all become `jsonb`, or else those of one row.
+    fn count_jsonb_chunk_entries(&self, entries: &[Entry], parameters: &[Parameter]) -> usize {
+        let mut byte_count = 0;
+        let rows = entries.chunks(self.column_count).enumerate().take_while(|(index, row)| {
+            let texts = row.iter().filter_map(|entry| self.get_value(entry, parameters).1);
+            byte_count += texts.map(|text| estimate_jsonb_bytes(text.as_bytes())).sum::<usize>();
+            *index == 0 || byte_count <= MAX_JSONB_CHUNK_BYTES
+        });
+        rows.count() * self.column_count
+    }
+
+    /// Returns the type of `entry`, which is `None` for `DEFAULT`, and its text.
+    fn get_value<'a>(
+        &'a self,
+        entry: &Entry,
+        parameters: &'a [Parameter],
+    ) -> (Option<&'a Type>, Option<&'a str>) {
+        let text = Some(&self.texts[entry.text_range.start as usize..entry.text_range.end as usize]);
+        match entry.literal {
+            Literal::Default => (None, None),
+            Literal::Null => (Some(&Type::UNKNOWN), None),
+            Literal::String => (Some(&Type::UNKNOWN), text),
+            Literal::Boolean => (Some(&Type::BOOL), text),
+            Literal::Integer => (Some(&Type::INT4), text),
+            Literal::Bigint => (Some(&Type::INT8), text),
+            Literal::Numeric => (Some(&Type::NUMERIC), text),
+            Literal::Parameter(number) => {
+                let Parameter { value_type, text } = &parameters[usize::from(number) - 1];
+                (Some(value_type), text.as_deref())
+            }
+        }
     }
 
     /// Also returns the index of each entry's group, and its index in that.
@@ -186,21 +239,8 @@ impl LiteralRows {
         parameters: &'a [Parameter],
     ) -> (Vec<EntryGroup<'a>>, Vec<(usize, usize)>) {
         let (mut groups, mut indexes) = (Vec::<EntryGroup>::new(), Vec::new());
-        for &Entry { literal, ref text_range, cast_index } in entries {
-            let text = Some(&self.texts[text_range.start as usize..text_range.end as usize]);
-            let (value_type, text) = match literal {
-                Literal::Default => (None, None),
-                Literal::Null => (Some(&Type::UNKNOWN), None),
-                Literal::String => (Some(&Type::UNKNOWN), text),
-                Literal::Boolean => (Some(&Type::BOOL), text),
-                Literal::Integer => (Some(&Type::INT4), text),
-                Literal::Bigint => (Some(&Type::INT8), text),
-                Literal::Numeric => (Some(&Type::NUMERIC), text),
-                Literal::Parameter(number) => {
-                    let Parameter { value_type, text } = &parameters[usize::from(number) - 1];
-                    (Some(value_type), text.as_deref())
-                }
-            };
+        for entry in entries {
+            let ((value_type, text), cast_index) = (self.get_value(entry, parameters), entry.cast_index);
             let group_index = groups
                 .iter()
                 .take_while(|group| (group.value_type, group.cast_index) != (value_type, cast_index))
