@@ -1,0 +1,20 @@
+"""Queries for which a worker uses memory, disk space or CPU time that it should not."""
+
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+
+from harness.cluster import Cluster, ClusterConfig
+
+
+@deterministic_issue
+def test_deferred_rows_spill_no_copies_of_a_shared_value_from_a_full_pool(tmp_path):
+    config = ClusterConfig(
+        worker_count=1, worker_arguments=["--spill-quota=100MB", "--refusal-probability=1"]
+    )
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute(
+            """CREATE TABLE manifests AS SELECT string_agg('key' || id, ',') AS body
+            FROM generate_series(1, 30000) id"""
+        )
+        sql = """SELECT count(*), max(CASE WHEN id < 4 THEN length(body || body || body || body) END) > 0
+            FROM manifests, unnest(split(body, ',')) WITH ORDINALITY u(word, id)"""
+        check_equal(fetch_rows_or_sqlstate(connection, sql), [(30_000, True)])
