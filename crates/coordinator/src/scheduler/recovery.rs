@@ -227,7 +227,8 @@ impl Scheduler {
             pairs.push([reporter, peer]);
         }
         self.avoid_workers(&pairs, &interruption, |_| true);
-        if has_network_failed {
+        // Probes end attempts in quick succession, each of which may still rule out further links.
+        if has_network_failed && !error.has_cause(Cause::Unresponsive) {
             error.message +=
                 &format!("; no query has completed in {MAX_DETECTION_DURATION:?} of repeated faults");
             for query_id in self.workload.find_queries(|query| {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use plimsoll_protocol::execution::{Peer, QueryClass, Traffic, WorkerId};
+use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::channel::Channel;
@@ -321,7 +322,12 @@ impl Endpoint {
                     repeated_ids
                         .extend(channel.peek_segment().map(|_| ChannelId { exchange_id, destination }));
                 } else if !channel.is_closed {
-                    outbox.status.set_failure(error.clone());
+                    // The coordinator tells the failure of a probe by its cause.
+                    let cause =
+                        if channel.count_open_frames() == 0 { Cause::Unresponsive } else { Cause::Failed };
+                    outbox.status.set_failure(
+                        error.clone().with_failure(Resource::Peer(connection_id.worker_id), cause),
+                    );
                     channel.close();
                 }
                 (channel.announcement_count, channel.grant_count) = (0, 0);
