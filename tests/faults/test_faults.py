@@ -21,9 +21,9 @@ from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems")
-SMALL_DATA_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02"]
-# Other tests share the cores, so in a long run a cancellation has the limit of the release.
-SMALL_LOAD_OPTIONS = [*SMALL_DATA_OPTIONS, "--cancellation-seconds=30"]
+# Other tests share the cores, so a cancellation has the limit of the release.
+# test_cancellation_time.py checks the 2 s.
+SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02", "--cancellation-seconds=30"]
 
 
 def run_fault_check(directory, *options):
@@ -62,14 +62,6 @@ def test_promises_hold_with_an_s3_store(tmp_path):
     )
     assert summary["fault_count"] == len(names)
     assert min(summary["answer_count"], summary["retried_count"]) > 0
-
-
-@needs_root
-def test_cancellations_under_load_take_at_most_two_seconds(tmp_path):
-    faults = ["--only=kill worker", "--only=pause worker", "--cancelling=1", "--lasting=0", "--overlapping=0"]
-    summary = run_fault_check(tmp_path, *SMALL_DATA_OPTIONS, *faults)
-    assert summary["errors"][rules.QUERY_CANCELED] > 0
-    assert summary["longest_cancellation_seconds"] <= 2
 
 
 @needs_root
