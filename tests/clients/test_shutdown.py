@@ -190,3 +190,12 @@ def test_idle_session_is_closed_and_the_coordinator_exits(cluster):
         cluster.coordinators[0].popen.terminate()
         assert select.select([connection], [], [], 60)[0]
         assert count_rows_after_exit(cluster) == 0
+
+
+def test_endless_cleanup_does_not_hold_a_shutdown(cluster):
+    with closing(RawSession(cluster.port)) as session:
+        assert not session.exchange_messages(build_message(b"Q", b"BEGIN\0"))
+        begin_shutdown(cluster)
+        request = build_message(b"Q", b"ROLLBACK\0")
+        assert wait_until(lambda: session.exchange_messages(request), "the session is ended", 60) == ["57P01"]
+    assert count_rows_after_exit(cluster) == 0

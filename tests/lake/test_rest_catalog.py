@@ -394,3 +394,15 @@ def test_flight_sql_reports_omitted_tables(cluster, server):
         info = client.get_flight_info(build_flight_descriptor("TABLE information_schema.tables"))
         assert b"--iceberg-catalog are omitted" in info.endpoints[0].app_metadata
         assert client.get_flight_info(build_flight_descriptor("SELECT 1")).endpoints[0].app_metadata == b""
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_denied_namespace_hides_only_its_own_tables(cluster, connection, server, catalog):
+    catalog.create_namespace("payroll")
+    catalog.create_table("payroll.salaries", pa.schema([("id", pa.int64())]))
+    server.edit_response = lambda path, *response: (403, {}) if "payroll" in path else response
+    warnings = []
+    connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+    sql = "SELECT table_name FROM information_schema.tables WHERE table_schema IN ('sales', 'payroll')"
+    assert connection.execute(sql).fetchall() == [("orders",)]
+    assert any("denied" in warning for warning in warnings)

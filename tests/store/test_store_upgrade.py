@@ -583,3 +583,21 @@ def test_user_that_was_created_again_owns_nothing_of_the_dropped_one(start_clust
     with start_cluster(admin_password="admin-password", worker_count=0) as cluster:
         sql = "SELECT name, owner FROM system.relations WHERE kind = 'view' ORDER BY 1"
         assert cluster.fetch_rows(sql) == [("earlier", "admin"), ("later", "alex")]
+
+
+def test_earlier_releases_external_table_opens_with_the_modifiers_that_it_ignored(data, tmp_path):
+    columns = [
+        ["id", "INT(11)"],
+        ["weight", "float(5, 2)"],
+        ["city", "varchar(20 OCTETS)"],
+        ["price", "numeric(10,2)"],
+    ]
+    definition = {"kind": "external", "location": f"file://{data}/shipments.parquet", "columns": columns}
+    change = {"change": "set_relation", "name": "typed", "relation": {"owner": "", "definition": definition}}
+    (directory := tmp_path / "store/catalog").mkdir(parents=True)
+    (directory / f"{1:020}").write_bytes(encode_document("catalog", {"nonce": 1, "changes": [change]}))
+    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster:
+        sql = "SELECT id, weight, left(city, 1), price::text FROM typed WHERE id = 1"
+        assert cluster.fetch_rows(sql) == [(1, 1.5, "Z", "12.50")]
+        with raises_sqlstate("0A000", "modifier"):
+            cluster.execute("CREATE EXTERNAL TABLE refused (weight float(5, 2)) LOCATION 'shipments.parquet'")

@@ -38,6 +38,7 @@ use crate::binding::{BindingMode, BoundQuery};
 use crate::equality_deletes::plan_anti_join;
 use crate::iceberg_schemas::is_reserved_name;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
+use crate::parser::spelling::remove_ignored_modifiers;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
@@ -264,7 +265,10 @@ impl<'a> Resolver<'a> {
         let (service, name) = (&self.session.service, &key.name);
         match &relation.definition {
             Definition::External { location, columns, has_column_list } => {
-                self.open_external_table(location, columns, *has_column_list, revision).await
+                let columns = Vec::from_iter(
+                    columns.iter().map(|(name, text)| (name.clone(), remove_ignored_modifiers(text))),
+                );
+                self.open_external_table(location, &columns, *has_column_list, revision).await
             }
             _ if revision != Revision::Latest => Err(build_version_error(name)),
             Definition::Managed { columns, variable_scales, .. } => {

@@ -15,13 +15,14 @@ use plimsoll_session::{
     Interrupt, Notice, Response, Session, Statement, TransactionScope, TransactionStatus, run_with_observer,
 };
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::copy_input::forward_copy_input;
 use super::delivery::Description;
 use super::extended::PreparedStatement;
 use super::portals::{Portal, PortalState};
 use super::startup::Login;
-use super::wire::{Reader, RefusedMessage, Writer};
+use super::wire::{CLEANUP_TIMEOUT, Reader, RefusedMessage, Writer};
 use super::{Registration, build_shutdown_error};
 
 pub(super) struct Connection {
@@ -37,8 +38,8 @@ pub(super) struct Connection {
     pub interrupt: Interrupt,
     reported_settings: HashMap<&'static str, String>,
     phase: Phase,
-    /// Whether the current request found the session idle during a shutdown. It may then only clean up.
-    is_closing: bool,
+    /// When a request first found the session idle during a shutdown. From then on it may only clean up, briefly.
+    closing_time: Option<Instant>,
     /// Whether the client sent the current request before it had the reply to the previous one.
     is_pipelined: bool,
     /// Whether the latest statements only reset the session, as a pool does last.
@@ -96,7 +97,7 @@ impl Connection {
             interrupt: Interrupt::default(),
             reported_settings,
             phase: Phase::Idle,
-            is_closing: false,
+            closing_time: None,
             is_pipelined: false,
             is_reset: false,
         }
@@ -108,7 +109,7 @@ impl Connection {
         let is_shutdown = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Shutdown);
         self.writer.close(outcome).await;
         // This client may be about to send more, which a closed socket would answer with a reset.
-        if is_shutdown && (self.is_reset || self.is_closing) {
+        if is_shutdown && (self.is_reset || self.closing_time.is_some()) {
             self.reader.discard_input().await;
         }
     }
@@ -139,9 +140,11 @@ impl Connection {
                 request = self.reader.read_request() => request?,
                 () = idle_shutdown, if is_idle => return Err(build_shutdown_error()),
             };
-            if self.phase == Phase::Idle {
-                self.is_closing = is_idle && server.draining.is_cancelled();
+            if is_idle && server.draining.is_cancelled() {
                 self.is_pipelined = !is_waiting;
+                if self.closing_time.get_or_insert_with(Instant::now).elapsed() > CLEANUP_TIMEOUT {
+                    return Err(build_shutdown_error());
+                }
             }
             // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
             let timeout = self.session.get_settings().get_statement_timeout();
@@ -225,7 +228,7 @@ impl Connection {
     pub async fn admit_statements(&mut self, statements: &[&Statement]) -> Result<()> {
         let is_cleanup = !statements.is_empty() && statements.iter().all(|statement| statement.is_cleanup());
         self.is_reset = is_cleanup && statements.last().is_some_and(|statement| statement.is_reset());
-        if !self.is_closing || is_cleanup {
+        if self.closing_time.is_none() || is_cleanup {
             return Ok(());
         }
         // The client must be able to read its earlier replies before the end of the connection.

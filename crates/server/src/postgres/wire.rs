@@ -27,7 +27,7 @@ const HEADER_BYTES: usize = 5;
 const WRITE_BYTES: usize = 16 << 10;
 /// How long a shutdown lets a client read its last reply and clean up the session. A driver reports a failure of
 /// either as that of the statement.
-const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// `descriptor` is that of `socket`.

@@ -58,3 +58,15 @@ fn decode_escapes(escapes: &str) -> Result<String> {
         error!(InvalidEncoding, "invalid byte sequence for encoding \"UTF8\" in a string's escapes")
     })
 }
+
+/// Returns a stored column's `sql_type` without the modifiers that 0.5.0 accepted and ignored, as in `int(11)` and
+/// `float(5,2)`. A new definition cannot have them.
+pub fn remove_ignored_modifiers(sql_type: &str) -> String {
+    static MODIFIERS: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern = r"(?ix) \b(smallint|int[248]?|integer|bigint|string|double) \s* \([\d\s,]*\)
+            | \b(float) \s* \( \s* (?:\d+\s*,\s*\d+ | 5[4-9] | [6-9]\d | \d{3,}) \s* \)
+            | \s+ octets \s* (\))";
+        Regex::new(pattern).expect("the pattern is valid")
+    });
+    MODIFIERS.replace_all(sql_type, "${1}${2}${3}").into()
+}
