@@ -115,6 +115,12 @@ def test_long_array_literal_has_the_value_that_it_has_in_postgres(connection, po
     assert run_statement(connection, sql) == run_statement(postgres, sql)
 
 
+def test_long_array_literal_keeps_the_meaning_of_its_elements(connection):
+    labels, dates = f'{{"a "{",label" * 4000}}}', f"{{today{',2020-01-01' * 2000}}}"
+    sql = f"SELECT 'a'::char(3) = ANY('{labels}'::varchar[]), ('{dates}'::date[])[1] > date '2020-01-01'"
+    assert connection.execute(sql).fetchall() == [(True, True)]
+
+
 @pytest.mark.parametrize("array", ["%t", "%t::bigint[]"])
 def test_long_array_parameter_is_compared(connection, array):
     sql = f"SELECT count(*) FROM generate_series(-5, 5) id WHERE id = ANY({array})"

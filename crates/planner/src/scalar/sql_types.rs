@@ -98,6 +98,23 @@ fn is_long_array_literal(expr: &Expr) -> bool {
     }
 }
 
+/// Whether the literal `expr` may have an element that only the planner reads correctly: a relative date or time, or a
+/// `varchar` with a trailing space, which a comparison with `char(n)` ignores.
+fn needs_element_literals(expr: &Expr, element_type: &SqlType) -> bool {
+    let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = remove_parentheses(expr)
+    else {
+        return false;
+    };
+    match convert_type(element_type) {
+        Ok(DataType::LargeUtf8) => text.contains(" \"") || text.contains("\\ "),
+        Ok(DataType::Date32 | DataType::Time64(_) | DataType::Timestamp(..)) => {
+            let text = text.to_ascii_lowercase();
+            ["now", "today", "tomorrow", "yesterday"].into_iter().any(|word| text.contains(word))
+        }
+        _ => false,
+    }
+}
+
 /// Whether the engine's cast to an array of `element_type` does all that a cast of each element does.
 fn is_plain_cast(element_type: &SqlType) -> bool {
     let operand = Expr::Identifier("operand".into());
@@ -131,7 +148,9 @@ fn build_array_cast(mut expr: Expr, element_type: SqlType) -> Result<Expr> {
     if let SqlType::Array(_) = element_type {
         return build_cast(expr, element_type);
     }
-    let is_cast_whole = is_long_array_literal(&expr) && is_plain_cast(&element_type);
+    let is_cast_whole = is_long_array_literal(&expr)
+        && is_plain_cast(&element_type)
+        && !needs_element_literals(&expr, &element_type);
     let elements = if is_cast_whole { None } else { take_array_elements(&mut expr)? };
     let expr = match elements {
         Some(elements) if elements.is_empty() => build_text("{}"),
