@@ -9,8 +9,11 @@
   object, and an export looks for it every 3 s while it waits. So do, every 2 s, commits and the writes of `catalog_head` and of checksums. Reads of metadata are hedged after 2 s (`storage/src/hedging.rs`).
 - **A first attempt** also hedged conditional creates. The tester of the fix (a model) showed that their copies conflict, and overload a store whose writes are slow.
 - **The sum still had no bound.** Sixteen inserts commit in turn, so with 30% of the replies lost the last waited for minutes. Any answer resets the clock of an outage.
-  - A process now remembers a lost reply for 30 s, once the bucket has answered again. Meanwhile it hedges after 250 ms, and also small ranges, small unconditional writes and deletions.
-  - Each statement has a `StallClock`, which runs in that state while the statement waits for the catalog, its turn or a commit. At 35 s the statement fails.
+  - A process now remembers a lost reply for 30 s, once the bucket has answered again. Meanwhile it hedges after 250 ms, and also small ranges and small parts. A part's key never gets other content,
+    and a collector deletes one that appears late. Other writes and deletions get no copies, since one could overtake a later write of its key. A ticket is read back instead.
+  - Each statement has a `StallClock`, which runs in that state while the statement waits for the catalog, its turn or a commit. At 30 s the statement fails.
     The transfer of rows does not count, since a long export would otherwise fail while it advances.
+- **Two regressions,** found by the tester of that fix (a model). A late copy of a write of `activity/` removed a newer claim, so only parts are hedged now. And one slow reply failed 115 of 120 queued inserts,
+  since every reply slower than 250 ms renewed the state. Only 2 s of silence does that now, and the clock runs only while 8 of the last 64 replies were overdue.
 - **Cost.** Up to two more copies of a read, when a server that was fast stops answering, and five of a small request after a lost reply.
-- **Tests.** The four tests of lost replies in `tests/faults/test_store_outages.py`.
+- **Tests.** The tests of lost and slow replies in `tests/faults/test_store_outages.py`.

@@ -280,3 +280,30 @@ def test_concurrent_writes_end_within_a_minute_while_replies_are_lost(bucket, da
             sqlstate = future.exception() and future.exception().sqlstate
             assert sqlstate in {None, *STORE_SQLSTATES}
             assert sqlstate == "40003" or (index in totals) == (sqlstate is None)
+
+
+def test_slow_reply_causes_no_copy_of_an_overwrite(bucket, tmp_path):
+    class SlowHandler(RequestHandler):
+        def do_GET(self):
+            if "/catalog/" in self.path and slow_reads:
+                slow_reads.pop().wait(60)
+            self.serve_request()
+
+        def do_PUT(self):
+            if self.path.endswith("/catalog_head"):
+                head_writes.append(self.path)
+                time.sleep(1)
+            self.serve_request()
+
+    slow_reads, head_writes, is_over, bucket.RequestHandlerClass = [], [], threading.Event(), SlowHandler
+    config = ClusterConfig(worker_count=0, store=STORE_URL, environment=bucket.client_environment)
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        stack.callback(is_over.set)
+        slow_reads.append(is_over)
+        wait_until(lambda: not slow_reads, "a read is held")
+        read_count = bucket.count_requests("GET", "store/catalog/")
+        wait_until(
+            lambda: bucket.count_requests("GET", "store/catalog/") > read_count + 5, "its copy is answered"
+        )
+        cluster.execute("CREATE VIEW one AS SELECT 1")
+        assert len(head_writes) == 1

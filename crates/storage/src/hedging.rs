@@ -25,15 +25,23 @@ const MAX_COPY_COUNT_AFTER_LOSS: usize = 6;
 const MAX_SMALL_BYTES: usize = 64 << 10;
 /// For how long a lost reply is remembered.
 const LOSS_EXPIRY_DURATION: Duration = Duration::from_secs(30);
+/// Of the last 64 requests. Fewer overdue replies are a healthy bucket's tail latency.
+const MIN_OVERDUE_COUNT: u32 = 8;
 
 /// By the same key as a throttle.
 static LOSSES: Mutex<BTreeMap<String, Loss>> = Mutex::new(BTreeMap::new());
+
+/// The extension of a write whose key never gets other content, so that a copy may take effect at any later time.
+#[derive(Clone)]
+pub struct RepeatableWrite;
 
 /// The last reply that a bucket has lost.
 struct Loss {
     time: Instant,
     /// Without a later answer, it may be an outage.
     has_later_answer: bool,
+    /// A bit for each of the last requests since the first loss, which is set if its first copy got no answer in time.
+    overdue_bits: u64,
 }
 
 impl Loss {
@@ -42,23 +50,39 @@ impl Loss {
     }
 }
 
-/// Whether `bucket` has recently lost a reply to this process, and has answered since.
+/// Whether `bucket` has recently lost a reply to this process, has answered since, and many of its replies are overdue.
 pub fn is_bucket_losing_replies(bucket: &str) -> bool {
-    LOSSES.lock().iter().any(|(key, loss)| is_key_of_bucket(key, bucket) && loss.is_current())
+    has_current_loss(bucket, MIN_OVERDUE_COUNT)
+}
+
+fn has_current_loss(bucket: &str, min_overdue_count: u32) -> bool {
+    LOSSES.lock().iter().any(|(key, loss)| {
+        is_key_of_bucket(key, bucket)
+            && loss.is_current()
+            && loss.overdue_bits.count_ones() >= min_overdue_count
+    })
 }
 
 /// Returns the shortest time after which a reply from `bucket` counts as overdue.
 pub fn get_min_overdue_delay(bucket: &str) -> Duration {
-    if is_bucket_losing_replies(bucket) { MIN_DELAY_AFTER_LOSS } else { MIN_DELAY }
+    if has_current_loss(bucket, 0) { MIN_DELAY_AFTER_LOSS } else { MIN_DELAY }
 }
 
-fn record_outcome(request: &HttpRequest, has_lost_reply: bool, has_answer: bool) {
-    let mut losses = LOSSES.lock();
+/// `overdue_duration` is the time for which the first copy of `request` went unanswered, if it was abandoned. Only
+/// [`MIN_DELAY`] makes that a loss, or the shorter delay after one would turn every slow reply into the next.
+fn record_outcome(request: &HttpRequest, overdue_duration: Option<Duration>, has_answer: bool) {
+    let (mut losses, time) = (LOSSES.lock(), Instant::now());
     losses.retain(|_, loss| loss.time.elapsed() < LOSS_EXPIRY_DURATION);
-    if has_lost_reply {
-        losses.insert(get_key(request), Loss { time: Instant::now(), has_later_answer: has_answer });
-    } else if has_answer && !losses.is_empty() {
-        losses.entry(get_key(request)).and_modify(|loss| loss.has_later_answer = true);
+    if overdue_duration.is_some_and(|duration| duration >= MIN_DELAY) {
+        let loss =
+            losses.entry(get_key(request)).or_insert(Loss { time, has_later_answer: false, overdue_bits: 0 });
+        (loss.time, loss.has_later_answer) = (time, false);
+    }
+    if !losses.is_empty()
+        && let Some(loss) = losses.get_mut(&get_key(request))
+    {
+        loss.has_later_answer |= has_answer;
+        loss.overdue_bits = loss.overdue_bits << 1 | u64::from(overdue_duration.is_some());
     }
 }
 
@@ -74,10 +98,8 @@ fn choose_copy_count(request: &HttpRequest, is_losing_replies: bool) -> usize {
         "GET" | "HEAD" if request.extensions().get::<Arc<Health>>().is_none() => true,
         _ if !is_losing_replies => false,
         "GET" => has_small_range(request) == Some(true),
-        // The copies of a conditional create would conflict, and those of a part of an upload may outlast its completion.
-        "PUT" | "DELETE" => {
-            !request.headers().contains_key("if-none-match")
-                && request.uri().query().is_none()
+        "PUT" => {
+            request.extensions().get::<RepeatableWrite>().is_some()
                 && request.body().content_length() <= MAX_SMALL_BYTES
         }
         _ => false,
@@ -116,14 +138,14 @@ impl Hedger {
             let min_delay = if is_losing_replies { MIN_DELAY_AFTER_LOSS } else { MIN_DELAY };
             let delay = min_delay.max(LATENCY_FACTOR * self.last_latencies.lock()[latency_index]);
             if let Ok((outcome, index, _)) = timeout(delay, select_all(&mut copies)).await {
-                let has_lost_reply = match &outcome {
+                let is_overdue = match &outcome {
                     Ok(_) => {
                         self.last_latencies.lock()[latency_index] = send_times[index].elapsed();
                         index > 0
                     }
                     Err(error) => error.kind() == HttpErrorKind::Timeout,
                 };
-                record_outcome(request, has_lost_reply, outcome.is_ok());
+                record_outcome(request, is_overdue.then(|| send_times[0].elapsed()), outcome.is_ok());
                 return outcome;
             }
         }

@@ -49,7 +49,7 @@ pub use crate::file_system::{
 };
 pub use crate::file_threads::{CheckWait, FileThreads, MountedFile};
 pub use crate::health::{Health, TRIAL_TIMEOUT};
-pub use crate::hedging::{get_min_overdue_delay, is_bucket_losing_replies};
+pub use crate::hedging::{RepeatableWrite, get_min_overdue_delay, is_bucket_losing_replies};
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 use crate::mount_table::remove_parent_components;

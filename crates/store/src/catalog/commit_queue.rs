@@ -74,7 +74,11 @@ impl<'a> QueuePosition<'a> {
             let key = self.ticket_key.get_or_insert_with(|| {
                 format!("{COMMIT_QUEUE_PREFIX}/{version:020}-{:016x}", rand::random::<u64>())
             });
-            if let Err(error) = self.store.overwrite_document(key, &Marker {}).await {
+            let (store, key) = (self.store, &*key);
+            if let Err(error) = store
+                .await_reply_or_effect(store.overwrite_document(key, &Marker {}), || store.has_object(key))
+                .await
+            {
                 tracing::warn!("cannot queue a catalog transaction: {error}");
             }
             self.written_at = Some(Instant::now());

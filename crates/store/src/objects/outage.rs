@@ -22,7 +22,7 @@ pub const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(50);
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The total time for which a statement waits for the catalog and for its commits while the store loses replies. Its
 /// other requests move rows, and so are either few or progress.
-const MAX_STALL_DURATION: Duration = Duration::from_secs(35);
+const MAX_STALL_DURATION: Duration = Duration::from_secs(30);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer interval between two ticks is a pause of this process, or a time without requests.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(1);

@@ -11,12 +11,12 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::{ObjectStoreExt, PutOptions, PutPayload};
 use plimsoll_memory::audit::Owner;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, error};
 use plimsoll_storage::access::AccessTracker;
-use plimsoll_storage::{Health, Location, TRIAL_TIMEOUT, find_cause};
+use plimsoll_storage::{Health, Location, RepeatableWrite, TRIAL_TIMEOUT, find_cause};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 
@@ -96,7 +96,11 @@ impl Upload {
         let request = async {
             let upload = match multipart {
                 Some(upload) => upload,
-                None if is_last => return location.store.put(&location.path, chunk).await.map(drop),
+                None if is_last => {
+                    let mut options = PutOptions::default();
+                    options.extensions.insert(RepeatableWrite);
+                    return location.store.put_opts(&location.path, chunk, options).await.map(drop);
+                }
                 None => multipart.insert(IncompleteUpload::start(location).await?),
             };
             upload.get_upload().put_part(chunk).await?;
