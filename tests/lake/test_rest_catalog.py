@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
@@ -406,3 +407,17 @@ def test_denied_namespace_hides_only_its_own_tables(cluster, connection, server,
     sql = "SELECT table_name FROM information_schema.tables WHERE table_schema IN ('sales', 'payroll')"
     assert connection.execute(sql).fetchall() == [("orders",)]
     assert any("denied" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize("fault", ["slow", "tables_fail"])
+def test_new_namespace_is_not_skipped_while_the_catalog_answers(connection, catalog, server, fault):
+    def edit_response(path, status, content):
+        if fault == "slow":
+            time.sleep(3.5)
+        return (503, {}) if fault == "tables_fail" and path.endswith("/tables") else (status, content)
+
+    connection.execute("CREATE TABLE orders AS SELECT 100 AS id; CREATE SCHEMA listed")
+    create_orders(catalog, "later")
+    server.edit_response = edit_response
+    with raises_sqlstate("42501" if fault == "slow" else "58030"):
+        connection.execute("SET search_path = later, public; DROP TABLE orders")

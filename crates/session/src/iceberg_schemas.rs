@@ -5,6 +5,8 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -30,6 +32,8 @@ pub struct IcebergSchemas {
     cached_names: Mutex<Option<Vec<String>>>,
     /// The namespaces that existed when a statement last named them. No listing has the nested ones.
     found_names: Mutex<HashSet<String>>,
+    /// Whether a request has failed since the last successful listing.
+    has_failed: AtomicBool,
 }
 
 pub fn is_reserved_name(name: &str) -> bool {
@@ -55,8 +59,12 @@ impl IcebergSchemas {
             config.iceberg_properties_file.as_deref().map(read_properties).transpose()?.unwrap_or_default();
         let catalog =
             config.iceberg_catalog.as_deref().map(|url| RestCatalog::new(url, properties)).transpose()?;
-        let schemas =
-            Arc::new(Self { catalog, cached_names: Mutex::default(), found_names: Mutex::default() });
+        let schemas = Arc::new(Self {
+            catalog,
+            cached_names: Mutex::default(),
+            found_names: Mutex::default(),
+            has_failed: false.into(),
+        });
         if schemas.catalog.is_some() {
             tokio::spawn(run_refreshes(Arc::downgrade(&schemas)));
         }
@@ -65,7 +73,9 @@ impl IcebergSchemas {
 
     pub async fn refresh_names(&self) -> Result<()> {
         if let Some(catalog) = &self.catalog {
-            let mut names = catalog.list_schemas().await?;
+            let listing = catalog.list_schemas().await;
+            self.has_failed.store(listing.is_err(), Relaxed);
+            let mut names = listing?;
             names.retain(|name| !is_reserved_name(name));
             self.found_names.lock().retain(|name| name.contains('.') || names.contains(name));
             *self.cached_names.lock() = Some(names);
@@ -112,7 +122,8 @@ impl IcebergSchemas {
         let mut request = std::pin::pin!(request);
         let outcome = match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, &mut request).await {
             Ok(outcome) => outcome,
-            Err(_) if is_known_absent() => return Ok(T::default()),
+            // A catalog that is only slow still decides.
+            Err(_) if self.has_failed.load(Relaxed) && is_known_absent() => return Ok(T::default()),
             Err(_) => request.await,
         };
         match outcome {
@@ -120,7 +131,12 @@ impl IcebergSchemas {
             Err(error) if error.kind == ErrorKind::PermissionDenied && !self.has_cached_name(name) => {
                 Ok(T::default())
             }
-            Err(_) if is_known_absent() => Ok(T::default()),
+            Err(error) if is_known_absent() => {
+                self.has_failed.store(true, Relaxed);
+                // The listing may work although this request does not.
+                self.refresh_names_briefly().await;
+                if is_known_absent() { Ok(T::default()) } else { Err(error) }
+            }
             outcome => outcome,
         }
     }
