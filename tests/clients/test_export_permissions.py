@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace
+from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace, run_in_namespace
 from harness.session import raises_sqlstate
 
 TABLE_NAMES = ["fees", "aliased", "rates", "linked"]
@@ -157,3 +157,48 @@ def test_hung_link_lifts_no_protection_of_the_other_links(tmp_path):
             writer.execute("COPY (SELECT 1 AS amount) TO 'own.parquet'")
             with raises_sqlstate("42501", "would change table"):
                 writer.execute("COPY (SELECT 1 AS amount) TO 'archive/1.parquet'")
+
+
+def test_missing_mount_of_data_stops_no_export(tmp_path):
+    require_mount_namespace()
+    (tmp_path / "data").mkdir()
+    with Cluster(ClusterConfig(tmp_path / "data", 1, admin_password="admin-password"), tmp_path) as cluster:
+        restart_in_namespace(
+            cluster, coordinator := cluster.coordinators[0], f"mount -t tmpfs tmpfs {tmp_path}/data"
+        )
+        cluster.execute("CREATE USER loader PASSWORD 'loader-password' ROLE writer")
+        with cluster.connect("loader", password="loader-password") as writer:
+            writer.execute("COPY (SELECT 1 AS amount) TO 'before.parquet'")
+            run_in_namespace(coordinator, "umount", tmp_path / "data")
+            writer.execute("COPY (SELECT 1 AS amount) TO 'after.parquet'")
+
+
+def test_failed_mount_stops_no_export(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    for name in ["data/fees", "mount/archive"]:
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "data/fees/year=2020").symlink_to(tmp_path / "mount/archive")
+    (tmp_path / "data/fees/year=2021").symlink_to("x" * 300)
+    with Cluster(ClusterConfig(tmp_path / "data", 1, admin_password="admin-password"), tmp_path) as cluster:
+        restart_in_namespace(cluster, coordinator := cluster.coordinators[0])
+        cluster.execute("CREATE USER loader PASSWORD 'loader-password' ROLE writer")
+        # The mount's server exits, so each access fails at once.
+        with hang_directory(coordinator, tmp_path / "mount"):
+            pass
+        with cluster.connect("loader", password="loader-password") as writer:
+            writer.execute("COPY (SELECT 1 AS amount) TO 'own.parquet'")
+
+
+def test_link_among_many_directories_is_found(tmp_path):
+    for index in range(1000):
+        (tmp_path / f"data/fees/day={index // 300}/depot={index}").mkdir(parents=True)
+    for index in [0, 500, 999]:
+        (tmp_path / f"data/fees/day={index // 300}/depot={index}/late").symlink_to(
+            tmp_path / f"store/exports/{index}"
+        )
+    with Cluster(ClusterConfig(tmp_path / "data", 1, admin_password="admin-password"), tmp_path) as cluster:
+        cluster.execute("CREATE USER loader PASSWORD 'loader-password' ROLE writer")
+        with cluster.connect("loader", password="loader-password") as writer:
+            for index in [0, 500, 999]:
+                with raises_sqlstate("42501", "would change table"):
+                    writer.execute(f"COPY (SELECT 1 AS amount) TO '{index}/0.parquet'")

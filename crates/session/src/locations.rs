@@ -27,6 +27,7 @@ pub struct Locations {
     writable: Vec<String>,
     store_url: String,
     store_boundary: Boundary,
+    link_cache: link_search::LinkCache,
     /// When an optional access to `--data` last failed or timed out.
     data_failure_time: Mutex<Option<Instant>>,
 }
@@ -61,6 +62,7 @@ impl Locations {
             writable,
             store_url: store.get_url().into(),
             store_boundary,
+            link_cache: Default::default(),
             data_failure_time: Mutex::default(),
         })
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,7 @@ use plimsoll_storage::{get_path, identify_location, is_local, run_file_access};
 use plimsoll_store::{Definition, Overlap, Role, SchemaId};
 
 use super::Locations;
-use super::link_search::{SearchStep, StepOutcome};
+use super::link_search::{LinkTargets, SearchStep, StepOutcome, format_file_url};
 use crate::Session;
 use crate::namespace::Namespace;
 
@@ -44,10 +44,6 @@ fn find_marked_directory(path: &Path) -> Option<&Path> {
     path.ancestors().filter(is_marker).last()?.parent()
 }
 
-fn format_file_url(path: &Path) -> String {
-    format!("file://{}", path.display())
-}
-
 impl Session {
     /// Returns the URL of a new external table at `location`.
     pub(crate) async fn resolve_table_location(&self, location: &str) -> Result<String> {
@@ -55,7 +51,12 @@ impl Session {
         let url = locations.resolve_readable(location).await?;
         if self.identity.role != Role::Administrator {
             let path = locations.store_boundary.canonicalize_location(&url).await?;
-            let guard = Export { locations, url: &url, paths: [path, url.as_str().into()] };
+            let guard = Export {
+                start_time: Instant::now(),
+                locations,
+                url: &url,
+                paths: [path, url.as_str().into()],
+            };
             // The table would stop the exports of all other writers.
             if let Some(root) = guard
                 .list_root_paths()
@@ -81,7 +82,11 @@ impl Session {
             return Ok(url);
         }
         let paths = [locations.store_boundary.canonicalize_location(&url).await?, url.as_str().into()];
-        let (export, namespace) = (Export { locations, url: &url, paths }, self.read_namespace().await?);
+        let (export, namespace) = (
+            Export { start_time: Instant::now(), locations, url: &url, paths },
+            self.read_namespace().await?,
+        );
+        locations.link_cache.remove_expired_searches();
         let (mut tables, mut public_names) = (Vec::new(), Vec::new());
         for (key, relation) in namespace.catalog.list_relations() {
             if self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
@@ -101,6 +106,7 @@ impl Session {
 }
 
 struct Export<'a> {
+    start_time: Instant,
     locations: &'a Locations,
     url: &'a str,
     /// `url` without and with its symbolic links.
@@ -124,7 +130,11 @@ impl Export<'_> {
         let is_affected = match &spellings[..] {
             _ if spellings.iter().any(|url| self.is_directory_affected(url)) => true,
             [resolved_url, _] if is_local(table_url) && is_local(self.url) => {
-                self.is_link_target_affected(get_path(&resolved_url.to_string_lossy())).await?
+                let directory = get_path(&resolved_url.to_string_lossy()).to_owned();
+                let search = self.find_link_targets(&directory);
+                let targets =
+                    self.locations.link_cache.load_targets(&directory, self.start_time, search).await?;
+                targets.urls.iter().any(|url| self.is_directory_affected(url))
             }
             _ => false,
         };
@@ -139,8 +149,8 @@ impl Export<'_> {
     }
 
     /// Follows the symbolic links below `directory`, and those below their targets.
-    async fn is_link_target_affected(&self, directory: &Path) -> Result<bool> {
-        let boundary = &self.locations.store_boundary;
+    async fn find_link_targets(&self, directory: &Path) -> Result<LinkTargets> {
+        let (boundary, mut found) = (&self.locations.store_boundary, LinkTargets::default());
         let mut steps = vec![SearchStep::ListDirectory(directory.into())];
         let mut seen_targets = HashSet::from([directory.to_owned()]);
         while !steps.is_empty() {
@@ -149,6 +159,7 @@ impl Export<'_> {
                 try_join_all(batch.into_iter().map(|step| self.run_search_step(step))).await?
             {
                 let Some(StepOutcome { next_steps, targets }) = outcome else {
+                    found.has_skipped_mount = true;
                     // Each further step on the hung mount would wait as long.
                     let mount =
                         Some(identify_location(&url)).filter(|mount| *mount != identify_location(self.url));
@@ -164,14 +175,12 @@ impl Export<'_> {
                     }) {
                         continue;
                     }
-                    if spellings.iter().any(|url| self.is_directory_affected(url)) {
-                        return Ok(true);
-                    }
+                    found.urls.extend(spellings);
                     steps.push(SearchStep::ListDirectory(target));
                 }
             }
         }
-        Ok(false)
+        Ok(found)
     }
 
     /// Returns the URL that `step` accesses, and its outcome unless that is on a hung mount.
@@ -243,7 +252,11 @@ impl Export<'_> {
             Some(_) => listing.await?,
             // Only a symbolic link can then lead to the export, and a bucket has none.
             None if is_local(data_url) && is_local(self.url) => {
-                self.skip_hung_access(listing).await?.unwrap_or_default()
+                match self.skip_hung_access(listing).await {
+                    // A missing mount must stop no export, like a hung one.
+                    Err(error) if error.kind == ErrorKind::Io => Default::default(),
+                    outcome => outcome?.unwrap_or_default(),
+                }
             }
             None => Default::default(),
         };
