@@ -64,6 +64,11 @@ def lose_newest_writes(bucket, state_directory):
         with bucket.lock:
             durable_objects = dict(bucket.objects)
         cluster.execute("CREATE TABLE confirmed AS SELECT 1 AS one")
+        version = f'"version":{len(bucket.list_keys("store/catalog/"))},'
+        wait_until(
+            lambda: any(version in path.read_text() for path in state_directory.glob(".stores/*/record")),
+            "the commit is recorded",
+        )
     bucket.objects.clear()
     bucket.add_objects(durable_objects.items())
 

@@ -1,5 +1,6 @@
 """A Delta table gives the rows of its latest version."""
 
+import itertools
 import json
 import math
 import shutil
@@ -482,6 +483,14 @@ def test_checksum_file_shows_a_truncated_commit(table, log, is_truncated):
         assert table.fetch_ids() == [0, 1]
 
 
+def upload_log(bucket, log):
+    with bucket.lock:
+        for path in filter(Path.is_file, log.directory.rglob("*")):
+            key, content = f"data/events/{path.relative_to(log.directory)}", path.read_bytes()
+            if key not in bucket.objects or bucket.objects[key].read_content() != content:
+                bucket.put_object(key, content)
+
+
 def test_commit_that_another_statement_saw_empty_is_read(tmp_path):
     is_blocked, may_continue = threading.Event(), threading.Event()
 
@@ -493,30 +502,75 @@ def test_commit_that_another_statement_saw_empty_is_read(tmp_path):
                 may_continue.wait(60)
             self.serve_request()
 
-    def upload_log():
-        with bucket.lock:
-            for path in filter(Path.is_file, log.directory.rglob("*")):
-                key, content = str(path.relative_to(tmp_path)), path.read_bytes()
-                if key not in bucket.objects or bucket.objects[key].read_content() != content:
-                    bucket.put_object(key, content)
-
     log, sql = DeltaLog(tmp_path / "data/events"), "SELECT count(*) FROM events"
     log.commit_schema({"id": "long"})
     with MemoryBucket() as bucket, ThreadPoolExecutor() as executor:
         bucket.RequestHandlerClass, bucket.is_armed = BlockingHandler, False
-        upload_log()
+        upload_log(bucket, log)
         config = ClusterConfig("s3://bucket/data", 1, environment=bucket.client_environment)
         with Cluster(config, tmp_path / "state") as cluster:
             assert cluster.fetch_value(sql) == 0
             log.commit_actions()
-            upload_log()
+            upload_log(bucket, log)
             bucket.is_armed = True
             future = executor.submit(cluster.fetch_value, sql)
             assert is_blocked.wait(60)
             assert cluster.fetch_value(sql) == 0
             log.next_version -= 1
             log.commit_actions(log.write_file("a", {"id": [1]}))
-            upload_log()
+            upload_log(bucket, log)
             may_continue.set()
             future.result()
             assert cluster.fetch_value(sql) == 1
+
+
+def test_table_that_is_replaced_between_two_listings_is_not_mixed(tmp_path):
+    old, new, listing_indexes = DeltaLog(tmp_path / "old"), DeltaLog(tmp_path / "new"), itertools.count()
+    for log, name, ids in [(old, "old", [1]), (new, "replacement", [10, 20, 30])]:
+        log.commit_schema({"id": "long"})
+        for id_ in ids:
+            log.commit_actions(log.write_file(f"{name}_{id_}", {"id": [id_]}))
+
+    def replace_table(method, key, _query):
+        if method == "LIST" and "_delta_log" in key and next(listing_indexes) == 1:
+            upload_log(bucket, new)
+
+    with MemoryBucket() as bucket:
+        upload_log(bucket, old)
+        config = ClusterConfig("s3://bucket/data", 1, environment=bucket.client_environment)
+        with Cluster(config, tmp_path / "state") as cluster:
+            assert cluster.fetch_value("SELECT sum(id) FROM events") == 1
+            old.commit_actions(old.write_file("old_2", {"id": [2]}))
+            upload_log(bucket, old)
+            bucket.intercept_request = replace_table
+            for _ in range(2):
+                assert cluster.fetch_value("SELECT sum(id) FROM events") == 60
+
+
+def test_version_that_only_a_checkpoint_has_is_read(table):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    assert table.fetch_ids() == [1]
+    write_deltalake(table.directory, pa.table({"id": [2]}), mode="append")
+    DeltaTable(table.directory).create_checkpoint()
+    (table.directory / f"_delta_log/{1:020}.json").unlink()
+    assert table.fetch_ids() == [1, 2]
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_hint_shows_a_truncated_json_checkpoint(table, log, is_truncated):
+    log.commit_schema({"id": "long"}, features=["v2Checkpoint"])
+    log.commit_actions(*(log.write_file(name, {"id": [index]}) for index, name in enumerate("ab")))
+    directory, name = table.directory / "_delta_log", f"{1:020}.checkpoint.{log.table_id}.json"
+    lines = [json.dumps({"checkpointMetadata": {"version": 1}}) + "\n"]
+    for path in sorted(directory.iterdir()):
+        lines += path.read_text().splitlines(keepends=True)
+    file = {"path": name, "sizeInBytes": len("".join(lines)), "modificationTime": 0}
+    (directory / "_last_checkpoint").write_text(
+        json.dumps({"version": 1, "size": len(lines), "v2Checkpoint": file})
+    )
+    (directory / name).write_text("".join(lines[: len(lines) - is_truncated]))
+    if is_truncated:
+        with raises_sqlstate("XX001", name):
+            table.fetch_ids()
+    else:
+        assert table.fetch_ids() == [0, 1]

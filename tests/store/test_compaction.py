@@ -109,15 +109,11 @@ def test_merge_that_is_refused_is_tried_four_times(data, tmp_path):
         ExitStack() as stack,
     ):
         cluster.execute(TABLE_SQL)
-        for _ in range(2):
+        for condition in ["attempt_count > 0", "wait_reason LIKE '%user%'"]:
             connection = stack.enter_context(cluster.connect("ann", options="-csharing=off"))
-            stack.enter_context(run_in_background(connection, ENDLESS_QUERY))
-        wait_until(
-            lambda: cluster.fetch_value(
-                "SELECT count(*) FROM system.queries WHERE wait_reason LIKE '%user%'"
-            ),
-            "the queue is full",
-        )
+            query_id, _ = stack.enter_context(run_in_background(connection, ENDLESS_QUERY))
+            sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
+            wait_until(lambda sql=sql: cluster.fetch_value(sql), condition)
         insert_rows(cluster, range(MIN_FILE_COUNT))
         wait_until(lambda: "cannot merge" in cluster.coordinators[0].read_log(), "the attempts end", 90)
         assert (

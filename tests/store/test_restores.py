@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
-from harness.process import wait_until
+from harness.memory_bucket import MemoryBucket
+from harness.process import run_plimsoll, wait_until
 from harness.session import fetch_with_id, raises_sqlstate
 from harness.store_documents import encode_document
 
@@ -146,6 +147,18 @@ def test_running_coordinator_of_format_1_reads_no_new_result(start_cluster):
             old.execute(f"SELECT * FROM query_result('{query_id}')")
 
 
+def create_recorded_view(cluster):
+    """A commit waits only a second for the state directory."""
+
+    def read_records():
+        return [path.read_bytes() for path in cluster.state_directory.glob(".stores/*/record")]
+
+    cluster.execute("CREATE VIEW earlier AS SELECT 1")
+    records = wait_until(read_records, "the store is recorded")
+    cluster.execute("CREATE VIEW confirmed AS SELECT 1")
+    wait_until(lambda: read_records() != records, "the commit is recorded")
+
+
 def check_start_refused(config, state_directory, message="has lost the committed transaction"):
     with closing(Coordinator(config, state_directory, 9)) as coordinator:
         assert coordinator.popen.wait(60) == 1
@@ -157,8 +170,7 @@ def test_disk_from_before_the_upgrade_is_refused(tmp_path, name):
     config, store = ClusterConfig(worker_count=0), tmp_path / "store"
     shutil.copytree(Path(__file__).with_name(name), store)
     with Cluster(config, tmp_path) as cluster:
-        wait_until(lambda: list(tmp_path.glob(".stores/*/record")), "the store is recorded")
-        cluster.execute("CREATE VIEW confirmed AS SELECT 1")
+        create_recorded_view(cluster)
     store.rename(tmp_path / "right")
     shutil.copytree(Path(__file__).with_name(name), store)
     check_start_refused(config, tmp_path)
@@ -180,12 +192,13 @@ def test_second_coordinator_ends_no_check_of_the_first(tmp_path, is_id_replaced)
             # Each of the coordinators that start together on a backup writes one.
             (store / "lineage#1").write_bytes(encode_document("lineage", {"id": 1234567890123}))
             (store / "lineage#1").rename(store / "lineage")
-            [record] = first_state.glob(".stores/*/record")
+            [record] = wait_until(lambda: list(first_state.glob(".stores/*/record")), "the store is recorded")
             wait_until(lambda: "1234567890123" in record.read_text(), "the id is adopted")
         wait_until((store / "probe").exists, "the store is in use")
-        head = (store / "catalog_head").read_bytes()
-        first.execute("CREATE VIEW confirmed AS SELECT 1")
-    max(store.glob("catalog/*")).unlink()
+        head, paths = (store / "catalog_head").read_bytes(), set(store.glob("catalog/*"))
+        create_recorded_view(first)
+    for path in set(store.glob("catalog/*")) - paths:
+        path.unlink()
     (store / "checkpoint").unlink(missing_ok=True)
     (store / "catalog_head").write_bytes(head)
     check_start_refused(config, first_state)
@@ -204,3 +217,20 @@ def test_restore_that_leaves_later_commits_is_refused(store, create_store, tmp_p
     for key in ["catalog_head"] if keeps_later_commits else later_keys:
         store.filesystem.delete_file(key)
     assert run_statements(store, tmp_path) == ["later" if keeps_later_commits else "kept"]
+
+
+def test_no_store_is_created_in_a_bucket_that_has_lost_its_disk(tmp_path):
+    with MemoryBucket() as bucket:
+        config = ClusterConfig(
+            store="s3://bucket/store", worker_count=0, environment=bucket.client_environment
+        )
+        with Cluster(config, tmp_path) as cluster:
+            create_recorded_view(cluster)
+        bucket.objects.clear()
+        bucket.add_objects([])
+        check_start_refused(config, tmp_path, "plimsoll init --store s3://bucket/store")
+        assert not bucket.objects
+        environment = {**config.environment, "STATE_DIRECTORY": str(tmp_path)}
+        run_plimsoll("init", f"--store={config.store}", environment=environment)
+        with Cluster(config, tmp_path) as cluster:
+            cluster.execute("CREATE VIEW confirmed AS SELECT 2")

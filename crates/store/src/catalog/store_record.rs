@@ -66,6 +66,11 @@ async fn read_record(path: PathBuf) -> Result<Option<StoreRecord>> {
 }
 
 impl Store {
+    pub(crate) async fn has_store_record(&self) -> Result<bool> {
+        let Some(path) = find_store_record_path(&self.url) else { return Ok(false) };
+        Ok(read_record(path).await?.is_some())
+    }
+
     /// Returns the store's lineage, whether it is an unused backup, and its record. Fails if the store is superseded.
     pub(crate) async fn read_store_record(&self) -> Result<(Lineage, bool, Option<StoreRecord>)> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(Default::default()) };

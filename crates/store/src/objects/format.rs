@@ -73,6 +73,7 @@ impl Store {
     /// It creates a store only in a bucket. An empty directory may be a mount point, and the mount would hide every commit.
     pub async fn attach_and_verify(&self) -> Result<()> {
         if self.directory.is_none() {
+            self.check_not_emptied().await?;
             self.create_if_absent().await?;
         }
         let url = &self.url;
@@ -111,6 +112,22 @@ impl Store {
                 )
             }
         }
+    }
+
+    /// Fails if the bucket has nothing of the store whose commits this coordinator has recorded.
+    async fn check_not_emptied(&self) -> Result<()> {
+        if self.read_format().await?.is_none()
+            && self.has_store_record().await?
+            && !self.has_catalog().await?
+        {
+            bail!(
+                InvalidArgument,
+                "there is no store at {0}, where this coordinator has seen commits; give its server the right disk, or create a \
+                 new one with `plimsoll init --store {0}`",
+                self.url
+            );
+        }
+        Ok(())
     }
 
     /// Returns the key of an object that is at or under a name of the store, and that no store has written.

@@ -17,7 +17,7 @@ use plimsoll_storage::FileEntry;
 use url::Url;
 
 use super::LOG_DIRECTORY;
-use super::log_store::{HintState, LogStore};
+use super::log_store::LogStore;
 use super::nesting::check_checkpoint_depth;
 use crate::MetadataStorage;
 
@@ -49,7 +49,27 @@ impl LogEngine {
 
     /// Makes `_last_checkpoint` appear absent. Returns whether it was read before.
     pub fn hide_checkpoint_hint(&self) -> bool {
-        std::mem::replace(&mut *self.store.hint_state.lock(), HintState::Hidden) == HintState::Read
+        let mut hint = self.store.hint.lock();
+        hint.is_hidden = true;
+        hint.content.is_some()
+    }
+
+    /// Fails if the checkpoint that `_last_checkpoint` describes is shorter than that states. One in JSON would be valid.
+    pub fn check_checkpoint_size(&self) -> Result<(), Error> {
+        let hint = self.store.hint.lock();
+        let Some(file) = hint.content.as_ref().and_then(|content| content.v2_checkpoint.as_ref()) else {
+            return Ok(());
+        };
+        let (name, stated_bytes) = (file.path.rsplit('/').next().unwrap_or_default(), file.size_in_bytes);
+        match self.get_listed_file(name) {
+            Some(listed) if listed.bytes < stated_bytes => Err(error!(
+                DataCorrupted,
+                "the log of Delta table {} is invalid: {name} has {} of its {stated_bytes} bytes",
+                self.get_url(),
+                listed.bytes
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub fn take_storage_error(&self) -> Option<Error> {

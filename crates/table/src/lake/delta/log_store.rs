@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_storage::{FileEntry, is_local, name_file};
+use serde::Deserialize;
 
 use super::LOG_DIRECTORY;
 use super::commit_counts::check_action_count;
@@ -28,12 +29,25 @@ const HINT_NAME: &str = "_last_checkpoint";
 /// A commit is read whole.
 const MAX_JSON_BYTES: u64 = 1 << 30;
 
-#[derive(Default, PartialEq)]
-pub enum HintState {
-    #[default]
-    Unread,
-    Read,
-    Hidden,
+/// The state of `_last_checkpoint`.
+#[derive(Default)]
+pub struct Hint {
+    /// `None` until it is read.
+    pub content: Option<HintContent>,
+    pub is_hidden: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HintContent {
+    pub v2_checkpoint: Option<HintedFile>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HintedFile {
+    pub path: String,
+    pub size_in_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -46,7 +60,7 @@ pub struct LogStore {
     pub failure: Arc<Mutex<Option<Error>>>,
     /// For each Parquet file whose footer was checked.
     pub page_sizes: Arc<Mutex<HashMap<Path, PageSizes>>>,
-    pub hint_state: Arc<Mutex<HintState>>,
+    pub hint: Arc<Mutex<Hint>>,
 }
 
 /// Returns the commits and checkpoints whose names are not less than `first_name`.
@@ -75,7 +89,7 @@ impl LogStore {
             listed_files: Arc::default(),
             failure: Arc::default(),
             page_sizes: Arc::default(),
-            hint_state: Arc::default(),
+            hint: Arc::default(),
         }
     }
 
@@ -89,7 +103,7 @@ impl LogStore {
 
     async fn read_object(&self, url: &str, path: &Path, options: GetOptions) -> Result<GetResult> {
         let is_hint = path.filename() == Some(HINT_NAME);
-        if is_hint && *self.hint_state.lock() == HintState::Hidden {
+        if is_hint && self.hint.lock().is_hidden {
             bail!(SourceChanged, "it is ignored");
         }
         let listed = self.listed_files.lock().get(path.as_ref()).cloned();
@@ -121,7 +135,7 @@ impl LogStore {
             page_sizes.check_range(&range, &bytes)?;
         }
         if is_hint {
-            *self.hint_state.lock() = HintState::Read;
+            self.hint.lock().content = Some(serde_json::from_slice(&bytes).unwrap_or_default());
         }
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed()),

@@ -64,34 +64,62 @@ impl DeltaLog {
         url: &str,
         revision: Revision,
     ) -> Result<Arc<DeltaVersion>> {
-        let mut base = self.0.lock().clone();
-        if let Some(known) = base.take() {
-            let prefix = format!("{:020}", known.snapshot.version());
-            let files = list_log(storage, url, &prefix).await?;
-            if files.iter().any(|(file, _)| Some(file) == known.commit_file.as_ref()) {
-                if matches!(revision, Revision::Version(_))
-                    || files.iter().all(|(file, _)| file.name.starts_with(&prefix))
-                {
-                    return Ok(known);
-                }
-                base = Some(known);
+        let known = self.0.lock().clone();
+        let mut later = None;
+        if let Some(known) = known
+            && let Some(last_version) = known.find_last_version(storage).await?
+        {
+            if matches!(revision, Revision::Version(_)) || last_version == known.snapshot.version() {
+                return Ok(known);
+            }
+            let outcome = DeltaVersion::read_log(storage, url, Some(known.clone()), revision).await;
+            // Only a checkpoint may have the last version, and the table may have been replaced before the kernel's listing.
+            let is_behind = |version: &Arc<DeltaVersion>| {
+                revision == Revision::Latest && version.snapshot.version() < last_version
+            };
+            if outcome.is_err()
+                || !outcome.as_ref().is_ok_and(is_behind) && known.find_last_version(storage).await?.is_some()
+            {
+                later = Some(outcome);
             }
         }
-        let engine = LogEngine::new(storage, url);
-        let read = move || match DeltaVersion::read(&engine, base, revision) {
-            // The hint may name a checkpoint that is gone, while the commits or another checkpoint remain.
-            Err(error) if error.kind != ErrorKind::Io && engine.hide_checkpoint_hint() => {
-                DeltaVersion::read(&engine, None, revision).map_err(|_| error)
-            }
-            outcome => outcome,
+        let outcome = match later {
+            Some(outcome) => outcome,
+            None => DeltaVersion::read_log(storage, url, None, revision).await,
         };
-        let outcome = run_blocking(read).await.map(Arc::new);
         *self.0.lock() = outcome.clone().ok();
         outcome
     }
 }
 
 impl DeltaVersion {
+    /// Returns the last version that has a file in the log, or `None` if that is no longer the log of this version.
+    async fn find_last_version(&self, storage: &MetadataStorage) -> Result<Option<u64>> {
+        let files = list_log(storage, &self.url, &format!("{:020}", self.snapshot.version())).await?;
+        let versions = files.iter().filter_map(|(file, _)| file.name.split('.').next()?.parse().ok());
+        Ok(versions.max().filter(|_| files.iter().any(|(file, _)| Some(file) == self.commit_file.as_ref())))
+    }
+
+    async fn read_log(
+        storage: &MetadataStorage,
+        url: &str,
+        base: Option<Arc<Self>>,
+        revision: Revision,
+    ) -> Result<Arc<Self>> {
+        let engine = LogEngine::new(storage, url);
+        run_blocking(move || {
+            let version = match Self::read(&engine, base, revision) {
+                // The hint may name a checkpoint that is gone, while the commits or another checkpoint remain.
+                Err(error) if error.kind != ErrorKind::Io && engine.hide_checkpoint_hint() => {
+                    Self::read(&engine, None, revision).map_err(|_| error)
+                }
+                outcome => outcome,
+            }?;
+            engine.check_checkpoint_size().map(|()| Arc::new(version))
+        })
+        .await
+    }
+
     /// `base` is a version of the same table.
     fn read(engine: &LogEngine, base: Option<Arc<Self>>, revision: Revision) -> Result<Self> {
         let url = engine.get_url();
