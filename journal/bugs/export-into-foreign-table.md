@@ -9,7 +9,7 @@
   A writer's table over a whole export location was exempt, since it would stop all other writers. A writer can no longer create one, and those that exist are protected like any other.
 - **Limits.** A table of `--data` that contains an export location is not protected, since the operator has granted that.
   A location that cannot be resolved refuses the export. Only one that stays silent while the export's own path answers six times in 3 s is compared as it is written, since a hung mount must not stop other statements.
-  The links of a `--data` whose mount is missing, and those in a directory that cannot be read, are skipped likewise.
+  The links of a `--data` whose mount is missing, and those in a directory that cannot be read, are skipped likewise. A link to a hung mount point at first hid the links beside it.
 - **Cost.** A loader must own the table that it exports into, or be an administrator. A writer can reserve a directory by creating a table over it, until an administrator drops that.
   Each export of a writer resolves the locations of those tables, and one to a directory reads the names in all their directories. That took 10 s beside five tables over 36,500 directories, as the tester of the fix (a model) found. So a step now lists many directories, tables with one location share a search, and a costly one is reused.
 - **Tests.** `tests/clients/test_export_permissions.py`.

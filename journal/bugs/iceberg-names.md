@@ -14,6 +14,6 @@ A 404 is an absence only if the parent's listing succeeds and lacks the name. `C
 
 **A regression,** found by the tester of the fix (a model). During an outage, or if the catalog denied listing its namespaces, `CREATE SCHEMA` and every search that passed an unknown name failed, as under
 `search_path = "$user", public`. They worked in 0.5.0. A coordinator cannot tell an absent namespace from one that was created since it last reached the catalog, so a namespace now exists for it from when the catalog names it.
-It lists them every 5 s, and during an outage skips only a name that the last listing lacked. At first 3 s without an answer counted as an outage, so a slow catalog made `DROP TABLE` drop another table; a request must now have failed. Unlike 0.5.0, it skips nothing before its first listing, nor a nested namespace of a listed one.
+It lists them every 5 s, and during an outage skips only a name that the last listing lacked. At first 3 s without an answer counted as an outage, so a slow catalog made `DROP TABLE` drop another table; a request must now have failed. A listing also made the coordinator forget a namespace that it omits but that statements had read, and a search skipped one whose requests were all denied. Unlike 0.5.0, it skips nothing before its first listing, nor a nested namespace of a listed one.
 
 **Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE`, `CREATE SCHEMA`, outages and denied listings.

@@ -146,7 +146,11 @@ def test_hung_link_lifts_no_protection_of_the_other_links(tmp_path):
         (tmp_path / name).mkdir(parents=True)
     for year in range(200):
         (tmp_path / f"data/fees/year={year}").symlink_to(tmp_path / f"mount/{year}/rows")
-    (tmp_path / "data/fees/year=2025").symlink_to(tmp_path / "store/exports/archive")
+    # These three targets have one parent: the mount point, a link to it, and one into the exports.
+    (tmp_path / "to_mount").symlink_to("mount/0")
+    (tmp_path / "to_exports").symlink_to("store/exports/archive")
+    for year, name in enumerate(["mount", "to_mount", "to_exports"], 2023):
+        (tmp_path / f"data/fees/year={year}").symlink_to(tmp_path / name)
     with Cluster(ClusterConfig(tmp_path / "data", 1, admin_password="admin-password"), tmp_path) as cluster:
         restart_in_namespace(cluster, coordinator := cluster.coordinators[0])
         cluster.execute("CREATE USER loader PASSWORD 'loader-password' ROLE writer")

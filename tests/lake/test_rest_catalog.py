@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
@@ -376,7 +377,9 @@ def test_catalog_may_deny_listing_its_namespaces(cluster, server, absence_status
             connection.execute("CREATE SCHEMA sales")
         for search_path, expected in [("absent, finance", 100), ("absent, sales, finance", 3)]:
             connection.execute(f"SET search_path = {search_path}")
-            assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(expected,)]
+            # The name may be that of a namespace whose grant is missing.
+            with raises_sqlstate("42501") if absence_status == 403 else nullcontext():
+                assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(expected,)]
 
 
 def test_auth_type_none_requests_no_token(cluster, server, tmp_path):
@@ -421,3 +424,17 @@ def test_new_namespace_is_not_skipped_while_the_catalog_answers(connection, cata
     server.edit_response = edit_response
     with raises_sqlstate("42501" if fault == "slow" else "58030"):
         connection.execute("SET search_path = later, public; DROP TABLE orders")
+
+
+def test_outage_skips_no_namespace_that_the_listing_omits(connection, server):
+    def omit_namespaces(path, status, content):
+        return status, {"namespaces": []} if path.endswith("/namespaces") else content
+
+    server.edit_response = omit_namespaces
+    connection.execute("CREATE TABLE orders AS SELECT 100 AS id; CREATE SCHEMA listed_before")
+    connection.execute("SET search_path = sales, public")
+    assert connection.execute("SELECT sum(id) FROM orders").fetchall() == [(3,)]
+    connection.execute("CREATE SCHEMA listed_after")
+    fail_requests(server, 503)
+    with raises_sqlstate("58030"):
+        connection.execute("TABLE orders")

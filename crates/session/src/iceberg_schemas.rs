@@ -77,8 +77,9 @@ impl IcebergSchemas {
             self.has_failed.store(listing.is_err(), Relaxed);
             let mut names = listing?;
             names.retain(|name| !is_reserved_name(name));
-            self.found_names.lock().retain(|name| name.contains('.') || names.contains(name));
-            *self.cached_names.lock() = Some(names);
+            let earlier_names = self.cached_names.lock().replace(names.clone()).unwrap_or_default();
+            // A listing may omit a namespace that this client can read.
+            self.found_names.lock().retain(|name| names.contains(name) || !earlier_names.contains(name));
         }
         Ok(())
     }
@@ -127,10 +128,6 @@ impl IcebergSchemas {
             Err(_) => request.await,
         };
         match outcome {
-            // As in PostgreSQL, a search skips a schema that may not be used.
-            Err(error) if error.kind == ErrorKind::PermissionDenied && !self.has_cached_name(name) => {
-                Ok(T::default())
-            }
             Err(error) if is_known_absent() => {
                 self.has_failed.store(true, Relaxed);
                 // The listing may work although this request does not.
@@ -150,12 +147,17 @@ impl IcebergSchemas {
             if !name.contains('.') {
                 match self.refresh_names().await {
                     Err(error) if error.kind == ErrorKind::PermissionDenied => {}
+                    Ok(()) if self.has_cached_name(name) && !self.has_listed_name(name) => {}
                     outcome => return outcome.map(|()| self.has_listed_name(name)),
                 }
             }
             Ok(self.request_table_names(name).await?.is_some())
         };
-        self.ask_catalog(name, request).await
+        match self.ask_catalog(name, request).await {
+            // A catalog may deny every request about a namespace that it does not have.
+            Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(self.has_cached_name(name)),
+            outcome => outcome,
+        }
     }
 
     /// Returns the names that no schema of `store_catalog` hides.

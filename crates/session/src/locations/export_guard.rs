@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_storage::{get_path, identify_location, is_local, run_file_access};
+use plimsoll_storage::{get_path, is_local, run_file_access};
 use plimsoll_store::{Definition, Overlap, Role, SchemaId};
 
 use super::Locations;
-use super::link_search::{LinkTargets, SearchStep, StepOutcome, format_file_url};
+use super::link_search::{LinkTargets, SearchStep, StepOutcome, find_mount, format_file_url};
 use crate::Session;
 use crate::namespace::Namespace;
 
@@ -153,17 +153,24 @@ impl Export<'_> {
         let (boundary, mut found) = (&self.locations.store_boundary, LinkTargets::default());
         let mut steps = vec![SearchStep::ListDirectory(directory.into())];
         let mut seen_targets = HashSet::from([directory.to_owned()]);
+        let healthy_mounts = [Path::new("/"), directory, get_path(self.url)].map(find_mount);
         while !steps.is_empty() {
             let batch = steps.split_off(steps.len().saturating_sub(SEARCH_CONCURRENCY));
-            for (url, outcome) in
-                try_join_all(batch.into_iter().map(|step| self.run_search_step(step))).await?
-            {
+            let outcomes = try_join_all(batch.iter().map(|step| self.run_search_step(step.clone()))).await?;
+            for (step, outcome) in batch.into_iter().zip(outcomes) {
                 let Some(StepOutcome { next_steps, targets }) = outcome else {
                     found.has_skipped_mount = true;
-                    // Each further step on the hung mount would wait as long.
-                    let mount =
-                        Some(identify_location(&url)).filter(|mount| *mount != identify_location(self.url));
-                    steps.retain(|step| Some(identify_location(&format_file_url(step.get_path()))) != mount);
+                    match (find_mount(step.get_path()), step) {
+                        // Each further step on the hung mount would wait as long.
+                        (mount, _) if !healthy_mounts.contains(&mount) => {
+                            steps.retain(|step| find_mount(step.get_path()) != mount)
+                        }
+                        // One of them leads to a hung mount through a further link.
+                        (_, SearchStep::ResolveTargets(targets)) if targets.len() > 1 => steps.extend(
+                            targets.into_iter().map(|target| SearchStep::ResolveTargets(vec![target])),
+                        ),
+                        _ => {}
+                    }
                     continue;
                 };
                 steps.extend(next_steps);
@@ -183,16 +190,15 @@ impl Export<'_> {
         Ok(found)
     }
 
-    /// Returns the URL that `step` accesses, and its outcome unless that is on a hung mount.
-    async fn run_search_step(&self, step: SearchStep) -> Result<(String, Option<StepOutcome>)> {
+    /// Returns `None` if `step` accesses a hung mount.
+    async fn run_search_step(&self, step: SearchStep) -> Result<Option<StepOutcome>> {
         let (url, entry_count) = (format_file_url(step.get_path()), Arc::new(AtomicU64::new(0)));
         let shared_count = entry_count.clone();
         let access = async {
             let outcome = run_file_access(&url, move || step.run_step(&shared_count)).await?;
             outcome.map_err(|source| error!(Io, "cannot find the symbolic links in {url}: {source}"))
         };
-        let outcome = self.skip_stalled_access(access, || entry_count.load(Relaxed)).await?;
-        Ok((url, outcome))
+        self.skip_stalled_access(access, || entry_count.load(Relaxed)).await
     }
 
     async fn skip_hung_access<T>(&self, access: impl Future<Output = Result<T>>) -> Result<Option<T>> {

@@ -1,6 +1,6 @@
 //! Finds where the symbolic links below a table's directory lead. Each step accesses one mount, which may hang.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use plimsoll_protocol::Result;
-use plimsoll_storage::{MAX_LINK_COUNT, identify_location, resolve_links};
+use plimsoll_protocol::failure::Resource;
+use plimsoll_storage::{MAX_LINK_COUNT, identify_location, normalize_url, resolve_links};
 use plimsoll_table::may_affect_table;
 
 /// One step lists this many directories of one mount.
@@ -22,6 +23,11 @@ const REUSE_FACTOR: u32 = 50;
 
 pub fn format_file_url(path: &Path) -> String {
     format!("file://{}", path.display())
+}
+
+/// It does not follow links.
+pub fn find_mount(path: &Path) -> Resource {
+    identify_location(&normalize_url(&format_file_url(path)).unwrap_or_default())
 }
 
 /// Where the links below one directory lead.
@@ -72,13 +78,11 @@ impl LinkCache {
     }
 }
 
+#[derive(Clone)]
 pub enum SearchStep {
     ListDirectory(PathBuf),
-    /// The contents of links, which all name an entry of `parent`.
-    ResolveTargets {
-        parent: PathBuf,
-        targets: Vec<PathBuf>,
-    },
+    /// The contents of links, which name entries of one directory on one mount. It is not empty.
+    ResolveTargets(Vec<PathBuf>),
 }
 
 #[derive(Default)]
@@ -90,15 +94,16 @@ pub struct StepOutcome {
 
 impl SearchStep {
     pub fn get_path(&self) -> &Path {
-        let (Self::ListDirectory(path) | Self::ResolveTargets { parent: path, .. }) = self;
-        path
+        match self {
+            Self::ListDirectory(path) => path,
+            Self::ResolveTargets(targets) => &targets[0],
+        }
     }
 
     /// Blocks. `entry_count` grows with each entry that is examined.
     pub fn run_step(self, entry_count: &AtomicU64) -> io::Result<StepOutcome> {
         match self {
             Self::ListDirectory(path) => {
-                let find_mount = |path: &Path| identify_location(&format_file_url(path));
                 let (mount, mut directories, mut next_steps) = (find_mount(&path), vec![path], Vec::new());
                 for _ in 0..MAX_DIRECTORY_COUNT {
                     let Some(path) = directories.pop() else { break };
@@ -112,7 +117,7 @@ impl SearchStep {
                 next_steps.extend(directories.into_iter().map(Self::ListDirectory));
                 Ok(StepOutcome { next_steps, targets: Vec::new() })
             }
-            Self::ResolveTargets { targets, .. } => {
+            Self::ResolveTargets(targets) => {
                 let resolve_target = |target: PathBuf| {
                     entry_count.fetch_add(1, Relaxed);
                     if target.is_file() { None } else { resolve_links(&target, MAX_LINK_COUNT) }
@@ -142,7 +147,7 @@ fn skip_unreadable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 fn list_directory(path: &Path, entry_count: &AtomicU64) -> io::Result<Vec<SearchStep>> {
-    let (mut steps, mut targets) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let (mut steps, mut targets) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     for entry in path.read_dir()? {
         let entry = entry?;
         entry_count.fetch_add(1, Relaxed);
@@ -152,11 +157,14 @@ fn list_directory(path: &Path, entry_count: &AtomicU64) -> io::Result<Vec<Search
             Some(file_type) if file_type.is_symlink() => {
                 let Some(target) = skip_unreadable(entry.path().read_link())? else { continue };
                 let target = path.join(target);
-                targets.entry(target.parent().unwrap_or(path).to_owned()).or_default().push(target);
+                targets
+                    .entry((target.parent().map(Path::to_owned), find_mount(&target)))
+                    .or_default()
+                    .push(target);
             }
             _ => {}
         }
     }
-    steps.extend(targets.into_iter().map(|(parent, targets)| SearchStep::ResolveTargets { parent, targets }));
+    steps.extend(targets.into_values().map(SearchStep::ResolveTargets));
     Ok(steps)
 }
