@@ -15,7 +15,8 @@ Refusing every empty file was rejected, because markers and abandoned outputs ar
 **Cost.** The last two checks apply to all sampled tables of a statement, so they can refuse one that did not depend on the column. `UNION BY NAME` with a wildcard reads every footer of such a table.
 
 **A file without a Parquet extension** was still skipped while it had 0 bytes, because a marker that is touched again is also modified after its creation. But `touch` sets the access time too, and a truncation does not.
-So such a file now counts as truncated unless the two times are equal. A marker that is rewritten, as by `: > DONE`, cannot be told from it and fails the table; name it `_DONE`.
+So a file with a numbered name like Hive's now counts as truncated unless the two times are equal.
+Applying that to every name was undone: the tester of the fix (a model) showed that markers, locks and logs that a job rewrites then failed their tables for good. They have the same metadata as a truncated file, so other names stay open.
 
 **Daft's zoned partitions** have a space before the offset, so they were text, and time filters compared strings. The clients tester (a model) found that. They are now `timestamptz`.
 

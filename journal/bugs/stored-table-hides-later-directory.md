@@ -3,7 +3,6 @@
 - **Found by** the access tester (a model), by reading the code.
 - **Symptom.** A query of a name that a new directory also had returned the stored table's rows, with no sign of the other.
 - **Cause.** `--data` was read only for a name that the catalog lacks, because its mount may hang.
-- **Fix.** A query fails with 42P07, as for a directory and a file of one name. The look-up is skipped if it fails or takes a second, and then for 10 s, so an outage of `--data` still stops no stored table.
-  Views keep their relation, and `ALTER TABLE ... RENAME` and `DROP` work. A writer's export cannot take the name of another's relation.
-- **Cost.** A query of a relation in `public` lists the top level of `--data`, which on S3 is two requests.
-- **Test.** `test_later_directory_makes_the_name_of_a_stored_table_ambiguous` in `tests/tables/test_directory_ambiguity.py`.
+- **Failed attempt.** A query failed with 42P07, as for a directory and a file of one name, unless `--data` took over a second to answer. The tester of the fix (a model) showed that
+  `COPY orders TO 'DATA/orders.parquet'`, or an empty directory, then disabled a confirmed table for all users, also at an upgrade. That is worse than a name that keeps its meaning, so it was undone.
+- **Test.** `test_stored_table_hides_no_later_directory` in `tests/known_bugs/test_table_issues.py`.

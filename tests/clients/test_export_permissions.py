@@ -64,8 +64,6 @@ def writer(cluster):
         "exports/shared/1.parquet",
         "data/rates/1.parquet",
         "data/Rates.parquet",
-        "data/fees.parquet",
-        "data/aliased/0.parquet",
         "exports/archive/2.parquet",
         "exports/expected.parquet",
         "exports/chained/day=1/0.parquet",

@@ -280,6 +280,9 @@ def test_concurrent_writes_end_within_a_minute_while_replies_are_lost(bucket, da
             sqlstate = future.exception() and future.exception().sqlstate
             assert sqlstate in {None, *STORE_SQLSTATES}
             assert sqlstate == "40003" or (index in totals) == (sqlstate is None)
+        # Alone, a statement has the time for its own lost replies.
+        bucket.is_reply_lost = is_reply_lost
+        assert connections[0].execute("INSERT INTO totals VALUES (-1)").rowcount == 1
 
 
 def test_slow_reply_causes_no_copy_of_an_overwrite(bucket, tmp_path):

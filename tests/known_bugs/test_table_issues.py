@@ -3,6 +3,7 @@
 import shutil
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
@@ -90,3 +91,19 @@ def test_delta_bounds_that_contradict_their_file_lose_no_row(location, query_tab
     statistics = {"numRecords": 2, "minValues": {"id": 2}, "maxValues": {"id": 2}}
     log.commit_actions(log.write_file("a", {"id": [1, 2]}, stats=statistics))
     check_rows_or_refusal(query_table("SELECT id FROM t WHERE id = 1"), [(1,)])
+
+
+def test_empty_file_with_an_unusual_name_is_not_skipped(location, query_table):
+    for index, name in enumerate(["east", "west"], 1):
+        pq.write_table(pa.table({"id": [index]}), location / name)
+    assert query_table() == [(1,), (2,)]
+    # A writer that overwrites the file begins by truncating it.
+    (location / "west").write_bytes(b"")
+    check_rows_or_refusal(query_table(), [(1,), (2,)])
+
+
+def test_stored_table_hides_no_later_directory(location, tmp_path):
+    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE t AS SELECT 1 AS id")
+        pq.write_to_dataset(pa.table({"id": [2]}), location / "t")
+        check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])

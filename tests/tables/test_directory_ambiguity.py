@@ -4,12 +4,10 @@ import os
 import time
 
 import pandas as pd
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness.process import wait_until
 from harness.session import raises_sqlstate
 
 UNSAMPLED_INDEX = 1
@@ -148,9 +146,9 @@ def test_file_that_is_being_overwritten_fails_the_query(cluster, table, is_singl
             cluster.fetch_rows(f"SELECT count(*) FROM {table.name}")
 
 
-@pytest.mark.parametrize("name", ["000000_0", "part.0", "rows.dat"])
-def test_truncated_file_of_any_name_fails_the_query(cluster, table, name):
-    write_file(table / "january.parquet", id=[1])
+@pytest.mark.parametrize("name", ["000000_0", "part-00001"])
+def test_truncated_file_without_an_extension_fails_the_query(cluster, table, name):
+    write_file(table / "000001_0", id=[1])
     write_file(path := table / name, id=[2])
     with path.open("wb"):
         os.utime(path, (path.stat().st_atime, time.time() + 1))
@@ -158,28 +156,14 @@ def test_truncated_file_of_any_name_fails_the_query(cluster, table, name):
             cluster.fetch_rows(f"SELECT count(*) FROM {table.name}")
 
 
-def test_marker_that_is_touched_again_is_skipped(cluster, table):
-    write_file(table / "000000_0", id=[1])
-    (table / "DONE").touch()
-    os.utime(table / "DONE", (time.time() + 1,) * 2)
+@pytest.mark.parametrize("file_name", ["000000_0", "0.parquet"])
+def test_marker_that_is_written_again_is_skipped(cluster, table, file_name):
+    write_file(table / file_name, id=[1])
+    now = time.time()
+    for name, access_time in {"DONE": now, "job_1.lock": now, "DONE_1": now + 1}.items():
+        (table / name).touch()
+        os.utime(table / name, (access_time, now + 1))
     assert cluster.fetch_rows(f"TABLE {table.name}") == [(1,)]
-
-
-def test_later_directory_makes_the_name_of_a_stored_table_ambiguous(cluster, table):
-    def is_refused():
-        try:
-            assert cluster.fetch_rows(f"TABLE {table.name}") == [(1,)]
-        except psycopg.errors.DuplicateTable:
-            return True
-
-    cluster.execute(f"CREATE TABLE {table.name} AS SELECT 1 AS id; CREATE VIEW bound AS TABLE {table.name}")
-    write_file(table / "0.parquet", id=[2])
-    # The check is skipped while `--data` is slow.
-    wait_until(is_refused, "the name is ambiguous", 60)
-    assert cluster.fetch_rows("TABLE bound") == [(1,)]
-    assert cluster.fetch_rows(f"SELECT 1 FROM information_schema.columns WHERE table_name = '{table.name}'")
-    cluster.execute(f"DROP VIEW bound; ALTER TABLE {table.name} RENAME TO renamed")
-    assert cluster.fetch_rows(f"TABLE renamed UNION ALL TABLE {table.name} ORDER BY 1") == [(1,), (2,)]
 
 
 def test_partition_may_have_a_space_before_its_offset(cluster, table):

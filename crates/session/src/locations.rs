@@ -5,20 +5,14 @@ mod link_search;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::{is_local, normalize_url};
 use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
-use tokio::time::{Instant, timeout};
 
 use crate::ServiceConfig;
-
-const OPTIONAL_ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
-const OPTIONAL_ACCESS_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// All are normalized URLs.
 pub struct Locations {
@@ -28,8 +22,6 @@ pub struct Locations {
     store_url: String,
     store_boundary: Boundary,
     link_cache: link_search::LinkCache,
-    /// When an optional access to `--data` last failed or timed out.
-    data_failure_time: Mutex<Option<Instant>>,
 }
 
 impl Locations {
@@ -63,21 +55,7 @@ impl Locations {
             store_url: store.get_url().into(),
             store_boundary,
             link_cache: Default::default(),
-            data_failure_time: Mutex::default(),
         })
-    }
-
-    /// Returns `None` if `access` to `--data` fails or is slow, or another recently was. It is for statements that must
-    /// work during an outage of `--data`.
-    pub async fn run_optional_data_access<T>(&self, access: impl Future<Output = Result<T>>) -> Option<T> {
-        if self.data_failure_time.lock().is_some_and(|time| time.elapsed() < OPTIONAL_ACCESS_RETRY_INTERVAL) {
-            return None;
-        }
-        let value = timeout(OPTIONAL_ACCESS_TIMEOUT, access).await.ok().and_then(Result::ok);
-        if value.is_none() {
-            *self.data_failure_time.lock() = Some(Instant::now());
-        }
-        value
     }
 
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {

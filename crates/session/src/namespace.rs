@@ -7,7 +7,7 @@ use datafusion::common::TableReference;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{
-    Catalog, CatalogTransaction, Definition, Dependency, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId,
+    Catalog, CatalogTransaction, Dependency, PUBLIC_SCHEMA, Relation, RelationKey, SchemaId,
     TEMPORARY_SCHEMA, TableClaim,
 };
 use plimsoll_table::DataDirectory;
@@ -241,24 +241,6 @@ impl Namespace {
             return Ok(Some("pg_catalog"));
         }
         Ok(self.is_data_table(key).await?.then_some("--data"))
-    }
-
-    /// Fails if `--data` has gained a table with the name of the catalog's relation at `key`.
-    pub async fn check_unambiguous_name(&self, key: &RelationKey) -> Result<()> {
-        let Some(relation) = self.catalog.get_relation(key).filter(|_| key.schema_id == SchemaId::PUBLIC)
-        else {
-            return Ok(());
-        };
-        let urls = self.service.locations.run_optional_data_access(self.find_data_table(&key.name)).await;
-        let is_own = |url: &String| matches!(&relation.definition, Definition::External { location, .. } if location == url);
-        match urls.flatten().into_iter().flatten().find(|url| !is_own(url)) {
-            Some(url) => bail!(
-                DuplicateTable,
-                "relation \"{}\" is ambiguous, because --data now has {url}; rename that, or rename or drop the relation",
-                key.name
-            ),
-            None => Ok(()),
-        }
     }
 
     async fn is_data_table(&self, key: &RelationKey) -> Result<bool> {

@@ -468,10 +468,6 @@ impl<'a> Resolver<'a> {
             (Some(sql), ..) => self.open_builtin_view(sql, depth).await?,
             _ if let Some(schema_id) = schema_id => {
                 let key = RelationKey { schema_id, name: remove_version(name).into() };
-                // A view keeps the relation that it first meant.
-                if depth == 0 {
-                    self.get_namespace().await?.check_unambiguous_name(&key).await?;
-                }
                 self.open_relation(&key, revision, depth).await?
             }
             _ if may_be_iceberg => {

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::{get_path, is_local, run_file_access};
-use plimsoll_store::{Definition, Overlap, Role, SchemaId};
+use plimsoll_store::{Definition, Overlap, Role};
 
 use super::Locations;
 use super::link_search::{LinkTargets, SearchStep, StepOutcome, find_mount, format_file_url};
@@ -87,17 +87,13 @@ impl Session {
             self.read_namespace().await?,
         );
         locations.link_cache.remove_expired_searches();
-        let (mut tables, mut public_names) = (Vec::new(), Vec::new());
+        let mut tables = export.list_protected_data_tables(&namespace).await?;
         for (key, relation) in namespace.catalog.list_relations() {
-            if self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
-                continue;
+            let Definition::External { location, .. } = &relation.definition else { continue };
+            if !self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
+                tables.push((key.name, location.clone()));
             }
-            if let Definition::External { location, .. } = &relation.definition {
-                tables.push((key.name.clone(), location.clone()));
-            }
-            public_names.extend((key.schema_id == SchemaId::PUBLIC).then_some(key.name));
         }
-        tables.extend(export.list_protected_data_tables(&namespace, public_names).await?);
         let checks =
             Vec::from_iter(tables.iter().map(|(name, table_url)| export.check_table(name, table_url)));
         stream::iter(checks).buffer_unordered(RESOLUTION_CONCURRENCY).try_collect::<()>().await?;
@@ -241,12 +237,8 @@ impl Export<'_> {
     }
 
     /// Returns the names and URLs of the tables of `--data`, except those that contain an export location. A new file with a
-    /// table's name, or one of `relation_names`, counts as that table, since it would make the name ambiguous.
-    async fn list_protected_data_tables(
-        &self,
-        namespace: &Namespace,
-        relation_names: Vec<String>,
-    ) -> Result<Vec<(String, String)>> {
+    /// table's name counts as that table, since it would make the name ambiguous.
+    async fn list_protected_data_tables(&self, namespace: &Namespace) -> Result<Vec<(String, String)>> {
         let Some(data_url) = &self.locations.data else { return Ok(Vec::new()) };
         let (data_paths, root_paths) =
             tokio::try_join!(self.list_spellings(data_url), self.list_root_paths())?;
@@ -267,9 +259,7 @@ impl Export<'_> {
             None => Default::default(),
         };
         let mut protected = Vec::new();
-        for (name, mut urls) in
-            tables.into_iter().chain(relation_names.into_iter().map(|name| (name, Vec::new())))
-        {
+        for (name, mut urls) in tables {
             let is_name = |entry: &&str| {
                 [Some(entry.as_ref()), Path::new(entry).file_stem()]
                     .into_iter()

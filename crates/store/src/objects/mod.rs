@@ -48,6 +48,8 @@ use crate::{Catalog, commit_content};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A commit outlasts a denial of this length, as while credentials are renewed.
 const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The retries of a commit that a bucket keeps refusing would otherwise starve all other requests.
+const PRIORITY_DURATION: Duration = Duration::from_secs(8);
 /// A read whose response has failed starts again only within this time.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const REREAD_INTERVAL: Duration = Duration::from_millis(100);
@@ -229,7 +231,7 @@ impl Store {
                 tokio::time::sleep(REREAD_INTERVAL).await;
             }
         };
-        let commit = prioritize_requests(commit_content(&content, create, read_durably, sleep_while_running));
+        let commit = prioritize_briefly(commit_content(&content, create, read_durably, sleep_while_running));
         let commit = self.limit_stall(true, Box::pin(commit));
         let outcome = tokio::select! {
             outcome = self.limit_outage(StoreAccess::ReadWrite, commit) => outcome,
@@ -417,6 +419,15 @@ impl Store {
     pub(crate) async fn sync_directory(&self, key: &str) -> Result<()> {
         let prefix = key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
         self.access_directory(prefix, |directory| std::fs::File::open(directory)?.sync_all()).await
+    }
+}
+
+/// Gives the requests of `commit` priority for [`PRIORITY_DURATION`].
+async fn prioritize_briefly<T>(commit: impl Future<Output = T>) -> T {
+    let mut commit = Box::pin(commit);
+    match tokio::time::timeout(PRIORITY_DURATION, prioritize_requests(&mut commit)).await {
+        Ok(outcome) => outcome,
+        Err(_) => commit.await,
     }
 }
 

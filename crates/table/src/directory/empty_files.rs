@@ -25,10 +25,16 @@ fn is_truncated(name: &str, metadata: &Metadata) -> bool {
     }
 }
 
-/// Removes the empty `files` of the directory `url`, but for the truncated ones, which fail their scans.
+/// Removes the empty `files` of the directory `url`, but for the truncated data files, which fail their scans.
 /// An object in a bucket is replaced atomically.
 pub async fn remove_empty_files(url: &str, files: &mut Vec<FileEntry>) -> Result<()> {
-    files.retain(|file| file.bytes > 0 || is_local(url));
+    // Hive and Trino number their files, and give them no extension. Markers, locks and logs are often truncated too.
+    let has_extensions = files.iter().any(|file| file.bytes > 0 && is_parquet_name(&file.name));
+    let is_data_name = |name: &str| {
+        is_parquet_name(name)
+            || !has_extensions && !name.contains('.') && name.bytes().any(|byte| byte.is_ascii_digit())
+    };
+    files.retain(|file| file.bytes > 0 || is_local(url) && is_data_name(&file.name));
     if files.iter().any(|file| file.bytes == 0) {
         let (path, mut examined) = (get_path(url).to_owned(), std::mem::take(files));
         let examine_files = move || {
