@@ -574,3 +574,13 @@ def test_hint_shows_a_truncated_json_checkpoint(table, log, is_truncated):
             table.fetch_ids()
     else:
         assert table.fetch_ids() == [0, 1]
+
+
+def test_log_that_ends_before_its_hint_is_refused(table):
+    for id_ in (1, 2):
+        write_deltalake(table.directory, pa.table({"id": [id_]}), mode="append")
+    DeltaTable(table.directory).create_checkpoint()
+    for path in table.directory.glob(f"_delta_log/{1:020}.*"):
+        path.unlink()
+    with raises_sqlstate("XX001"):
+        table.fetch_ids()

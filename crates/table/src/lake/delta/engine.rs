@@ -47,11 +47,11 @@ impl LogEngine {
         self.store.listed_files.lock().get(&format!("{LOG_DIRECTORY}/{name}")).cloned()
     }
 
-    /// Makes `_last_checkpoint` appear absent. Returns whether it was read before.
-    pub fn hide_checkpoint_hint(&self) -> bool {
+    /// Makes `_last_checkpoint` appear absent. Returns its version, if it was read before.
+    pub fn hide_checkpoint_hint(&self) -> Option<u64> {
         let mut hint = self.store.hint.lock();
         hint.is_hidden = true;
-        hint.content.is_some()
+        hint.content.as_ref()?.version
     }
 
     /// Fails if the checkpoint that `_last_checkpoint` describes is shorter than that states. One in JSON would be valid.

@@ -40,6 +40,7 @@ pub struct Hint {
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct HintContent {
+    pub version: Option<u64>,
     pub v2_checkpoint: Option<HintedFile>,
 }
 

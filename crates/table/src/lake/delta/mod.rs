@@ -110,8 +110,13 @@ impl DeltaVersion {
         run_blocking(move || {
             let version = match Self::read(&engine, base, revision) {
                 // The hint may name a checkpoint that is gone, while the commits or another checkpoint remain.
-                Err(error) if error.kind != ErrorKind::Io && engine.hide_checkpoint_hint() => {
-                    Self::read(&engine, None, revision).map_err(|_| error)
+                Err(error)
+                    if error.kind != ErrorKind::Io
+                        && let Some(hinted) = engine.hide_checkpoint_hint() =>
+                {
+                    // A log that ends before it has lost commits.
+                    let version = Self::read(&engine, None, revision).ok();
+                    version.filter(|version| version.snapshot.version() >= hinted).ok_or(error)
                 }
                 outcome => outcome,
             }?;
