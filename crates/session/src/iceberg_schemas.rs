@@ -1,13 +1,11 @@
 //! The namespaces of `--iceberg-catalog`, as read-only schemas. A schema of the store hides a namespace of its name.
 //!
-//! A namespace exists for a coordinator once the catalog has named it. Each statement asks the catalog. While that is down,
-//! a name that its last listing lacked is still no namespace, and a statement that needs any other name fails.
+//! A namespace exists for a coordinator once the catalog has named it. Each statement asks the catalog, and fails
+//! while that is down, since a name that it cannot verify could mean another table.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,8 +19,6 @@ use crate::{Notice, Service, ServiceConfig, Session};
 
 /// Drivers list the schemas when they connect, which an outage of the catalog must not prevent.
 const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
-/// It bounds the age of the last listing when an outage begins.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const CONCURRENT_LISTINGS: usize = 16;
 
 /// It has no schemas if there is no `--iceberg-catalog`.
@@ -32,8 +28,6 @@ pub struct IcebergSchemas {
     cached_names: Mutex<Option<Vec<String>>>,
     /// The namespaces that existed when a statement last named them. No listing has the nested ones.
     found_names: Mutex<HashSet<String>>,
-    /// Whether a request has failed since the last successful listing.
-    has_failed: AtomicBool,
 }
 
 pub fn is_reserved_name(name: &str) -> bool {
@@ -59,23 +53,12 @@ impl IcebergSchemas {
             config.iceberg_properties_file.as_deref().map(read_properties).transpose()?.unwrap_or_default();
         let catalog =
             config.iceberg_catalog.as_deref().map(|url| RestCatalog::new(url, properties)).transpose()?;
-        let schemas = Arc::new(Self {
-            catalog,
-            cached_names: Mutex::default(),
-            found_names: Mutex::default(),
-            has_failed: false.into(),
-        });
-        if schemas.catalog.is_some() {
-            tokio::spawn(run_refreshes(Arc::downgrade(&schemas)));
-        }
-        Ok(schemas)
+        Ok(Arc::new(Self { catalog, cached_names: Mutex::default(), found_names: Mutex::default() }))
     }
 
     pub async fn refresh_names(&self) -> Result<()> {
         if let Some(catalog) = &self.catalog {
-            let listing = catalog.list_schemas().await;
-            self.has_failed.store(listing.is_err(), Relaxed);
-            let mut names = listing?;
+            let mut names = catalog.list_schemas().await?;
             names.retain(|name| !is_reserved_name(name));
             let earlier_names = self.cached_names.lock().replace(names.clone()).unwrap_or_default();
             // A listing may omit a namespace that this client can read.
@@ -108,37 +91,27 @@ impl IcebergSchemas {
         };
     }
 
-    /// Awaits a `request` about the namespace `name`. Returns the default if it fails, and `name` is known to be absent.
+    /// Awaits a `request` about the namespace `name`. Returns the default if it fails, and a new listing lacks `name`.
     async fn ask_catalog<T: Default>(
         &self,
         name: &str,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let is_known_absent = || {
-            let has_listing = self.cached_names.lock().is_some();
-            has_listing
-                && !self.has_cached_name(name)
-                && !self.has_cached_name(name.split('.').next().unwrap_or(name))
-        };
-        let mut request = std::pin::pin!(request);
-        let outcome = match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, &mut request).await {
-            Ok(outcome) => outcome,
-            // A catalog that is only slow still decides.
-            Err(_) if self.has_failed.load(Relaxed) && is_known_absent() => return Ok(T::default()),
-            Err(_) => request.await,
-        };
-        match outcome {
-            Err(error) if is_known_absent() => {
-                self.has_failed.store(true, Relaxed);
-                // The listing may work although this request does not.
-                self.refresh_names_briefly().await;
-                if is_known_absent() { Ok(T::default()) } else { Err(error) }
+        let is_unknown =
+            || !self.has_cached_name(name) && !self.has_cached_name(name.split('.').next().unwrap_or(name));
+        match request.await {
+            // The listing may work although this request does not.
+            Err(error) if is_unknown() => {
+                match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, self.refresh_names()).await {
+                    Ok(Ok(())) if is_unknown() => Ok(T::default()),
+                    _ => Err(error),
+                }
             }
             outcome => outcome,
         }
     }
 
-    /// Fails if the catalog is down, unless `name` is known to be absent.
+    /// Fails if the catalog is down.
     pub async fn has_schema(&self, name: &str) -> Result<bool> {
         if self.catalog.is_none() || is_reserved_name(name) {
             return Ok(false);
@@ -192,14 +165,6 @@ impl IcebergSchemas {
             .buffered(CONCURRENT_LISTINGS)
             .try_concat()
             .await
-    }
-}
-
-async fn run_refreshes(schemas: Weak<IcebergSchemas>) -> Option<()> {
-    loop {
-        // The statements that need the catalog report its errors.
-        _ = schemas.upgrade()?.refresh_names().await;
-        tokio::time::sleep(REFRESH_INTERVAL).await;
     }
 }
 
