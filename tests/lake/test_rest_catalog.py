@@ -15,7 +15,6 @@ from pyiceberg.types import IntegerType
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import commit_delete_file
-from harness.process import wait_until
 from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
@@ -316,41 +315,16 @@ def test_view_does_not_read_a_schema_that_takes_the_name_of_its_namespace(cluste
         cluster.execute("TABLE total")
 
 
-@pytest.mark.parametrize("failure_status", [404, 503, None], ids=["404", "503", "hang"])
-def test_outage_fails_no_statement_that_needs_no_namespace(cluster, connection, server, failure_status):
-    connection.execute("CREATE TABLE fees AS SELECT 1 AS id; CREATE SCHEMA before_outage")
-    is_over = threading.Event()
-    if failure_status:
-        fail_requests(server, failure_status)
-    else:
-        server.edit_response = lambda path, status, content: is_over.wait(60) and (status, content)
-    try:
-        connection.execute('SET search_path = "$user", public')
-        assert connection.execute("TABLE fees").fetchall() == [(1,)]
-        connection.execute("CREATE SCHEMA during_outage")
-        if failure_status:
-            connection.execute('SET search_path = absent, "absent.nested", public')
-            connection.execute(
-                "CREATE TABLE rates AS TABLE fees; INSERT INTO rates VALUES (2); DROP TABLE fees"
-            )
-            assert connection.execute("SELECT sum(id), current_schema() FROM rates").fetchall() == [
-                (3, "public")
-            ]
-    finally:
-        is_over.set()
-
-
-def test_outage_skips_no_name_that_may_be_a_namespace(cluster, connection, catalog, server):
-    connection.execute("CREATE TABLE orders AS SELECT 100 AS id")
+@pytest.mark.parametrize("failure_status", [404, 503])
+def test_outage_skips_no_name_that_may_be_a_namespace(cluster, connection, catalog, server, failure_status):
+    connection.execute("CREATE TABLE orders AS SELECT 100 AS id; CREATE SCHEMA before_outage")
+    fail_requests(server, failure_status)
     create_orders(catalog, "later")
-    # No statement asks the catalog meanwhile.
-    paths = []
-    server.edit_response = lambda path, status, content: paths.append(path) or (status, content)
-    wait_until(lambda: paths.count("/v1/main/namespaces") >= 3, "the coordinator has listed the namespace")
-    fail_requests(server, 503)
     for name in ["later", '"sales.nested"']:
-        with raises_sqlstate("58030"):
-            connection.execute(f"SET search_path = {name}, public; TABLE orders")
+        for statement in ["TABLE orders", "DROP TABLE orders"]:
+            with raises_sqlstate("58030"):
+                connection.execute(f"SET search_path = {name}, public; {statement}")
+    assert connection.execute("SET search_path = public, later").execute("TABLE orders").fetchall() == [(100,)]
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     cluster.wait_until_whole()

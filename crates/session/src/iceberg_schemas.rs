@@ -99,10 +99,11 @@ impl IcebergSchemas {
     ) -> Result<T> {
         let is_unknown =
             || !self.has_cached_name(name) && !self.has_cached_name(name.split('.').next().unwrap_or(name));
+        let deadline = tokio::time::Instant::now() + BRIEF_REFRESH_TIMEOUT;
         match request.await {
             // The listing may work although this request does not.
             Err(error) if is_unknown() => {
-                match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, self.refresh_names()).await {
+                match tokio::time::timeout_at(deadline, self.refresh_names()).await {
                     Ok(Ok(())) if is_unknown() => Ok(T::default()),
                     _ => Err(error),
                 }
