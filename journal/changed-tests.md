@@ -181,9 +181,42 @@ The verdicts are by testers (models) who wrote neither the test nor the change, 
 | The pause right after a commit; the budget of `ALTER USER` | A fixer weakened the first, which hid a loss, and removed the second | Both are restored |
 | `test_no_store_is_created_over_a_file_with_one_of_its_names` | It omits `manifests/truck#17` | **Slightly weaker** |
 | Three tests that plant files; two that replace a subdirectory by a file | The names are the store's own. The empty subdirectory is removed first | As strict |
-| `test_coordinator_lost_during_publication_saves_nothing` | It removes the empty `manifests/` first too | Not checked |
+| `test_coordinator_lost_during_publication_saves_nothing` | It removes the empty `manifests/` first too | As strict, by a later tester |
 | `tests/lake/conftest.py` | It allows the guess of an Iceberg version | As strict, but most lake tests now run with that option. `test_version_choice.py` has the default |
 | `test_failed_delivery_of_returned_rows_inserts_nothing` | Its U+0000 comes from a Parquet file | As strict |
 
 Two of the testers' scripts outside the repository were edited in place, although they are read-only. `lake/failed_iceberg_commit_is_read` accepts 0A000, as the decision on guessing requires; the repository's test was found as strict.
 `operator/copy_over_used_destination` copies by the new procedure, as its docstring requires. Nobody else has checked that edit. With 0.5.0's procedure, a restore over the store itself still keeps the later commits.
+
+## Tests that changed with the second fixes after 0.5.0
+
+Six testers (models) who wrote neither the tests nor the changes read them at 371699ae or 939f0436. Known-bug tests that only moved, and were as strict or stricter, are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_slow_link_excludes_no_other_worker[incoming]` | It repeats its join until the exclusion ([why](bugs/slow-link-test-race.md)) | Two testers: **slightly weaker**, since one join need not suffice; one of them called that acceptable. A failed join now fails it |
+| `test_31_queries_run_at_once_if_memory_allows` | It sets `partition_cache = off` where all fit | As strict. So nothing checks that 31 queries start at once with the cache, and in one run they did not |
+| `test_released_store_opens_whole`; `test_coordinator_lost_during_publication_saves_nothing` | The two earlier changes that nobody had checked | As strict |
+| Two tests of a failed spill disk | A file replaces the directory, since a removed one is created again | As strict |
+| `decides_each_retry_from_the_history` | Retries that other queries cause have no limit, as at 3760657 | Intended |
+| `test_evicted_members_do_not_delay_their_pass` | 20 runaways of a plain scan, not 3 of a cached join | **Less coverage**: no fill or cached join |
+| `test_gradual_shutdown_keeps_the_owners_of_buckets` | A unit test of up to 400 nodes | **Weaker in kind**: no processes |
+| `test_gzipped_iceberg_metadata_is_budgeted` | It asserts 53200 for three shapes | **It no longer asserts the peak RSS** |
+| `test_queued_splits_are_budgeted`; the nested results | A quarter of the files, or 40% less text, under lower limits and with checked answers | Stricter limits on smaller workloads |
+| `test_wide_row_arrives_over_tls_during_a_shutdown` | The cut lasts 0.5 s, not 1 s | A slightly weaker fault, and a stricter assertion |
+| `test_store_is_upgraded_again_after_a_rollback` | Its copy omits `probe` | **Weaker.** It hid a regression, which is now the known issue `after_a_rollback` |
+| The writer's table over an export location | Creating one is refused, and an earlier one is protected | Stricter for protection, weaker for availability |
+| `test_moved_iceberg_metadata_is_followed` | The new path is outside the table | As strict; a path inside it is no longer covered |
+| Known bugs that became tests of a documented refusal | `GROUP BY DISTINCT`, an alias after `USING`, `AND CHAIN`, relative dates, rare zones, a number as `"char"`, channel binding | **Weaker**: the features stay absent |
+| The replacement for `operator/copy_over_used_destination` | With 0.5.0's procedure, a refusal and its remedy pass | Weaker in that respect, and acceptable. Serving the later commits still fails it |
+
+**Nobody but their authors has checked these:**
+
+- More known bugs that became tests of a refusal: `maximum_date`, `matrix_literal`, `surrogate_pair`, `with_a_length`, `recursive_query` and a stored `row()`.
+- `test_short_text_that_expands...[series]` uses `numeric` series, since integer ones no longer expand. `stalled_delivery`, `stale_figures` and `long_delivery` wait for conditions instead of times.
+- `differences/semantics.slt` lost its refusal of `FF2`, which now rounds as in PostgreSQL. `test_deployment.py` gives its chroot a state directory.
+- The new `scripts/check-faults --compound` first allowed a healthy worker's exclusion 15 s, failed at 16 to 22 s, and **now allows 45 s**. It also permits the fourth error with four faulty workers.
+- Two tests that were added after c218ada8 were deleted again. `test_outage_fails_no_statement_that_needs_no_namespace` went with [its fix](bugs/iceberg-names.md). A run of the fault check with a limit of 2 s for cancellations
+  failed at a load of 150, because every query had finished before its cancellation. `test_cancellation_time.py` checks the 2 s at the client instead, and the fault check in CI still allows 30 s.
+
+**Restored.** `.ci/run` builds edab888 for the tests of its running coordinator. 13 of the 21 modules without the partition cache also run with it; the other eight, mostly of scheduling, passed once with it.

@@ -64,3 +64,16 @@ None has a test. Most come from reading the code, or were seen once.
 | Lake | An empty `x.parquet` that is touched again fails its table |
 | SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
 | Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |
+
+## From the testers of the second fixes after 0.5.0
+
+None has a test. Each was seen once, or comes from reading the code.
+
+| Area | Lead |
+|---|---|
+| Store | A power loss that also removes `probe` would make a store look like a backup. A table over an empty `exports/` prefix is 42P01 after a restore from S3 to a directory. An `INSERT` made no progress for 62 s on a full store |
+| Store | The search for links is reused for 50 times its duration, so a new link is briefly unprotected. Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
+| Clients | Two writes got a connection error at `--shutdown-timeout` although they had committed. An idle asyncpg session after `prepare()` holds a shutdown until then. `--tls-ca` accepts a certificate for client authentication only |
+| Clients | Big-endian UTF-16 without a byte order mark loads no rows through psql. A password reaches the history if the semicolon before its misspelled statement is missing too |
+| SQL | `sql_fuzz.scopes` differs from PostgreSQL at seeds 303255, 303780, 306692, 307463 and 309642, also on c218ada8; not examined. Two offsets of `America/Havana` in 2026 differ, probably by the zone data |
+| SQL | `HAVING` on a float key does not filter before a failing aggregate argument. A variance of terms below 1e-1000 is 0. `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |
