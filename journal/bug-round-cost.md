@@ -2,7 +2,7 @@
 
 3760657 against c218ada8, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran
 `scripts/bench solo --repeats 1 --skip-duckdb` and `scripts/bench varied --burst --skip-duckdb` on new clusters, at scale 0.05 and with an empty partition cache.
-All 37 answers of each round were right, and no worker passed its cap. The fixes after c218ada8 are not timed.
+All 37 answers of each round were right, and no worker passed its cap.
 
 | Seconds, each run | 3760657 | c218ada8 | Ratio of the medians |
 |---|---|---|---|
@@ -17,3 +17,15 @@ All 37 answers of each round were right, and no worker passed its cap. The fixes
 
 `route_day` and the burst's `depot_day` are slower in every run. Neither was traced to a fix. Nor was the burst's gain, which no change aimed at.
 S3, Delta and Iceberg were not timed, and most added requests are there.
+
+## From c218ada8 to 939f0436
+
+`python -m bench.phases` at scale 0.1 on such a machine, in turn, with exact answers. The fixes after 939f0436 are not timed.
+
+| `route_day`, each run | c218ada8 | 939f0436 |
+|---|---|---|
+| 16 workers, seconds | 3.06, 2.99, 2.89 | 2.90, 2.93, 2.99 |
+| 400 workers, seconds | 9.13, 5.85, 5.95 | 6.36, 6.38, 6.28 |
+| Their network threads, CPU seconds | 65, 44, 45 | 64, 64, 63 |
+
+Apart from the first run, which was slow in every stage, **400 workers take 8% longer, and their network threads 44% more CPU time.** The probable cause is the probe of idle links that notices a cut in time; that was not traced.

@@ -216,6 +216,7 @@ Six testers (models) who wrote neither the tests nor the changes read them at 37
 - `test_short_text_that_expands...[series]` uses `numeric` series, since integer ones no longer expand. `stalled_delivery`, `stale_figures` and `long_delivery` wait for conditions instead of times.
 - `differences/semantics.slt` lost its refusal of `FF2`, which now rounds as in PostgreSQL. `test_deployment.py` gives its chroot a state directory.
 - The new `scripts/check-faults --compound` first allowed a healthy worker's exclusion 15 s, failed at 16 to 22 s, and **now allows 45 s**. It also permits the fourth error with four faulty workers.
+- The fault check's monitor reads the NULL sizes of a lost coordinator's queries as 0. It had raised an error on them.
 - Two tests that were added after c218ada8 were deleted again. `test_outage_fails_no_statement_that_needs_no_namespace` went with [its fix](bugs/iceberg-names.md). A run of the fault check with a limit of 2 s for cancellations
   failed at a load of 150, because every query had finished before its cancellation. `test_cancellation_time.py` checks the 2 s at the client instead, and the fault check in CI still allows 30 s.
 
