@@ -324,9 +324,7 @@ def test_outage_skips_no_name_that_may_be_a_namespace(cluster, connection, catal
         for statement in ["TABLE orders", "DROP TABLE orders"]:
             with raises_sqlstate("58030"):
                 connection.execute(f"SET search_path = {name}, public; {statement}")
-    assert connection.execute("SET search_path = public, later").execute("TABLE orders").fetchall() == [
-        (100,)
-    ]
+    assert cluster.fetch_rows("TABLE public.orders") == [(100,)]
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     cluster.wait_until_whole()

@@ -18,7 +18,8 @@ from psycopg.rows import dict_row
 from harness.cluster import Cluster
 from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_proc_field, read_written_bytes
 
-QUERIES_SQL = "SELECT query_id, sql, state, attempt_count, retry_reason, spilled_bytes FROM system.queries"
+QUERIES_SQL = """SELECT query_id, sql, state, attempt_count, retry_reason,
+    coalesce(spilled_bytes, 0) AS spilled_bytes FROM system.queries"""
 ATTEMPTS_SQL = """SELECT query_id, attempt_count FROM system.queries
     WHERE state = 'running' OR state = 'finished' AND attempt_count > 1"""
 STATE_INTERVAL_SECONDS = 0.2

@@ -103,8 +103,9 @@ class Checker:
                     if request.coordinator == coordinator.log_path.stem:
                         request.last_state = row.state
                     request.record_attempts(row.attempt_count, row.retry_reason)
-                    request.spilled_bytes = max(request.spilled_bytes, row.spilled_bytes)
-                    request.has_read_cache |= row.partition_cache_read_bytes > 0
+                    # A lost coordinator's queries have no sizes.
+                    request.spilled_bytes = max(request.spilled_bytes, row.spilled_bytes or 0)
+                    request.has_read_cache |= bool(row.partition_cache_read_bytes)
                     request.is_separated |= row.retry_reason == SEPARATION_REASON
                     if row.shared_with_count and row.attempt_count not in request.shared_attempts:
                         request.shared_attempts.append(row.attempt_count)
