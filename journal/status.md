@@ -68,7 +68,7 @@ Not done: the other weakened tests of the history's section 4, the weaker promis
 | The record: 37,684 statements under 334 faults, on both stores and up to 18 workers; no loss | c218ada8 | 5, with three wrong answers on Delta | 0 |
 | The operator's tools | c218ada8 | 5, with three losses on old disks | 1 |
 | Clients and SQL | c218ada8 | 6, with five wrong answers | 0 |
-| Six testers of the fixes | 371699ae, 939f0436 | 31, of which 21 were regressions: among them two losses and five wrong answers | The three regressions above, and four others |
+| Six testers of the fixes | 371699ae, 939f0436 | 31, of which 23 were regressions, with losses and wrong answers among them | The three regressions above, and four others |
 
 The first three had an hour each. The final checks are due by submission 4.
 
