@@ -20,7 +20,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
-- A merge of small files twice reported "table is corrupted" falsely, after its coordinator was paused past the orphan timeout. Such a pause can also lose temporary tables.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - A long query that ends in a gather needs up to two attempts for each cut worker, so eight or more may fail it ([a cut of several workers](bugs/cut-of-a-rack.md)).
@@ -30,7 +29,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
   spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
-- A hung state directory may block the checks of mounts.
 - A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - `IN` lists of mixed types fail if they are nested 14 deep.
 - Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
@@ -58,11 +56,11 @@ None has a test. Most come from reading the code, or were seen once.
 
 | Area | Lead |
 |---|---|
-| Store | `mc mirror --overwrite` may skip catalog versions of equal size. A running 0.5.0 probably serves dropped users once the catalog has the new fields |
+| Store | A running 0.5.0 probably serves dropped users once the catalog has the new fields |
 | Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
 | Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
 | Lake | An empty `x.parquet` that is touched again fails its table |
-| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. `ADD COLUMN` on a row of nearly 8 MiB. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
+| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
 | Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |
 
 ## From the testers of the second fixes after 0.5.0
@@ -71,8 +69,7 @@ None has a test. Each was seen once, or comes from reading the code.
 
 | Area | Lead |
 |---|---|
-| Store | A power loss that also removes `probe` would make a store look like a backup. A table over an empty `exports/` prefix is 42P01 after a restore from S3 to a directory. An `INSERT` made no progress for 62 s on a full store |
-| Store | The search for links is reused for 50 times its duration, so a new link is briefly unprotected. Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
+| Store | Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
 | Clients | Two writes got a connection error at `--shutdown-timeout` although they had committed. An idle asyncpg session after `prepare()` holds a shutdown until then. `--tls-ca` accepts a certificate for client authentication only |
 | Clients | Big-endian UTF-16 without a byte order mark loads no rows through psql. A password reaches the history if the semicolon before its misspelled statement is missing too |
 | SQL | `sql_fuzz.scopes` differs from PostgreSQL at seeds 303255, 303780, 306692, 307463 and 309642, also on c218ada8; not examined. Two offsets of `America/Havana` in 2026 differ, probably by the zone data |

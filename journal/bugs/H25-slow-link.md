@@ -17,6 +17,8 @@ probe is a stall after 15 s.
 small request alike, so for 70 s the client sees the same. The second must end the attempt within 60 s, and that ends it with the first too. Smaller requests would
 show progress, but S3 takes no chunk under 5 MiB, an export is one object, and a table of tiny files would outlast the fault.
 
+The store's fixer (a model) checked this again, and it holds: S3 shows a part only once it is complete, so no other request can see the proxy's progress either.
+
 **Failed attempt.** The probes measured the link's rate, and the timeout covered the body at half that rate. The store tester (a model) found that a hung
 upload on a link of 100 kB/s then delayed its query for over 60 s. A client cannot tell that from a slow proxy, and the 60 s promise prevails, so the
 measurement was removed. The test is `test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute`.

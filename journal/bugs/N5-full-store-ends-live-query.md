@@ -10,3 +10,5 @@
 - **Cost.** Each pass reads the time of each activity and of each unclaimed, unreferenced directory.
 - **Tests.** `test_full_store_ends_no_query_or_transaction_of_a_responsive_coordinator` in `tests/store/test_full_store.py`.
 - **On S3** it shows if the server refuses writes at once, as a bucket's quota does: `test_full_bucket_ends_no_claim` in `tests/known_bugs/test_store_issues.py`.
+- **A second check,** by the store's fixer (a model). The bound can be moved but not removed. A claim that is taken after the bucket has filled can never be written, and deletions as a heartbeat
+  could not withdraw one ended claim among several. The query fails with 40001, and could not have saved its result meanwhile. No fix was built.

@@ -21,3 +21,5 @@ files have no page checksums, and a changed value gives a file that the release 
 The tests are `test_released_table_*` and `test_partly_copied_table_gains_no_checksums` in `tests/store/test_store_upgrade.py`.
 
 **Test.** `tests/store/test_managed_tables.py`, on a directory and on S3.
+
+**A second check** of `damage_before_checksums`, by the store's fixer (a model). It holds. A footer's bounds would show only a value that has left them, and most changed values stay inside.

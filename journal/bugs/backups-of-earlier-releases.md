@@ -27,3 +27,6 @@ nonces, which nothing else refers to.
 Rejected for L5: modification times alone, since a directory is copied in any order, and a wrong guess would discard confirmed commits. The checkpoint is copied
 first, so it says nothing of later versions. Rejected for L4: following the store whenever it has an export of that name. That would turn SQLSTATE 42501 into another
 table's rows in the second history. Both have a script in `tests/known_bugs/`.
+
+**A second check,** by the store's fixer (a model). Both arguments hold. For L5, a refusal would also need evidence: the abandoned versions are older than the last copied one, but so are some in any
+unordered or resumed copy, and a second copy erases the difference. For L4, following only a location that is no longer permitted still gives the wrong rows in the second history, once `--external-location` is omitted.

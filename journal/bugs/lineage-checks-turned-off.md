@@ -8,7 +8,7 @@
 | A disk from before the upgrade was accepted, and the right one then refused | A store without `lineage` was not checked, and its new id superseded the recorded one | Such a store must have the recorded version, also before a migration. A missing or damaged id is written again |
 | A bucket whose server had started without its disk got a new store, which superseded the real one | Any coordinator created a store in an empty bucket | Not if it has a record of one there. `plimsoll init` still does |
 
-**Cost.** One more read in each pass. After a rollback to an earlier release, the next upgrade is refused until the record or `probe` is deleted, because that state equals an old disk.
+**Cost.** One more read in each pass. It also refused [an upgrade after a rollback](upgrade-after-a-rollback.md), which is fixed.
 
 **Tests.** `test_second_coordinator_ends_no_check_of_the_first`, `test_no_store_is_created_in_a_bucket_that_has_lost_its_disk` and
  `test_disk_from_before_the_upgrade_is_refused` in `tests/store/test_restores.py`.

@@ -14,3 +14,6 @@
 **No fix is possible.** Only the store connects the two releases, and the old binary deliberately logs users in from its last catalog whenever a read of the store fails or takes over a second. Take an old
 coordinator that cannot reach the store from before the migration until after a user is dropped. To the new one it is the same as a stopped coordinator, so the migration and the drop must proceed, or no upgrade
 ever could. It receives nothing from the new release, and so admits the user whatever that has written.
+
+**A second check,** by the store's fixer (a model). It holds: `refresh_catalog_briefly` of edab888 discards every error. The proof covers only a coordinator that is cut off. One that reaches the store could be helped by the
+first way above, but a backup or an interrupted migration in that interval would then have no users under 0.4.0 or 0.5.0, which is worse than the bug.

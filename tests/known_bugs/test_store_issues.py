@@ -118,20 +118,11 @@ def test_full_bucket_ends_no_claim(bucket, tmp_path):
 
 
 @deterministic_issue
-def test_restore_without_a_checkpoint_undoes_later_commits(tmp_path):
-    config, store = (
-        ClusterConfig(worker_count=0, coordinator_arguments=["--result-retention=4s"]),
-        tmp_path / "store",
-    )
-    with Cluster(config, tmp_path) as cluster:
-        cluster.execute("CREATE VIEW kept AS SELECT 1")
-        head = (store / "catalog_head").read_bytes()
-        cluster.execute("ALTER VIEW kept RENAME TO later")
-        checkpoint = store / "checkpoint"
-        wait_until(lambda: checkpoint.exists() and "later" in checkpoint.read_text(), "a checkpoint")
-    # The backup's other objects equal the store's.
-    (store / "catalog_head").write_bytes(head)
-    (store / "probe").unlink()
-    if not is_start_refused(config, tmp_path):
-        with Cluster(config, tmp_path) as cluster:
-            check_equal(cluster.fetch_rows("SELECT name FROM system.relations"), [("kept",)])
+def test_added_nulls_leave_a_row_readable(tmp_path):
+    config = ClusterConfig(worker_count=1, memory_cap_bytes=500_000_000)
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        length = (8 << 20) - 16
+        connection.execute(f"CREATE TABLE notes AS SELECT repeat('x', {length}) AS body")
+        if fetch_rows_or_sqlstate(connection, "ALTER TABLE notes ADD COLUMN author bigint") != "54000":
+            rows = fetch_rows_or_sqlstate(connection, "SELECT length(body), author FROM notes")
+            check_equal(rows, [(length, None)])

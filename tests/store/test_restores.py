@@ -10,8 +10,8 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.memory_bucket import MemoryBucket
 from harness.process import run_plimsoll, wait_until
-from harness.session import fetch_with_id, raises_sqlstate
-from harness.store_documents import encode_document
+from harness.session import Store, fetch_with_id, raises_sqlstate
+from harness.store_documents import decode_document, encode_document
 
 BACKUP_NAMES = ["format", "catalog_head", "checkpoint", "catalog"]
 
@@ -81,17 +81,102 @@ def test_snapshot_whose_head_lags_keeps_every_commit(store, tmp_path):
     run_statements(store, tmp_path, "CREATE VIEW second AS SELECT 1")
     store.write_object("catalog_head", old_head)
     store.filesystem.delete_file("probe")
+    # This equals a backup without a checkpoint that was copied over its store.
+    check_start_refused(build_config(store), tmp_path, "as in a snapshot, delete catalog_head")
+    store.filesystem.delete_file("catalog_head")
     assert run_statements(store, tmp_path) == ["first", "second"]
 
 
-def test_store_is_upgraded_again_after_a_rollback(tmp_path):
-    for _ in range(2):
-        backup = Path(__file__).with_name("released_store_edab888")
-        shutil.copytree(backup, tmp_path / "store", ignore=shutil.ignore_patterns("probe"))
-        with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
-            wait_until((tmp_path / "store/lineage").exists, "the store has a lineage id", 20)
-            cluster.execute("CREATE VIEW trial AS SELECT 1")
-        shutil.rmtree(tmp_path / "store")
+def write_released_store(store, name, omitted_names=()):
+    """Replace the content of `store`. The objects get new modification times."""
+    for key in store.list_keys(""):
+        store.filesystem.delete_file(key)
+    directory = Path(__file__).with_name(name)
+    for path in sorted(directory.rglob("*")):
+        if path.is_file() and path.name not in omitted_names:
+            store.write_object(str(path.relative_to(directory)), path.read_bytes())
+
+
+def try_upgrade(store, state_directory):
+    with Cluster(build_config(store), state_directory) as cluster:
+        wait_until(lambda: "lineage" in store.list_keys(""), "the store has a lineage id", 20)
+        cluster.execute("CREATE VIEW trial AS SELECT 1")
+        version = decode_document(store.read_object("catalog_head"))["version"]
+        wait_until(
+            lambda: any(
+                decode_document(path.read_bytes())["head"]["version"] == version
+                for path in state_directory.glob(".stores/*/record")
+            ),
+            "the commit is recorded",
+        )
+
+
+def write_later_probe(store, document):
+    """A bucket's times are whole seconds, so the probe is written until its time has advanced by two."""
+
+    def write_probe():
+        store.write_object("probe", encode_document("store", document))
+        return store.filesystem.get_file_info("probe").mtime.timestamp()
+
+    start_time = write_probe()
+    wait_until(lambda: write_probe() >= start_time + 2, "the store's clock has advanced")
+
+
+def append_released_version(store, format_version):
+    """Commit the empty transaction with which an earlier release starts on a backup."""
+    head = decode_document(store.read_object("catalog_head"))
+    version, transaction = head["version"] + 1, {"nonce": 7, "parent_nonce": head["nonce"], "changes": []}
+    store.write_object(f"catalog/{version:020}", encode_document("catalog", transaction, format_version))
+    store.write_object("catalog_head", encode_document("head", {"version": version, "nonce": 7}))
+
+
+@pytest.mark.parametrize(
+    ("name", "format_version"),
+    [("released_store_73f8706", None), ("released_store_edab888", 1), ("released_store_3760657", 2)],
+)
+def test_store_is_upgraded_again_after_a_rollback(store, tmp_path, name, format_version):
+    write_released_store(store, name)
+    try_upgrade(store, tmp_path)
+    write_released_store(store, name, ["probe"])
+    if format_version:
+        append_released_version(store, format_version)
+    write_later_probe(store, {})
+    try_upgrade(store, tmp_path)
+
+
+@pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
+def test_second_upgrade_starts_after_a_rollback(tmp_path):
+    store, backup = (Store.create(tmp_path / name, None) for name in ["store", "backup"])
+    old_directory = os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]
+    old_config = ClusterConfig(worker_count=0, binary_directory=old_directory, creates_store=False)
+    with Cluster(old_config, tmp_path) as cluster:
+        cluster.execute("CREATE VIEW first AS SELECT 1")
+    (tmp_path / "backup").mkdir()
+    copy_store(store, backup)
+    try_upgrade(store, tmp_path)
+    (tmp_path / "store").rename(tmp_path / "abandoned")
+    shutil.copytree(backup.url, store.url)
+    with Cluster(old_config, tmp_path) as cluster:
+        cluster.execute("CREATE VIEW later AS SELECT 1")
+        wait_until((tmp_path / "store/probe").exists, "the earlier release has written its probe")
+    assert run_statements(store, tmp_path) == ["first", "later"]
+    shutil.rmtree(store.url)
+    (tmp_path / "abandoned").rename(store.url)
+    check_start_refused(build_config(store), tmp_path, "was replaced by a new or restored one")
+
+
+@pytest.mark.parametrize("name", ["released_store_edab888", "released_store_3760657"])
+def test_old_disk_with_a_new_probe_is_no_rollback(store, tmp_path, name):
+    write_released_store(store, name)
+    try_upgrade(store, tmp_path)
+    current_probe = decode_document(store.read_object("probe"))
+    write_released_store(store, name)
+    write_later_probe(store, {})
+    check_start_refused(build_config(store), tmp_path)
+    # A disk with another head, to which a running coordinator has written its probe.
+    append_released_version(store, 1 if "edab888" in name else 2)
+    write_later_probe(store, current_probe)
+    check_start_refused(build_config(store), tmp_path)
 
 
 def test_overtaken_head_is_written_again(store, tmp_path):
@@ -204,12 +289,27 @@ def test_second_coordinator_ends_no_check_of_the_first(tmp_path, is_id_replaced)
     check_start_refused(config, first_state)
 
 
-@pytest.mark.parametrize("keeps_later_commits", [False, True])
-def test_restore_that_leaves_later_commits_is_refused(store, create_store, tmp_path, keeps_later_commits):
+@pytest.mark.parametrize(
+    ("keeps_later_commits", "has_checkpoint", "is_moved"),
+    [
+        (False, True, False),
+        (True, True, False),
+        (False, False, False),
+        (False, True, True),
+        (True, False, True),
+    ],
+)
+def test_restore_that_leaves_later_commits_is_refused(
+    store, create_store, tmp_path, keeps_later_commits, has_checkpoint, is_moved
+):
     run_statements(store, tmp_path, "CREATE VIEW kept AS SELECT 1")
-    copy_store(store, backup := create_store())
+    names = [name for name in BACKUP_NAMES if has_checkpoint or name != "checkpoint"]
+    copy_store(store, backup := create_store(), names)
     run_statements(store, tmp_path, "DROP VIEW kept", "CREATE VIEW later AS SELECT 1")
     copy_store(backup, store)
+    if is_moved:
+        copy_store(store, moved := create_store(), [*BACKUP_NAMES, "reserve", "lineage"])
+        store = moved
     last_key = max(backup.list_keys("catalog"))
     for _ in range(2):
         check_start_refused(build_config(store), tmp_path, f"the versions after {last_key}")
@@ -217,6 +317,30 @@ def test_restore_that_leaves_later_commits_is_refused(store, create_store, tmp_p
     for key in ["catalog_head"] if keeps_later_commits else later_keys:
         store.filesystem.delete_file(key)
     assert run_statements(store, tmp_path) == ["later" if keeps_later_commits else "kept"]
+
+
+def test_backup_from_before_the_migration_over_its_store_is_refused(store, create_store, tmp_path):
+    write_released_store(backup := create_store(), "released_store_edab888", ["probe"])
+    write_released_store(store, "released_store_edab888")
+    expected = run_statements(store, tmp_path)
+    run_statements(store, tmp_path, "DROP VIEW summary CASCADE")
+    copy_store(backup, store)
+    last_key = max(backup.list_keys("catalog"))
+    check_start_refused(build_config(store), tmp_path, f"the versions after {last_key}")
+    for key in store.list_keys("catalog"):
+        if key > last_key:
+            store.filesystem.delete_file(key)
+    assert run_statements(store, tmp_path) == expected
+
+
+def test_backup_under_load_opens_where_an_earlier_one_was_tested(store, create_store, tmp_path):
+    run_statements(store, tmp_path, "CREATE VIEW kept AS SELECT 1")
+    copy_store(store, backup := create_store())
+    run_statements(backup, tmp_path, "CREATE VIEW tested AS SELECT 1")
+    copy_store(store, backup, ["format", "catalog_head", "checkpoint"])
+    run_statements(store, tmp_path, "CREATE VIEW concurrent AS SELECT 1")
+    copy_store(store, backup, ["catalog"])
+    assert run_statements(backup, tmp_path) == ["concurrent", "kept"]
 
 
 def test_no_store_is_created_in_a_bucket_that_has_lost_its_disk(tmp_path):

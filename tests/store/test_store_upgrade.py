@@ -562,7 +562,7 @@ def test_view_of_edab888_keeps_its_column_names(store, tmp_path):
         assert fetch_column_names(cluster, "renamed") == list(names.values())
 
 
-def test_user_that_was_created_again_owns_nothing_of_the_dropped_one(start_cluster, store):
+def write_log_with_recreated_user(store):
     def set_user(user):
         return {"change": "set_user", "name": "alex", "user": user}
 
@@ -580,9 +580,29 @@ def test_user_that_was_created_again_owns_nothing_of_the_dropped_one(start_clust
     for version, change in enumerate(changes, 1):
         content = encode_document("catalog", {"nonce": version, "changes": [change]})
         store.write_object(f"catalog/{version:020}", content)
+
+
+OWNER_SQL = "SELECT name, owner FROM system.relations WHERE kind = 'view' ORDER BY 1"
+
+
+def test_user_that_was_created_again_owns_nothing_of_the_dropped_one(start_cluster, store):
+    write_log_with_recreated_user(store)
     with start_cluster(admin_password="admin-password", worker_count=0) as cluster:
-        sql = "SELECT name, owner FROM system.relations WHERE kind = 'view' ORDER BY 1"
-        assert cluster.fetch_rows(sql) == [("earlier", "admin"), ("later", "alex")]
+        assert cluster.fetch_rows(OWNER_SQL) == [("earlier", "admin"), ("later", "alex")]
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_owners_are_repaired_after_the_migration_of_3760657(start_cluster, store, is_backup):
+    """`recreated_user_store_3760657/` is what that release left after it had migrated the log of
+    `write_log_with_recreated_user`, and renamed `earlier`.
+    """
+    directory = DIRECTORY / "recreated_user_store_3760657"
+    for path in filter(Path.is_file, directory.rglob("*")):
+        if path.name != "probe" or not is_backup:
+            store.write_object(str(path.relative_to(directory)), path.read_bytes())
+    for _ in range(2):
+        with start_cluster(admin_password="admin-password", worker_count=0) as cluster:
+            assert cluster.fetch_rows(OWNER_SQL) == [("later", "alex"), ("renamed", "admin")]
 
 
 def test_earlier_releases_external_table_opens_with_the_modifiers_that_it_ignored(data, tmp_path):

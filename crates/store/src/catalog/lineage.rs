@@ -30,8 +30,7 @@ impl Store {
     /// Discards what a backup's destination had committed after the backup's head, and the checkpoint of that.
     ///
     /// Those versions continue the log, as do those that the source committed during the copy, but they name another location
-    /// than the head does. The head may lag, so one that names the same may be confirmed: if it can also be left
-    /// from the store that the backup was copied over, this fails. The log starts after `start_version`.
+    /// than the head does. The head may lag, so one that names the same may be confirmed. The log starts after `start_version`.
     pub(crate) async fn discard_overwritten_log(&self, start_version: u64) -> Result<()> {
         if !self.is_unused_backup().await? {
             return Ok(());
@@ -46,8 +45,7 @@ impl Store {
         else {
             return Ok(());
         };
-        let (mut is_overwritten, mut has_later_change) = (false, false);
-        let copied_version = end.version.max(checkpoint.unwrap_or_default().version);
+        let mut is_overwritten = false;
         while !is_overwritten
             && versions.contains(&(end.version + 1))
             && let Some(next) = self.read_transaction(end.version + 1).await?
@@ -58,23 +56,7 @@ impl Store {
                 && next.store_url != head_transaction.store_url;
             if !is_overwritten {
                 end = Head { version: end.version + 1, nonce: next.nonce };
-                has_later_change |= end.version > copied_version
-                    && !next.changes.is_empty()
-                    && next.store_url.as_deref() == Some(&self.url);
             }
-        }
-        // Only a collector writes the reserve. So this is the store itself, or a snapshot of it, and not a copy alone.
-        if has_later_change
-            && !self.list_objects(RESERVE_PREFIX).await?.is_empty()
-            && self.is_unused_backup().await?
-        {
-            bail!(
-                InvalidArgument,
-                "store {} has no {PROBE_KEY}, and commits that are later than its {HEAD_KEY}: if a backup was copied over it, delete \
-                 the versions after {}; to keep them, as in a snapshot, delete {HEAD_KEY}",
-                self.url,
-                get_version_key(copied_version)
-            );
         }
         if let Some(Head { version, nonce }) = checkpoint
             && (version > end.version
@@ -85,6 +67,42 @@ impl Store {
         }
         if is_overwritten {
             self.discard_versions(end, versions.split_off(&(end.version + 1))).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the changes after a backup's head can be left from the store that it was copied over.
+    ///
+    /// That state equals a snapshot whose head lags, so only an operator can decide. The checkpoint is no evidence, since it
+    /// can be left too.
+    pub(crate) async fn check_no_later_change(&self) -> Result<()> {
+        // Only a collector writes the reserve, so a copy alone has none.
+        if !self.is_unused_backup().await? || self.list_objects(RESERVE_PREFIX).await?.is_empty() {
+            return Ok(());
+        }
+        let (head, last_used_url) = (self.read_head().await?, self.read_last_used_url().await?);
+        if self.read_transaction(head.version).await?.is_none_or(|found| found.nonce != head.nonce) {
+            return Ok(());
+        }
+        // If the reserve is of another location than the later versions, those were committed during the copy.
+        let (mut end, mut has_change, mut is_of_destination) = (head, false, last_used_url.is_none());
+        while !(has_change && is_of_destination) {
+            let next = self.read_transaction(end.version + 1).await?;
+            let Some(next) = next.filter(|next| next.parent_nonce == end.nonce) else { return Ok(()) };
+            end = Head { version: end.version + 1, nonce: next.nonce };
+            has_change |= !next.changes.is_empty();
+            is_of_destination |=
+                next.store_url == last_used_url || next.store_url.as_deref() == Some(&self.url);
+        }
+        // Another coordinator may have started meanwhile.
+        if self.is_unused_backup().await? {
+            bail!(
+                InvalidArgument,
+                "store {} has no {PROBE_KEY}, and commits that are later than its {HEAD_KEY}: if a backup was copied over it, delete \
+                 the versions after {}; to keep them, as in a snapshot, delete {HEAD_KEY}",
+                self.url,
+                get_version_key(head.version)
+            );
         }
         Ok(())
     }

@@ -46,7 +46,7 @@ impl Document for Transaction {
 }
 
 /// Overwritten after each commit. Writes can fail or overtake each other, so it is a lower bound.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub version: u64,
     pub nonce: u64,

@@ -2,12 +2,13 @@
 //!
 //! A store that has lost its newest writes is consistent, and so is one that a returning mount puts over its restored backup.
 //! A new or restored store gets a random *lineage id*. At a start, a store with the recorded id must have the recorded version,
-//! and so must one without an id. One with a superseded id is refused. Any other store supersedes the recorded one.
+//! and so must one without an id, unless an earlier release has used it since. One with a superseded id is refused. Any other
+//! store supersedes the recorded one.
 
 use std::path::PathBuf;
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::{find_store_record_path, limit_running_time, replace_file, run_file_access};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Store;
 use crate::catalog::log::{Head, get_version_key};
 use crate::collection::reserve::is_store_full;
+use crate::objects::clock::Probe;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, LINEAGE_KEY, PROBE_KEY};
 
@@ -28,7 +30,15 @@ pub(crate) struct Lineage {
     id: u64,
 }
 
-impl Document for Lineage {
+#[derive(Default, Serialize, Deserialize)]
+struct StoredLineage {
+    #[serde(flatten)]
+    lineage: Lineage,
+    /// Where a coordinator last ran on the store. It is set only after a start has succeeded.
+    store_url: Option<String>,
+}
+
+impl Document for StoredLineage {
     const KIND: &'static str = "lineage";
 }
 
@@ -38,11 +48,17 @@ pub(crate) struct StoreRecord {
     /// A version that the lineage has reached.
     head: Head,
     superseded: Vec<Lineage>,
+    /// A time of the store's clock at which the store had the id.
+    store_time: Option<SystemTime>,
+    /// The head that the store had before it got an id.
+    pre_upgrade_head: Option<Head>,
 }
 
 impl StoreRecord {
     fn replace_lineage(&mut self, lineage: Lineage) {
         let previous = std::mem::replace(&mut self.lineage, lineage);
+        // The next save then writes the record.
+        (self.head, self.store_time) = Default::default();
         self.superseded.retain(|&other| other != lineage);
         self.superseded.extend(Some(previous).filter(|&previous| previous != Lineage::default()));
     }
@@ -71,13 +87,37 @@ impl Store {
         Ok(read_record(path).await?.is_some())
     }
 
-    /// Returns the store's lineage, whether it is an unused backup, and its record. Fails if the store is superseded.
-    pub(crate) async fn read_store_record(&self) -> Result<(Lineage, bool, Option<StoreRecord>)> {
+    async fn read_lineage(&self) -> Result<Option<StoredLineage>> {
+        Ok(skip_unreadable(self.read_document(LINEAGE_KEY).await)?.flatten())
+    }
+
+    /// Returns `None` for a copy alone, and for a store that only earlier releases have used.
+    pub(crate) async fn read_last_used_url(&self) -> Result<Option<String>> {
+        Ok(self.read_lineage().await?.and_then(|stored| stored.store_url))
+    }
+
+    /// Returns whether an earlier release has run on the store since `record` was saved, as after a rollback.
+    async fn is_used_by_earlier_release(&self, record: &StoreRecord) -> Result<bool> {
+        let Some(store_time) = record.store_time else { return Ok(false) };
+        let probe_time = self.read_metadata(PROBE_KEY).await?.map(|probe| probe.last_modified.into());
+        // A coordinator writes its probe to an old disk too, and a copy of that disk can have new times.
+        Ok(probe_time > Some(store_time)
+            && skip_unreadable(self.read_document::<Probe>(PROBE_KEY).await)?
+                .flatten()
+                .is_some_and(|probe| !probe.supports_lineage)
+            && record.pre_upgrade_head != Some(self.read_head().await?))
+    }
+
+    /// Returns the store's lineage, whether it is an unused backup or was rolled back, and its record. Fails if the store is
+    /// superseded.
+    pub(crate) async fn read_store_record(&self) -> Result<(Lineage, bool, StoreRecord)> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(Default::default()) };
-        let (is_backup, previous) = (self.is_unused_backup().await?, read_record(path.clone()).await?);
+        let is_backup = self.is_unused_backup().await?;
+        let record = read_record(path.clone()).await?.unwrap_or_default();
+        let is_used_by_earlier_release = self.is_used_by_earlier_release(&record).await?;
         // A first start writes it before the probe.
-        let lineage = skip_unreadable(self.read_document(LINEAGE_KEY).await)?.flatten().unwrap_or_default();
-        if !is_backup && previous.as_ref().is_some_and(|record| record.superseded.contains(&lineage)) {
+        let lineage = self.read_lineage().await?.unwrap_or_default().lineage;
+        if !is_backup && record.superseded.contains(&lineage) {
             bail!(
                 InvalidArgument,
                 "store {} was replaced by a new or restored one, whose commits it would hide; unmount it, or delete {} to use it",
@@ -85,14 +125,17 @@ impl Store {
                 path.display()
             );
         }
-        Ok((lineage, is_backup, previous))
+        Ok((lineage, is_backup || is_used_by_earlier_release && lineage == Lineage::default(), record))
     }
 
     /// Gives a new or restored store its lineage id. It precedes every write of the catalog and the probe.
     pub(crate) async fn load_store_record(&self) -> Result<()> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
-        let (mut lineage, is_backup, previous) = self.read_store_record().await?;
-        let mut record = previous.unwrap_or_default();
+        let (mut lineage, is_backup, mut record) = self.read_store_record().await?;
+        if lineage == Lineage::default() {
+            // 0.3.0 and earlier releases wrote no head.
+            record.pre_upgrade_head = Some(self.read_head().await?).filter(|head| head.version > 0);
+        }
         // An operator deletes the head and the checkpoint to continue without a lost version.
         let is_restored = is_backup
             || self.read_metadata(HEAD_KEY).await?.is_none()
@@ -103,46 +146,41 @@ impl Store {
             && lineage != record.lineage
             && !self.has_object(&get_version_key(1)).await?;
         if is_restored && !is_new {
-            let new_lineage = Lineage { id: rand::random() };
-            match self.overwrite_document(LINEAGE_KEY, &new_lineage).await {
+            let store_url = self.read_last_used_url().await?;
+            let stored = StoredLineage { lineage: Lineage { id: rand::random() }, store_url };
+            match self.overwrite_document(LINEAGE_KEY, &stored).await {
                 Err(error) if is_store_full(&error) => record.head = Head::default(),
-                outcome => lineage = outcome.map(|()| new_lineage)?,
+                outcome => lineage = outcome.map(|()| stored.lineage)?,
             }
         }
         // A store without an id may be a disk from before the recorded one got its id.
         if lineage != record.lineage && lineage != Lineage::default() {
             record.replace_lineage(lineage);
-            record.head = Head::default();
         }
-        if record.lineage != Lineage::default() {
-            *self.store_record.lock() = Some((path, record));
-        }
+        *self.store_record.lock() = Some((path, record));
         Ok(())
     }
 
-    /// Makes the record and the store agree on the lineage id, once the start and any migration have succeeded.
+    /// Makes the record and the store agree on the lineage id, and stores the URL, once the start and any migration have succeeded.
     ///
     /// A store of an earlier release has no id, and each of the coordinators that start together on a backup writes one.
     pub(crate) async fn reconcile_lineage(&self) -> Result<()> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
-        let stored = skip_unreadable(self.read_document::<Lineage>(LINEAGE_KEY).await)?.flatten();
+        let StoredLineage { mut lineage, store_url } = self.read_lineage().await?.unwrap_or_default();
         let mut record = self.store_record.lock().clone().map(|(_, record)| record).unwrap_or_default();
-        if stored.is_some_and(|lineage| lineage == record.lineage || record.superseded.contains(&lineage)) {
+        let has_url = store_url.as_deref() == Some(&self.url);
+        if (has_url && lineage == record.lineage) || record.superseded.contains(&lineage) {
             return Ok(());
         }
         self.verify_cached_version().await?;
-        let lineage = match stored {
-            Some(lineage) => lineage,
-            None => {
-                let lineage = Some(record.lineage).filter(|&lineage| lineage != Lineage::default());
-                let lineage = lineage.unwrap_or_else(|| Lineage { id: rand::random() });
-                self.overwrite_document(LINEAGE_KEY, &lineage).await.map(|()| lineage)?
-            }
-        };
+        if !has_url {
+            let known = [lineage, record.lineage].into_iter().find(|&lineage| lineage != Lineage::default());
+            lineage = known.unwrap_or_else(|| Lineage { id: rand::random() });
+            let stored = StoredLineage { lineage, store_url: Some(self.url.to_string()) };
+            self.overwrite_document(LINEAGE_KEY, &stored).await?;
+        }
         if lineage != record.lineage {
             record.replace_lineage(lineage);
-            // The next save then writes the record.
-            record.head = Head::default();
             *self.store_record.lock() = Some((path, record));
         }
         Ok(())
@@ -171,9 +209,16 @@ impl Store {
 
     /// Records the cached catalog's version if it is new. A store without a commit therefore supersedes no other.
     pub(crate) async fn save_store_record(&self) {
-        let catalog = self.get_cached_catalog();
+        let (catalog, store_time) = (self.get_cached_catalog(), self.extrapolate_time());
+        let is_outdated = |record: &StoreRecord| {
+            record.head.version < catalog.version
+                || (1..=catalog.version).contains(&record.head.version)
+                    && record.store_time.is_none()
+                    && store_time.is_some()
+        };
         let (path, record) = match &mut *self.store_record.lock() {
-            Some((path, record)) if record.head.version < catalog.version => {
+            Some((path, record)) if record.lineage != Lineage::default() && is_outdated(record) => {
+                record.store_time = record.store_time.max(store_time);
                 record.head = Head { version: catalog.version, nonce: catalog.nonce };
                 (path.clone(), record.clone())
             }

@@ -121,7 +121,7 @@ impl Document for Transaction {
 
 /// What follows the last version that a replay has applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum LogEnd {
+pub(super) enum LogEnd {
     Absent,
     Seal,
     /// A version with another parent.
@@ -227,7 +227,7 @@ impl Store {
     }
 
     /// `backup_head` is the head of a backup that no coordinator has used.
-    async fn replay_format_1_log(
+    pub(super) async fn replay_format_1_log(
         &self,
         catalog: &mut Catalog,
         last_version: u64,

@@ -10,6 +10,7 @@
 pub(crate) mod checksums;
 pub(crate) mod conversion;
 mod format_1;
+mod owners;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,8 +32,12 @@ impl Store {
     pub async fn load_catalog(&self, converter: &impl RelationConverter) -> Result<()> {
         let content = self.read_object(FORMAT_KEY).await?.unwrap_or_default();
         let (mut format, mut sealed) = (Format::decode(&content, FORMAT_KEY)?, None);
+        // 0.5.0 may have migrated it, unless this release has already run on it.
+        let may_have_wrong_owners = format.migrated_from.is_some()
+            && (self.is_unused_backup().await? || self.read_last_used_url().await?.is_none());
         self.load_store_record().await?;
         if has_version(&content, 1) {
+            self.check_no_later_change().await?;
             self.verify_store_record().await?;
             tracing::info!("migrating the store from format 1 to format {FORMAT_VERSION}");
             format.migrated_from = Some(sealed.insert(self.seal_format_1_log().await?).head);
@@ -48,6 +53,7 @@ impl Store {
         }
         if sealed.is_none() {
             self.discard_overwritten_log(format.migrated_from.unwrap_or_default().version).await?;
+            self.check_no_later_change().await?;
         }
         self.load_checkpoint().await?;
         self.verify_log(true).await?;
@@ -65,6 +71,9 @@ impl Store {
         }
         if let Err(error) = self.start_lineage().await {
             tracing::warn!("cannot record that the store is in use: {error}");
+        }
+        if let Some(head) = format.migrated_from.filter(|_| may_have_wrong_owners) {
+            self.repair_owners(head).await?;
         }
         self.save_store_record().await;
         Ok(())
