@@ -7,10 +7,8 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
 - Not re-examined: the [raw message sequences](client-protocols.md) that differ.
-- A pandas range index is lost if the frame was split or appended to, and pandas' periods read as ordinals.
-- An unsampled file with a wider type can fail a query, as can values in a column whose sample is all NULL, and sidecar files such as `a.parquet.md5`.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
-- Partition values `-0` and `1E-10` are text. Two repairs of Iceberg's version 1 metadata do not apply through a REST catalog, which was not fuzzed or tried over HTTPS.
+- The REST catalog was not fuzzed, or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
 - Binary `regtype` parameters fail.
 - A cast to text over a saved result of edab888 can gain trailing zeros.
@@ -37,6 +35,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Intended
 
+- An empty `x.parquet` that is touched again fails its table. A file that is read and then truncated within one clock tick has the same times.
 - An interrupted query that the remaining workers cannot hold starts, is preempted, and then waits until earlier queries end. The only alternative is to fail it.
   Test: `one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all`.
 - Queued queries fail once workers have been unable to reach each other for 40 s, as in 73f8706. Each would otherwise wait to fail in turn, far beyond 60 s.
@@ -58,8 +57,6 @@ None has a test. Most come from reading the code, or were seen once.
 |---|---|
 | Store | A running 0.5.0 probably serves dropped users once the catalog has the new fields |
 | Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
-| Lake | A checkpoint's long dictionary value is copied for each row of a batch, with no limit. Stale connections after a catalog's failover |
-| Lake | An empty `x.parquet` that is touched again fails its table |
 | SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
 | Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |
 

@@ -16,7 +16,21 @@ Refusing every empty file was rejected, because markers and abandoned outputs ar
 
 **A file without a Parquet extension** was still skipped while it had 0 bytes, because a marker that is touched again is also modified after its creation. But `touch` sets the access time too, and a truncation does not.
 So a file with a numbered name like Hive's now counts as truncated unless the two times are equal.
-Applying that to every name was undone: the tester of the fix (a model) showed that markers, locks and logs that a job rewrites then failed their tables for good. They have the same metadata as a truncated file, so other names stay open.
+Applying that to every name was undone: the tester of the fix (a model) showed that markers, locks and logs that a job rewrites then failed their tables for good. They have the same metadata as a truncated file.
+
+Two other signs now decide. A coordinator remembers the names under which it has read a footer, which no marker has. And a name counts as data if it resembles those beside it, or is alone in its directory,
+unless it has a word such as `lock`. A marker with an unlisted name that meets this rule fails its table, and the error says to rename it.
+What remains is a file that the coordinator has not read and that is named unlike the others. A truncation leaves no trace of the content, and a lock is open for writing too.
+`test_empty_file_with_an_unusual_name_is_not_skipped` failed without the fix.
+
+**Further leads,** from reading the code, were reproduced by tests that failed without their fixes:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| `a.parquet.md5` failed its table as a possible copy | The extensions of checksums and signatures are skipped | `test_checksum_file_is_skipped` |
+| pyarrow's partitions `1E-10` and `-0` made their column text | They are a decimal and a float | `test_partition_has_the_type_that_was_written` |
+
+A pandas range index of a split or appended frame is no bug: no file says which values its rows have, and the column is absent rather than misnumbered.
 
 **Daft's zoned partitions** have a space before the offset, so they were text, and time filters compared strings. The clients tester (a model) found that. They are now `timestamptz`.
 

@@ -18,6 +18,5 @@ A denied listing now works. A listing also made the coordinator forget a namespa
 
 **A failed attempt** for outages listed the namespaces every 5 s, and skipped a name that the last listing lacked. The tester of that fix (a model) made `DROP TABLE` drop another table with a slow catalog. Once that
 was fixed, a namespace that was created during the outage still did it. A coordinator cannot tell that from an absent one, so the attempt was undone with its test, and the outage fails those statements. That is the cost of the fix.
-It lists them every 5 s, and during an outage skips only a name that the last listing lacked. At first 3 s without an answer counted as an outage, so a slow catalog made `DROP TABLE` drop another table; a request must now have failed. A listing also made the coordinator forget a namespace that it omits but that statements had read, and a search skipped one whose requests were all denied. Unlike 0.5.0, it skips nothing before its first listing, nor a nested namespace of a listed one.
 
 **Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE`, `CREATE SCHEMA`, outages and denied listings.

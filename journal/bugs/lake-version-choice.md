@@ -18,16 +18,22 @@
 **Cost.** Tables of pyiceberg and of Java's catalogs need a catalog, a hint or the option. An Iceberg table costs one more request for each statement. A time shortly before an expired
 snapshot is refused too, since its start is not recorded.
 
-Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public test tables, so that is not used. If the version has a `.crc` file, the table must have as many files as that counts.
+Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public test tables, so that alone is not used. If the version has a `.crc` file, the table must have as many files as that counts.
 
-**No fix is possible** for the rest, since each leaves the bytes of a valid table whose answer differs. The tests are in `tests/known_bugs/test_table_issues.py`.
+**The rest** was first argued to have no fix, since each case can leave the bytes of a valid table. The lake fixer (a model) checked those arguments. Each holds only for a part of its case, and the other parts are fixed.
 
-| Case | The valid table with the same bytes |
-|---|---|
-| A Delta commit without counts is truncated between lines | Its writer committed only those actions, and another write's files are uncommitted. Every action is optional |
-| An Iceberg manifest list is truncated between blocks, and the summary has no totals | The snapshot has only those manifests. Avro has no trailer, and nothing records the list's size |
-| `write.metadata.path` is set | The table had no further commit. The commit that sets the property is already written to the new directory, as the test asserts. Later data files look like those of a failed write |
-| A Delta table's first write failed | A directory that Spark or pyarrow wrote. The log's directory appears only with the first commit, and the files have the same names |
-| A log's bounds contradict their file | For a reader that does not open the file, one in which they hold. Opening every file would end the skipping that the log is for |
+| Case | Now noticed by | What remains, and the valid table with the same bytes |
+|---|---|---|
+| A Delta commit is truncated between lines | Spark's metrics, if both files and rows or bytes are missing. Hadoop's hidden `.crc` file, unless it is another file's, as 4 of 192 public ones are | A commit with neither: its writer committed only those actions. A final newline shows nothing, since writers differ and a cut between lines leaves one |
+| An Iceberg manifest list is truncated between blocks, and the summary has no totals | An append's `added-data-files`, plus the files of its parent's list | Another operation, or no counts at all. Avro has no trailer, and nothing records the list's size |
+| `write.metadata.path` is set | A later file of the same table in another of its directories, or in the directory that the property names | A path outside the table, if the commit that sets it goes there too. The table had no further commit, and later data files look like those of a failed write |
+| A Delta table's first write failed | The footer, which is read anyway: delta-rs names itself there, and writes nothing but Delta tables. An empty `_delta_log/` was already refused | Spark's files without that directory. It writes the same names and footers without Delta |
+| A log's bounds contradict their file | The footers of a sample, which is every file of a small table and reveals a writer's systematic error in a large one. The scan then ignores the log's statistics | One unsampled file. Opening every file would end the skipping that the log is for |
+
+**Cost.** One more `stat` for each local commit. An Iceberg table with a hint or a guess takes two more listings for each statement, and one for each further directory. A scan that skips files by their statistics first reads
+up to 64 footers, which stay cached. Files that were copied out of a table of delta-rs must be renamed. None was timed.
+
+The tests of the fixes failed without them: those of Spark's commits, Hadoop's checksums, appends without totals and moved metadata below, `test_files_of_a_failed_first_delta_write_are_not_read` in `tests/tables/test_commit_logs.py`, and
+`test_delta_bounds_that_contradict_their_file_lose_no_row` in `tests/lake/test_logged_values.py`. Those of what remains are in `tests/known_bugs/test_table_issues.py`.
 
 **Tests.** `tests/lake/test_version_choice.py`. The other tests of `tests/lake/` now set the option, since pyiceberg writes no hint.

@@ -17,6 +17,6 @@
 such as Spark's booleans. None was timed.
 
 **Public tables.** Of 334 tables from delta-kernel-rs, delta-rs and duckdb-iceberg, every one that 0.5.0 read has the same rows, but for the nested partition source above. `WHERE` differs from `FILTER` in two,
-whose logs contradict their files: `parsed-stats` has bounds for a column that no file stores, and `issue_1374` has a minimum above a stored value. No rule on the log alone detects that.
+whose logs contradict their files: `parsed-stats` has bounds for a column that no file stores, and `issue_1374` has a minimum above a stored value. No rule on the log alone detects that, so [a sample of the footers is compared with it](lake-version-choice.md).
 
 **Tests.** `tests/lake/test_logged_values.py`. `tests/lake/test_filter_agreement.py` compares `WHERE` with `FILTER` on the tables of five writing methods; all ten cases fail on 0.5.0.

@@ -1,6 +1,6 @@
 """Parquet, Delta and Iceberg tables that give wrong rows or false errors."""
 
-import shutil
+import uuid
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -68,7 +68,7 @@ def test_truncated_delta_commit_is_noticed(location, query_table):
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
-def test_moved_iceberg_metadata_is_followed(iceberg_table, location, query_table):
+def test_moved_iceberg_metadata_is_followed_out_of_the_table(iceberg_table, location, query_table):
     paths = set(location.glob("metadata/*"))
     with iceberg_table.transaction() as transaction:
         transaction.set_properties({"write.metadata.path": f"file://{location}_moved"})
@@ -78,32 +78,34 @@ def test_moved_iceberg_metadata_is_followed(iceberg_table, location, query_table
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
-def test_files_of_a_failed_first_delta_write_are_not_read(location, query_table):
-    write_deltalake(location, pa.table({"id": [1]}))
-    # A writer creates the log after the files.
-    shutil.rmtree(location / "_delta_log")
+def test_files_of_a_failed_first_write_of_spark_are_not_read(location, query_table):
+    # On S3, the log's empty directory may have no object, and Spark writes such files without Delta too.
+    pq.write_table(pa.table({"id": [1]}), location / f"part-00000-{uuid.UUID(int=1)}-c000.snappy.parquet")
     check_rows_or_refusal(query_table(), [])
 
 
-def test_delta_bounds_that_contradict_their_file_lose_no_row(location, query_table):
+def test_delta_bounds_that_contradict_their_unsampled_file_lose_no_row(location, query_table):
     log = DeltaLog(location)
     log.commit_schema({"id": "long"})
     statistics = {"numRecords": 2, "minValues": {"id": 2}, "maxValues": {"id": 2}}
-    log.commit_actions(log.write_file("a", {"id": [1, 2]}, stats=statistics))
+    rows = [[1, 2] if index == 1 else [2, 2] for index in range(100)]
+    log.commit_actions(
+        *(log.write_file(f"{index:03}", {"id": ids}, stats=statistics) for index, ids in enumerate(rows))
+    )
     check_rows_or_refusal(query_table("SELECT id FROM t WHERE id = 1"), [(1,)])
 
 
-def test_empty_file_with_an_unusual_name_is_not_skipped(location, query_table):
-    for index, name in enumerate(["east", "west"], 1):
+def test_unread_file_with_an_unusual_name_is_not_skipped_while_it_is_empty(location, query_table):
+    for index, name in enumerate(["east.parquet", "west"], 1):
         pq.write_table(pa.table({"id": [index]}), location / name)
-    assert query_table() == [(1,), (2,)]
     # A writer that overwrites the file begins by truncating it.
     (location / "west").write_bytes(b"")
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
-def test_stored_table_hides_no_later_directory(location, tmp_path):
-    with Cluster(ClusterConfig(location, 1), tmp_path) as cluster, cluster.connect() as connection:
+def test_stored_table_hides_no_later_export(location, tmp_path):
+    config = ClusterConfig(location, 1, coordinator_arguments=[f"--export-location={location}"])
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
         connection.execute("CREATE TABLE t AS SELECT 1 AS id")
-        pq.write_to_dataset(pa.table({"id": [2]}), location / "t")
+        connection.execute("COPY (SELECT 2 AS id) TO 't.parquet'")
         check_rows_or_refusal(fetch_rows_or_sqlstate(connection, "TABLE t"), [(2,)])

@@ -112,3 +112,16 @@ def test_initial_default_is_converted_to_a_declared_type(table, create_iceberg):
     for declaration in ["fee integer", "due integer"]:
         with raises_sqlstate("42804", "not exactly"):
             fetch_declared(table, declaration)
+
+
+@pytest.mark.parametrize("file_count", [1, 100])
+@pytest.mark.parametrize(
+    ("values", "condition"),
+    [([1, 2], "x = 1"), ([3, 2], "x > 2"), ([None, 2], "x IS NULL"), (None, "x IS NULL AND id = 1")],
+)
+def test_delta_bounds_that_contradict_their_file_lose_no_row(table, log, file_count, values, condition):
+    log.commit_schema({"id": "long", "x": "long"})
+    statistics = {"numRecords": 2, "minValues": {"x": 2}, "maxValues": {"x": 2}, "nullCount": {"x": 0}}
+    rows = {"id": [1, 2]} | ({"x": values} if values else {})
+    log.commit_actions(*(log.write_file(str(index), rows, stats=statistics) for index in range(file_count)))
+    assert table.fetch_ids(condition) == [1] * file_count

@@ -6,6 +6,7 @@ import json
 import os
 import struct
 import zlib
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -74,10 +75,12 @@ AVRO_FILES = {
 }
 
 
-def check_failure(table, sqlstate):
+def check_failure(table, sqlstate, message=""):
     coordinator = table.cluster.coordinators[0]
+    # This resets the peak, so that an earlier test's does not hide this one's.
+    Path(f"/proc/{coordinator.pid}/clear_refs").write_text("5")
     earlier_peak_bytes = read_peak_rss_bytes(coordinator.pid)
-    with raises_sqlstate(sqlstate):
+    with raises_sqlstate(sqlstate, message):
         table.fetch_rows()
     assert read_peak_rss_bytes(coordinator.pid) - earlier_peak_bytes < 256 << 20
 
@@ -146,8 +149,7 @@ def test_gzipped_metadata_is_parsed_within_the_budget(table, create_iceberg, mem
     path = max(table.directory.glob("metadata/*.metadata.json"))
     padding = b',"' + member + b'":[' + item * 2_000_000 + b"0]}"
     path.write_bytes(gzip.compress(path.read_bytes().rstrip()[:-1] + padding, 1))
-    with raises_sqlstate("53200", path.name):
-        table.fetch_ids()
+    check_failure(table, "53200", path.name)
 
 
 @pytest.mark.parametrize("data", ["directory"], indirect=True)
@@ -174,3 +176,20 @@ def test_checkpoint_pages_are_not_inflated_without_limit(table):
     (table.directory / "_delta_log/_last_checkpoint").unlink()
     with raises_sqlstate("54000", "largest pages"):
         table.fetch_ids()
+
+
+def test_long_dictionary_value_of_a_checkpoint_is_not_copied_for_each_row(table):
+    write_deltalake(table.directory, pa.table({"id": [1]}))
+    DeltaTable(table.directory).create_checkpoint()
+    [path] = table.directory.glob("_delta_log/*.checkpoint.parquet")
+    actions = pq.read_table(path)
+    is_add = actions["add"].is_valid().to_pylist()
+    actions = actions.take([*range(len(is_add)), *[is_add.index(True)] * 900]).combine_chunks()
+    add = actions["add"].chunk(0)
+    fields = {field.name: add.field(field.name) for field in add.type}
+    fields["stats"] = pa.DictionaryArray.from_arrays([0] * len(add), [" " * (1 << 20)])
+    add = pa.StructArray.from_arrays(fields.values(), fields, mask=add.is_null())
+    actions = actions.set_column(actions.schema.get_field_index("add"), "add", add)
+    pq.write_table(actions, path, store_schema=False, dictionary_pagesize_limit=4 << 20)
+    (table.directory / "_delta_log/_last_checkpoint").unlink()
+    check_failure(table, "54000", "the strings of 1000 of its rows")

@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
@@ -374,7 +375,6 @@ def test_flight_sql_reports_omitted_tables(cluster, server):
         assert client.get_flight_info(build_flight_descriptor("SELECT 1")).endpoints[0].app_metadata == b""
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_denied_namespace_hides_only_its_own_tables(cluster, connection, server, catalog):
     catalog.create_namespace("payroll")
     catalog.create_table("payroll.salaries", pa.schema([("id", pa.int64())]))
@@ -412,3 +412,47 @@ def test_outage_skips_no_namespace_that_the_listing_omits(connection, server):
     fail_requests(server, 503)
     with raises_sqlstate("58030"):
         connection.execute("TABLE orders")
+
+
+def test_first_format_version_without_its_optional_members(cluster, catalog, server):
+    def remove_optional_members(path, status, content):
+        if metadata := content.get("metadata"):
+            metadata["schema"], metadata["partition-spec"] = metadata["schemas"][0], []
+            for name in [
+                "schemas",
+                "current-schema-id",
+                "partition-specs",
+                "table-uuid",
+                "last-partition-id",
+            ]:
+                del metadata[name]
+            del metadata["snapshots"][0]["summary"]
+        return status, content
+
+    rows = pa.table({"id": [1, 2]})
+    catalog.create_table("sales.early", rows.schema, properties={"format-version": "1"}).append(rows)
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.early") == 3
+    server.edit_response = remove_optional_members
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.early") == 3
+
+
+def test_connections_to_a_failed_server_are_not_reused(cluster, server, monkeypatch):
+    client_count, old_threads = 3, set()
+    barrier = threading.Barrier(client_count, timeout=60)
+
+    def hold_connection(path, status, content):
+        old_threads.add(threading.current_thread())
+        if path.endswith("/orders"):
+            barrier.wait()
+        return status, content
+
+    # Each connection is kept alive, and has a thread.
+    monkeypatch.setattr(CatalogHandler, "protocol_version", "HTTP/1.1")
+    cluster.execute("TABLE sales.orders")
+    server.edit_response = hold_connection
+    with ThreadPoolExecutor(client_count) as executor:
+        list(executor.map(cluster.execute, ["TABLE sales.orders"] * client_count))
+    server.edit_response = lambda path, *response: (
+        (503, {}) if threading.current_thread() in old_threads else response
+    )
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3

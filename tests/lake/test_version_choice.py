@@ -1,7 +1,10 @@
 """A statement reads a committed version of the table that a directory has now, or fails."""
 
 import os
+import shutil
+import struct
 import time
+import zlib
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -146,6 +149,103 @@ def test_delta_commit_that_is_truncated_between_lines(table, operation):
         table.fetch_ids()
     path.write_text("".join(lines))
     assert table.fetch_ids() == sorted(DeltaTable(table.directory).to_pyarrow_table()["id"].to_pylist())
+
+
+def remove_last_line(path):
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
+
+
+@pytest.mark.parametrize("operation", ["WRITE", "OPTIMIZE"])
+def test_commit_of_spark_that_is_truncated_between_lines(table, log, operation):
+    log.commit_schema({"id": "long"})
+    actions = [log.write_file(name, {"id": [1]}, stats={"numRecords": 1}) for name in "ab"]
+    # Spark counts a file without rows, and does not log it.
+    log.commit_actions(
+        {"commitInfo": {"operationMetrics": {"numFiles": "3", "numOutputRows": "2"}}}, *actions
+    )
+    if operation == "OPTIMIZE":
+        assert table.fetch_ids() == [1, 1]
+        removed_bytes = sum(action["add"]["size"] for action in actions)
+        metrics = {"numAddedFiles": "1", "numRemovedFiles": "2", "numRemovedBytes": str(removed_bytes)}
+        removals = [{"remove": action["add"]} for action in actions]
+        merged = log.write_file("merged", {"id": [1, 1]})
+        log.commit_actions({"commitInfo": {"operationMetrics": metrics}}, merged, *removals)
+    content = (path := max(table.directory.glob("_delta_log/*.json"))).read_text()
+    remove_last_line(path)
+    with raises_sqlstate("XX001", "file actions"):
+        table.fetch_ids()
+    path.write_text(content)
+    assert table.fetch_ids() == [1, 1]
+
+
+@LOCAL_ONLY
+@pytest.mark.parametrize("file_count", [5, 6, 7, 8])
+def test_truncated_delta_commit_contradicts_the_checksum_file_of_hadoop(table, log, file_count):
+    def write_checksums(content):
+        checksums = [zlib.crc32(content[start : start + 512]) for start in range(0, len(content), 512)]
+        encoded = struct.pack(f">4sI{len(checksums)}I", b"crc", 512, *checksums)
+        path.with_name(f".{path.name}.crc").write_bytes(encoded)
+
+    log.commit_schema({"id": "long"})
+    log.commit_actions(*(log.write_file(f"{id_}.parquet", {"id": [id_]}) for id_ in range(file_count + 1)))
+    content = (path := max(table.directory.glob("_delta_log/*.json"))).read_bytes()
+    write_checksums(content)
+    remove_last_line(path)
+    with raises_sqlstate("XX001", ".crc"):
+        table.fetch_ids()
+    path.write_bytes(content)
+    assert table.fetch_ids() == list(range(file_count + 1))
+    # An earlier table at this location may have left its hidden files.
+    log.commit_actions(*(log.write_file(f"{id_}_later", {"id": [-1]}) for id_ in range(file_count)))
+    path = max(table.directory.glob("_delta_log/*.json"))
+    write_checksums(content)
+    assert table.fetch_ids("id < 0") == [-1] * file_count
+
+
+@LOCAL_ONLY
+def test_truncated_manifest_list_of_an_append_without_totals(table, create_iceberg):
+    writer = create_iceberg(build_rows(1))
+    writer.append(build_rows(2))
+    path = Path(writer.metadata_location.removeprefix("file://"))
+    path.write_text(path.read_text().replace('"total-', '"other-'))
+    first_list, second_list = (
+        Path(each.manifest_list.removeprefix("file://")) for each in writer.snapshots()
+    )
+    content = second_list.read_bytes()
+    # Like a truncated one, this list is valid and lacks a manifest.
+    second_list.write_bytes(first_list.read_bytes())
+    with raises_sqlstate("XX001", "lacks 1 of the files"):
+        table.fetch_ids()
+    second_list.write_bytes(content)
+    assert table.fetch_ids() == [1, 2]
+
+
+@pytest.mark.parametrize("path", ["moved", "metadata/moved", "state/2026/metadata.v2"])
+@pytest.mark.parametrize("has_hint", [False, True])
+def test_moved_iceberg_metadata_is_noticed_inside_the_table(table, create_iceberg, path, has_hint):
+    writer = create_iceberg(build_rows(1))
+    shutil.copytree(table.directory / "metadata", table.directory / "backup")
+    if has_hint:
+        write_hint(table, get_metadata_name(writer))
+    assert table.fetch_ids() == [1]
+    properties = {"write.metadata.path": f"file://{table.directory}/{path}"}
+    writer.transaction().set_properties(properties).commit_transaction()
+    writer.append(build_rows(2))
+    with raises_sqlstate("XX001", "write.metadata.path"):
+        table.fetch_ids()
+
+
+@LOCAL_ONLY
+def test_moved_iceberg_metadata_is_noticed_by_its_property(table, create_iceberg):
+    writer = create_iceberg(build_rows(1))
+    properties = {"write.metadata.path": f"file://{table.directory}_moved"}
+    writer.transaction().set_properties(properties).commit_transaction()
+    # A writer that ignores the property puts its commit in `metadata/`.
+    shutil.copy(writer.metadata_location.removeprefix("file://"), table.directory / "metadata")
+    assert table.fetch_ids() == [1]
+    writer.append(build_rows(2))
+    with raises_sqlstate("XX001", "write.metadata.path"):
+        table.fetch_ids()
 
 
 def test_vacuumed_delta_version_has_expired(table):

@@ -4,7 +4,9 @@ import json
 import re
 from urllib.parse import quote
 
+import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.parquet_bytes import encode_parquet
@@ -172,3 +174,14 @@ def test_similar_names_are_ordinary_directories(table):
     table.write_files({f"t/{path}": 1 for path in paths} | {"t/_started_at": "noon", "t/_committed_by": "me"})
     table.write_files({"metadata/t.metadata.json": "{}", "metadata/2026-01-01.metadata.json": "{}"})
     assert table.fetch_sum("t") == len(paths)
+
+
+def test_files_of_a_failed_first_delta_write_are_not_read(table, tmp_path):
+    write_deltalake(tmp_path / "written", pa.table({"v": [1]}))
+    # delta-rs creates the log after the files.
+    [path] = (tmp_path / "written").glob("*.parquet")
+    for name in [f"failed/{path.name}", "renamed/a.parquet"]:
+        table.data.write_object(f"{table.name}/{name}", path.read_bytes())
+    with raises_sqlstate("0A000", "no log"):
+        table.fetch_sum("failed")
+    assert table.fetch_sum(f"failed/{path.name}") == table.fetch_sum("renamed") == 1

@@ -4,10 +4,13 @@ import os
 import time
 
 import pandas as pd
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
 from harness.session import raises_sqlstate
 
 UNSAMPLED_INDEX = 1
@@ -164,6 +167,87 @@ def test_marker_that_is_written_again_is_skipped(cluster, table, file_name):
         (table / name).touch()
         os.utime(table / name, (access_time, now + 1))
     assert cluster.fetch_rows(f"TABLE {table.name}") == [(1,)]
+
+
+def truncate_file(path):
+    """Give `path` the state that it has long after its creation, while a writer overwrites it."""
+    path.write_bytes(b"")
+    os.utime(path, (time.time(), time.time() + 1))
+
+
+@pytest.mark.parametrize(
+    ("other_name", "name", "is_read_first"),
+    [
+        ("east", "west", True),
+        ("east", "west", False),
+        ("east.dat", "west.dat", False),
+        ("part.0", "part.1", False),
+        ("day=1/data", "day=2/data", False),
+        ("east.parquet", "west", True),
+        ("east", "done", True),
+    ],
+)
+def test_empty_file_with_an_unusual_name_is_not_skipped(cluster, table, other_name, name, is_read_first):
+    write_file(table / other_name, id=[1])
+    write_file(table / name, id=[2])
+    if is_read_first:
+        assert cluster.fetch_value(f"SELECT sum(id) FROM {table.name}") == 3
+    truncate_file(table / name)
+    with raises_sqlstate("XX001", name):
+        cluster.fetch_value(f"SELECT sum(id) FROM {table.name}")
+
+
+@pytest.mark.parametrize("file_name", ["000000_0", "0.parquet", "east"])
+def test_locks_and_logs_are_skipped_in_any_directory(cluster, table, file_name):
+    write_file(table / "day=1" / file_name, id=[1])
+    (table / "day=2").mkdir()
+    truncate_file(table / "last_run")
+    for name in ["DONE", "job_1.lock", "errors.log", "READY_20260301", "write-lock"]:
+        truncate_file(table / "day=1" / name)
+        truncate_file(table / "day=2" / name)
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(1, 1)]
+
+
+def wait_until_ambiguous(cluster, name):
+    def is_refused():
+        try:
+            assert cluster.fetch_rows(f"TABLE {name}") == [(1,)]
+        except psycopg.errors.DuplicateTable:
+            return True
+
+    # A search of --data that takes over a second decides only for later statements.
+    wait_until(is_refused, f"the name {name} is ambiguous", 60)
+
+
+def test_stored_table_hides_no_later_directory(cluster, table):
+    cluster.execute(f"CREATE TABLE {table.name} AS SELECT 1 AS id; CREATE VIEW bound AS TABLE {table.name}")
+    write_file(table / "0.parquet", id=[2])
+    wait_until_ambiguous(cluster, table.name)
+    for sql in [f"TABLE public.{table.name}", f"CREATE TABLE copied AS TABLE {table.name}"]:
+        with raises_sqlstate("42P07", "ambiguous"):
+            cluster.execute(sql)
+    assert cluster.fetch_rows("TABLE bound") == [(1,)]
+    assert cluster.fetch_rows(f"SELECT 1 FROM information_schema.columns WHERE table_name = '{table.name}'")
+    cluster.execute(f"ALTER TABLE {table.name} RENAME TO renamed")
+    assert cluster.fetch_rows(f"TABLE bound UNION ALL TABLE {table.name} ORDER BY 1") == [(1,), (2,)]
+
+
+def test_export_or_empty_directory_disables_no_stored_table(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    config = ClusterConfig(data, 1, coordinator_arguments=[f"--export-location={data}"])
+    with Cluster(config, tmp_path / "state") as cluster:
+        cluster.execute("CREATE TABLE orders AS SELECT 1 AS id")
+        (data / "orders").mkdir()
+        assert cluster.fetch_rows("TABLE orders") == [(1,)]
+        for location in ["orders.parquet", "orders/1.csv", "orders/1.parquet"]:
+            cluster.execute(f"COPY orders TO '{location}'")
+            assert cluster.fetch_rows("TABLE orders") == [(1,)]
+        write_file(data / "source/0.parquet", id=[1])
+        cluster.execute(f"CREATE EXTERNAL TABLE linked LOCATION '{data}/source'")
+        (data / "linked").symlink_to("source")
+        assert cluster.fetch_rows("TABLE linked") == [(1,)]
+        write_file(data / "orders/2.parquet", id=[2])
+        wait_until_ambiguous(cluster, "orders")
 
 
 def test_partition_may_have_a_space_before_its_offset(cluster, table):

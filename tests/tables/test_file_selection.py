@@ -118,3 +118,11 @@ def test_link_that_puts_rows_in_a_second_partition_is_refused(cluster, table):
     create_entries(table, ["day=2/a", "day=3 -> day=2"])
     with raises_sqlstate("0A000", "day=3"):
         cluster.execute(f"TABLE {table.name}")
+
+
+@pytest.mark.parametrize("original", ["a.parquet", "000000_0"])
+def test_checksum_file_is_skipped(cluster, table, original):
+    create_entries(table, [original])
+    for extension in ["md5", "sha256", "crc", "asc"]:
+        (table / f"{original}.{extension}").write_text("d41d8cd98f00b204e9800998ecf8427e\n")
+    assert cluster.fetch_rows(f"TABLE {table.name}") == [(1,)]

@@ -174,6 +174,9 @@ MOMENTS = [datetime(2026, 2, 10), datetime(2026, 2, 10, 9, 30, 0, 250000)]
         ([9, 2**64 - 1], pa.uint64(), "9"),
         ([Decimal("9.5"), Decimal(10)], pa.decimal128(38, 18), "9.5"),
         ([Decimal(0), Decimal(10)], pa.decimal128(12, 8), "0"),
+        ([Decimal("1e-10"), Decimal("1.5e-9")], pa.decimal128(12, 10), "0.0000000001"),
+        ([Decimal("-1e-10"), Decimal("0.5")], pa.decimal128(12, 10), "-0.0000000001"),
+        ([-0.0, 10.0], pa.float64(), "0"),
         ([False, True], pa.bool_(), "f"),
     ],
 )
@@ -258,6 +261,24 @@ def test_range_index_of_another_length_is_not_guessed(cluster, table):
     assert cluster.fetch_rows(f"TABLE {table.name} ORDER BY 1") == [(6,), (7,)]
     write_file(table / "stored", parcel_id=[9])
     with raises_sqlstate("22000", "slice"):
+        cluster.execute(f"SELECT parcel_id FROM {table.name}")
+
+
+@pytest.mark.parametrize("method", ["split", "append"])
+def test_range_index_of_a_split_or_appended_frame_is_never_misnumbered(cluster, table, method):
+    frame = pd.DataFrame(
+        {"depot": [1, 2, 1, 2], "grams": [5, 6, 7, 8]}, pd.RangeIndex(10, 14, name="parcel_id")
+    )
+    if method == "split":
+        frame.to_parquet(table, partition_cols=["depot"])
+    else:
+        table.mkdir()
+        with pq.ParquetWriter(table / "a", pa.table(frame[:2]).schema) as writer:
+            writer.write_table(pa.table(frame[:2]))
+            writer.write_table(pa.table(frame[2:]))
+    # No file says which of the index's values its rows have.
+    assert cluster.fetch_value(f"SELECT sum(grams) FROM {table.name}") == 26
+    with raises_sqlstate("42703"):
         cluster.execute(f"SELECT parcel_id FROM {table.name}")
 
 

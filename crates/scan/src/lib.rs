@@ -31,3 +31,4 @@ pub use summary::{
     ChunkSummary, FileColumn, Footer, RowGroupSummary, StatedValues, VARIABLE_SCALE_PREFIX, summarize_file,
 };
 pub use table_storage::TableStorage;
+pub use writer::WriterKind;

@@ -19,7 +19,7 @@ use crate::range_index::{RangeIndex, list_range_indexes};
 use crate::schema::{Group, Subtree};
 use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
-use crate::writer::{Statistic, Writer};
+use crate::writer::{Statistic, Writer, WriterKind};
 
 /// With a column's name, it is the key of the footer's property that has the column's variable scale.
 pub const VARIABLE_SCALE_PREFIX: &str = "plimsoll.variable_scale.";
@@ -39,6 +39,7 @@ pub struct Footer {
     /// By column name. The planner interprets the values.
     pub variable_scales: BTreeMap<String, String>,
     pub range_indexes: Box<[RangeIndex]>,
+    pub writer_kind: WriterKind,
 }
 
 impl Footer {
@@ -260,7 +261,15 @@ pub fn summarize_file(
     }
     let variable_scales = metadata.properties.iter().filter_map(parse_variable_scale).collect();
     let range_indexes = list_range_indexes(metadata, &columns, total_row_count).into();
-    Ok(Footer { version, columns, row_groups: summaries, checksums: None, variable_scales, range_indexes })
+    Ok(Footer {
+        version,
+        columns,
+        row_groups: summaries,
+        checksums: None,
+        variable_scales,
+        range_indexes,
+        writer_kind: writer.get_kind(),
+    })
 }
 
 fn mark_null_columns(columns: &mut [FileColumn], row_groups: &[RowGroupSummary]) {

@@ -31,6 +31,16 @@ pub struct Writer<'a> {
     is_managed: bool,
 }
 
+/// The writers whose files say something about their directory.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WriterKind {
+    /// It writes only the files of Delta tables.
+    DeltaRs,
+    /// `COPY TO` uses it.
+    ParquetRs,
+    Other,
+}
+
 /// A kind of statistic. Bounds are divided by the comparison that computes them.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Statistic {
@@ -70,6 +80,14 @@ impl<'a> Writer<'a> {
         let created_by = str::from_utf8(metadata.created_by).unwrap_or_default();
         let version = created_by.split_once(" version ").map_or((0, 0), |(_, text)| parse_version(text));
         Self { metadata, name: created_by.split(' ').next().unwrap_or_default(), version, is_managed }
+    }
+
+    pub fn get_kind(&self) -> WriterKind {
+        match self.name {
+            "delta-rs" => WriterKind::DeltaRs,
+            "parquet-rs" => WriterKind::ParquetRs,
+            _ => WriterKind::Other,
+        }
     }
 
     /// Lists what each writer is known to get right, since most have at some time got something wrong.

@@ -155,17 +155,20 @@ impl IcebergSchemas {
             .inspect(|names| self.record_existence(schema_name, names.is_some()))
     }
 
-    async fn list_tables(&self, store_catalog: &Catalog) -> Result<Vec<(String, String)>> {
+    /// Also returns whether the catalog denied the listing of a namespace, whose tables are then omitted.
+    async fn list_tables(&self, store_catalog: &Catalog) -> Result<(Vec<(String, String)>, bool)> {
         self.refresh_names().await?;
         let list_schema = |schema_name: String| async move {
-            let names = self.list_table_names(&schema_name).await?.unwrap_or_default();
-            Ok(Vec::from_iter(names.into_iter().map(|name| (schema_name.clone(), name))))
+            let names = match self.list_table_names(&schema_name).await {
+                Err(error) if error.kind == ErrorKind::PermissionDenied => return Ok(None),
+                names => names?.unwrap_or_default(),
+            };
+            Result::<_>::Ok(Some(Vec::from_iter(names.into_iter().map(|name| (schema_name.clone(), name)))))
         };
-        stream::iter(self.list_cached_names(store_catalog))
-            .map(list_schema)
-            .buffered(CONCURRENT_LISTINGS)
-            .try_concat()
-            .await
+        let listings = stream::iter(self.list_cached_names(store_catalog)).map(list_schema);
+        let listings: Vec<_> = listings.buffered(CONCURRENT_LISTINGS).try_collect().await?;
+        let has_denial = listings.contains(&None);
+        Ok((listings.into_iter().flatten().flatten().collect(), has_denial))
     }
 }
 
@@ -188,14 +191,20 @@ impl Service {
 impl Session {
     /// Returns the schema and the name of each table. An outage must not fail the listing of other relations.
     pub(crate) async fn list_iceberg_tables(&self, store_catalog: &Catalog) -> Vec<(String, String)> {
-        self.service.iceberg_schemas.list_tables(store_catalog).await.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot list the tables of --iceberg-catalog");
-            if self.get_settings().are_warnings_enabled() {
-                self.send_notice(Notice::Warning(
-                    "the tables of --iceberg-catalog are omitted, because listing them failed",
-                ));
+        let (tables, warning) = match self.service.iceberg_schemas.list_tables(store_catalog).await {
+            Ok((tables, false)) => return tables,
+            Ok((tables, true)) => (
+                tables,
+                "the tables of some namespaces of --iceberg-catalog are omitted, because listing them is denied",
+            ),
+            Err(error) => {
+                tracing::warn!(%error, "cannot list the tables of --iceberg-catalog");
+                (Vec::new(), "the tables of --iceberg-catalog are omitted, because listing them failed")
             }
-            Vec::new()
-        })
+        };
+        if self.get_settings().are_warnings_enabled() {
+            self.send_notice(Notice::Warning(warning));
+        }
+        tables
     }
 }

@@ -14,6 +14,7 @@ mod delivery_status;
 mod equality_deletes;
 mod export;
 mod export_name;
+mod hidden_tables;
 mod iceberg_schemas;
 mod identity;
 mod interrupt;

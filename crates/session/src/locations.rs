@@ -13,10 +13,12 @@ use plimsoll_storage::{is_local, normalize_url};
 use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
 use crate::ServiceConfig;
+use crate::hidden_tables::HiddenTables;
 
 /// All are normalized URLs.
 pub struct Locations {
     pub data: Option<String>,
+    pub hidden_tables: HiddenTables,
     readable: Vec<String>,
     writable: Vec<String>,
     store_url: String,
@@ -50,6 +52,7 @@ impl Locations {
         }
         Ok(Self {
             data: data.into_iter().next(),
+            hidden_tables: HiddenTables::default(),
             readable,
             writable,
             store_url: store.get_url().into(),
@@ -83,6 +86,13 @@ impl Locations {
             }
         }
         Ok(url)
+    }
+
+    /// Returns whether one of two URLs is at or below the other.
+    pub async fn have_common_files(&self, left_url: &str, right_url: &str) -> Result<bool> {
+        let left = self.store_boundary.canonicalize_location(left_url).await?;
+        let right = self.store_boundary.canonicalize_location(right_url).await?;
+        Ok(left.starts_with(&right) || right.starts_with(&left))
     }
 
     /// A table of `--data` may be a link to anywhere but the store.

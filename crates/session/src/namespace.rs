@@ -102,10 +102,16 @@ pub struct Namespace {
     /// The tables of each namespace of `--iceberg-catalog` that the statement has searched.
     iceberg_tables: tokio::sync::Mutex<HashMap<String, Vec<String>>>,
     service: Arc<Service>,
-    /// It is read only for a name that is not in the catalog, since its mount may hang.
-    data_directory: OnceCell<DataDirectory>,
+    pub data_tables: Arc<DataTables>,
     table_claim: Arc<TableClaim>,
     transaction: Arc<Mutex<CatalogTransaction>>,
+}
+
+/// The tables of `--data`, as one statement lists them.
+pub struct DataTables {
+    pub service: Arc<Service>,
+    /// It is read on demand, since its mount may hang.
+    directory: OnceCell<DataDirectory>,
 }
 
 impl Namespace {
@@ -247,19 +253,29 @@ impl Namespace {
         Ok(key.schema_id == SchemaId::PUBLIC && self.find_data_table(&key.name).await?.is_some())
     }
 
-    /// A name in lower case also finds a table whose directory has capitals.
     pub async fn find_data_table(&self, name: &str) -> Result<Option<Vec<String>>> {
-        let mut tables = self.list_data_tables(Some(name)).await?;
+        self.data_tables.find_table(name).await
+    }
+
+    pub async fn list_data_tables(&self, name: Option<&str>) -> Result<BTreeMap<String, Vec<String>>> {
+        self.data_tables.list_tables(name).await
+    }
+}
+
+impl DataTables {
+    /// A name in lower case also finds a table whose directory has capitals.
+    pub async fn find_table(&self, name: &str) -> Result<Option<Vec<String>>> {
+        let mut tables = self.list_tables(Some(name)).await?;
         let is_folded = tables.len() == 1 && name == name.to_ascii_lowercase();
         Ok(if is_folded { tables.into_values().next() } else { tables.remove(name) })
     }
 
     /// Returns the URLs of each table name in `--data`. A directory and a file may have the same name.
     /// With `name`, returns only the names that equal it apart from case.
-    pub async fn list_data_tables(&self, name: Option<&str>) -> Result<BTreeMap<String, Vec<String>>> {
+    async fn list_tables(&self, name: Option<&str>) -> Result<BTreeMap<String, Vec<String>>> {
         let (storage, mut tables) = (&self.service.storage, BTreeMap::<_, Vec<_>>::new());
         let Some(url) = &self.service.locations.data else { return Ok(tables) };
-        let directory = self.data_directory.get_or_try_init(|| DataDirectory::read(storage, url)).await?;
+        let directory = self.directory.get_or_try_init(|| DataDirectory::read(storage, url)).await?;
         for (name, table_url) in directory.list_tables(storage, name).await? {
             tables.entry(name).or_default().push(table_url);
         }
@@ -290,7 +306,7 @@ impl Session {
             catalog,
             committed,
             service: self.service.clone(),
-            data_directory: OnceCell::new(),
+            data_tables: Arc::new(DataTables { service: self.service.clone(), directory: OnceCell::new() }),
             table_claim,
             transaction: self.catalog_transaction.clone(),
         })

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
@@ -31,6 +32,8 @@ use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 
 /// The fraction of the sessions' pool that results which are not saved must leave free.
 const LOCAL_RESULT_HEADROOM: f64 = 0.5;
+/// Each run of a statement may find only the next wider type of a column.
+const MAX_RUN_COUNT: usize = 8;
 
 pub fn build_plan_rows(text: &str) -> Result<RowStream> {
     RowStream::from_text_columns(vec![("QUERY PLAN", text.lines().collect())])
@@ -75,7 +78,40 @@ impl Session {
         ))
     }
 
+    /// A statement that fails on the type of an unsampled file runs again as a new query, with that file in the sample.
     pub(crate) async fn execute_data_statement(
+        &self,
+        statement: &Statement,
+        parameters: &[Parameter],
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        use Command::*;
+        let is_repeatable = matches!(
+            statement.command,
+            Query(_)
+                | Explain { .. }
+                | CopyToClient { .. }
+                | CopyToFile { .. }
+                | CreateTable { .. }
+                | Insert(_)
+        );
+        let mut run_count = 1;
+        loop {
+            let start_time = Instant::now();
+            match self.run_data_statement(statement, parameters, interrupt).await {
+                Err(error)
+                    if is_repeatable
+                        && self.service.storage.extend_sample(&error, start_time)
+                        && run_count < MAX_RUN_COUNT =>
+                {
+                    run_count += 1
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn run_data_statement(
         &self,
         statement: &Statement,
         parameters: &[Parameter],

@@ -386,7 +386,20 @@ impl<'a> Resolver<'a> {
         let may_be_function =
             target.is_none() && matches!(written.schema(), Some(USER_SCHEMA | "pg_catalog"));
         if !(may_be_function && self.is_table_function(reference.table(), &query.statement).await?) {
-            self.register_relation(target.as_ref().unwrap_or(reference), depth).await?;
+            let resolved = target.as_ref().unwrap_or(reference);
+            self.register_relation(resolved, depth).await?;
+            // A stored view keeps the relation that it first meant.
+            if self.purpose != Purpose::Describe
+                && query.dependencies.is_none()
+                && resolved.schema().is_none_or(|name| name == USER_SCHEMA)
+                && pg_catalog::find_view_sql(resolved).is_none()
+            {
+                let key = RelationKey {
+                    schema_id: SchemaId::PUBLIC,
+                    name: remove_version(resolved.table()).into(),
+                };
+                self.get_namespace().await?.check_unambiguous_name(&key).await?;
+            }
         }
         Ok(target.map(|target| (reference.clone(), target)))
     }

@@ -56,8 +56,8 @@ impl Table {
 
 impl CacheInput {
     pub async fn open_scan(table: Arc<Table>, spec: &ScanSpec) -> Result<Self> {
-        let (selector, snapshot) = table.prepare_scan(spec, None).await?;
-        Ok(Self { snapshot: selector.prune_files(&snapshot), table })
+        let (_, snapshot) = table.prepare_scan(spec, None).await?;
+        Ok(Self { snapshot, table })
     }
 
     pub fn get_table_url(&self) -> &str {
@@ -197,6 +197,11 @@ impl CacheInput {
     }
 
     fn create_selector(&self, columns: &[ScanColumn]) -> Result<Selector> {
-        Selector::new(&ScanSpec::from_columns(columns.into()), None, self.snapshot.definition.clone())
+        Selector::new(
+            self.table.source.get_storage(),
+            &ScanSpec::from_columns(columns.into()),
+            None,
+            self.snapshot.definition.clone(),
+        )
     }
 }

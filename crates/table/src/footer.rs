@@ -9,10 +9,12 @@ use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
-use plimsoll_storage::{Fetcher, identify_location};
+use plimsoll_storage::{Fetcher, identify_location, is_local};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MetadataStorage;
+use crate::directory::is_parquet_name;
 use crate::file::{ContentId, File, Origin};
 use plimsoll_scan::{
     ChunkSummary, FileColumn, Footer, RangeIndex, RowGroupSummary, StatedValues, summarize_file,
@@ -31,10 +33,13 @@ const TABLE_READ_COUNT: usize = 4;
 /// The limit on the footers and deleted positions that all scans hold for files that they have not reached.
 const READ_AHEAD_BYTES: usize = 64 << 20;
 const MAX_FETCHER_COUNT: usize = 4096;
+const MAX_PARQUET_URL_COUNT: usize = 100_000;
 
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
     footers: quick_cache::sync::Cache<ContentId, Arc<Footer>, FooterWeighter>,
+    /// The hashed URLs of the local files that had a footer in some version, although their names do not say so.
+    parquet_urls: quick_cache::sync::Cache<u64, ()>,
     /// One for each directory, so that requests which hang below one prefix delay no others.
     fetchers: quick_cache::sync::Cache<String, Arc<Fetcher>>,
     reads: Semaphore,
@@ -111,6 +116,7 @@ impl Default for FooterCache {
                 Default::default(),
                 Default::default(),
             ),
+            parquet_urls: quick_cache::sync::Cache::new(MAX_PARQUET_URL_COUNT),
             fetchers: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             table_reads: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
@@ -144,6 +150,11 @@ impl FooterCache {
         self.footers.get(&file.get_content_id())
     }
 
+    /// Returns whether the file at `url`, which has no Parquet extension, is known to have been a Parquet file.
+    pub fn was_parquet_file(&self, url: &str) -> bool {
+        self.parquet_urls.contains_key(&xxh3_64(url.as_bytes()))
+    }
+
     pub fn remove_footer(&self, file: &File) {
         self.footers.remove(&file.get_content_id());
     }
@@ -153,6 +164,9 @@ impl FooterCache {
         let key = file.get_content_id();
         let reading = storage.caches.failures.share_failure(&file.url, self.read_footer(storage, file));
         let footer = self.footers.get_or_insert_async(&key, reading).await?;
+        if file.origin == Origin::External && is_local(&file.url) && !is_parquet_name(&file.url) {
+            self.parquet_urls.insert(xxh3_64(file.url.as_bytes()), ());
+        }
         // A file of an earlier release gains its checksums later.
         if matches!(file.origin, Origin::Managed { .. }) && footer.checksums.is_none() {
             self.footers.remove(&key);
@@ -208,6 +222,12 @@ async fn read_verified_range(
 pub(crate) fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
     if tail.ends_with(ENCRYPTED_MAGIC) {
         bail!(Unsupported, "encrypted Parquet files are not supported");
+    }
+    if file_bytes == 0 {
+        bail!(
+            DataCorrupted,
+            "the file is truncated to 0 bytes: if it is no data file, rename it to start with _"
+        );
     }
     let Some((tail, &length)) = tail.strip_suffix(MAGIC).and_then(<[u8]>::split_last_chunk) else {
         bail!(DataCorrupted, "the file is truncated or is not a Parquet file: it does not end with PAR1")

@@ -11,6 +11,7 @@ use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{Scalar, is_nested_type, is_tagged_type};
 use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, NestedLeaf, NestedNode, ScanColumn};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_scan::types::{get_engine_type, merge_types};
 use plimsoll_scan::{FileColumn, Group, GroupKind};
 
 use crate::column::{
@@ -169,6 +170,25 @@ impl TableColumn {
                 part.adopt_duration_units(stored);
             }
         }
+    }
+
+    /// Returns the type of a leaf of `stored`, if this column's inferred type for it does not include that.
+    pub(crate) fn find_wider_type(&self, stored: &FileColumn) -> Option<DataType> {
+        if self.type_source != TypeSource::Files || stored.is_all_null {
+            return None;
+        }
+        if let Some(group) = self.match_group(stored) {
+            return self
+                .list_parts()
+                .iter()
+                .enumerate()
+                .find_map(|(index, part)| part.find_wider_type(part.find_in_group(group, index).ok()??));
+        }
+        let stored_type = &stored.storage.as_ref().ok()?.1.stored_type;
+        get_engine_type(stored_type).ok().filter(|stored_type| {
+            *stored_type != self.data_type
+                && merge_types(&self.data_type, stored_type).as_ref() != Some(&self.data_type)
+        })
     }
 
     /// `index` is that of this part in its parent.

@@ -30,9 +30,13 @@ pub type PartitionFilter<'a> = &'a (dyn Fn(&Partition) -> bool + Sync);
 pub fn infer_value_type(values: &[&str]) -> DataType {
     use DataType::*;
     let Some(first) = values.first() else { return Utf8View };
-    let scale = count_decimal_digits(first).and_then(|(_, scale)| i8::try_from(scale).ok());
+    // Java prints a small float as `1.0E-10`, and a decimal of 11 digits too.
+    let are_java_floats = values.iter().all(|value| value.contains('.') && value.contains('E'));
+    let scale = count_decimal_digits(first)
+        .filter(|_| !are_java_floats)
+        .and_then(|(_, scale)| i8::try_from(scale).ok());
     let has_fraction_or_exponent =
-        |value: &&str| [".", "e-", "e+"].iter().any(|marker| value.contains(marker));
+        |value: &&str| *value == "-0" || [".", "e-", "e+"].iter().any(|marker| value.contains(marker));
     let is_float = values.iter().any(|value| has_fraction_or_exponent(value) || is_non_finite(value))
         && !values.iter().all(|value| is_non_finite(value));
     let candidates = [
@@ -116,9 +120,15 @@ pub fn is_non_finite(text: &str) -> bool {
 
 /// Returns the numbers of all digits and of those after the point, if `text` is a printed decimal with a fraction.
 fn count_decimal_digits(text: &str) -> Option<(usize, usize)> {
-    // Arrow and Java print a zero of over 6 decimals as `0E-7`.
-    if let Some(Ok(scale @ 7..)) = text.strip_prefix("0E-").map(str::parse) {
-        return Some((scale, scale));
+    // Arrow and Java print a decimal below 0.000001 with an exponent, as `0E-7` or `1.5E-9`.
+    if let Some((mantissa, exponent)) = text.strip_prefix('-').unwrap_or(text).split_once("E-") {
+        let (digit, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let is_normalized =
+            digit.len() == 1 && is_number(digit) && (mantissa == digit || is_number(fraction));
+        let exponent =
+            exponent.parse::<u8>().ok().filter(|value| *value >= 7 && value.to_string() == exponent);
+        let scale = usize::from(exponent?) + fraction.len();
+        return is_normalized.then_some((scale, scale));
     }
     let (integer, fraction) = text.strip_prefix('-').unwrap_or(text).split_once('.')?;
     (integer.parse::<u128>().is_ok_and(|value| value.to_string() == integer) && is_number(fraction))

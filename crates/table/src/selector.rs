@@ -16,16 +16,21 @@ use plimsoll_storage::name_file;
 
 use crate::column::{NameUsage, PartitionRole, Placement, TableColumn, TableDefinition};
 use crate::deletion::count_deleted_rows;
+use crate::directory::check_committed_file;
 use crate::file::{File, Origin};
+use crate::logged_statistics::is_contradicted;
 use crate::nested::{FieldColumn, StoredField};
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
 use crate::snapshot::TableSnapshot;
 use crate::splits::{attach_deleted_rows, divide_row_group};
+use crate::storage::Caches;
+use crate::{FileStatistics, MetadataStorage};
 use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
 use plimsoll_scan::types::get_engine_type;
 use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
 
 pub struct Selector {
+    caches: Arc<Caches>,
     spec: ScanSpec,
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
@@ -88,6 +93,7 @@ impl SelectedColumn<'_> {
 
 impl Selector {
     pub fn new(
+        storage: &MetadataStorage,
         spec: &ScanSpec,
         runtime_predicate: Option<Expr>,
         definition: Arc<TableDefinition>,
@@ -113,6 +119,7 @@ impl Selector {
         };
         let column_indexes = spec.columns.iter().map(find_index).collect::<Result<_>>()?;
         Ok(Self {
+            caches: storage.caches.clone(),
             spec: spec.clone(),
             types,
             conjuncts,
@@ -248,6 +255,42 @@ impl Selector {
         })
     }
 
+    /// Returns whether `footer` shows that the file's logged `statistics` are wrong for a column of the filter.
+    pub fn contradicts_statistics(&self, file: &File, footer: &Footer, statistics: &FileStatistics) -> bool {
+        self.filter_columns.iter().any(|&index| {
+            let (Some(statistics_index), Ok(placement)) =
+                (self.get_column(index).statistics_index, self.place_column(index, file, footer))
+            else {
+                return false;
+            };
+            let logged = statistics.get_domain(statistics_index);
+            footer.row_groups.iter().any(|row_group| {
+                let column = select_column(&self.spec.columns[index], &placement, row_group);
+                let has_null = match &column {
+                    SelectedColumn::Stored { chunk, .. } => chunk.null_count > Some(0),
+                    column => matches!(column, SelectedColumn::Constant(Scalar::Null)),
+                };
+                is_contradicted(&logged, &column.into_domain(), has_null)
+            })
+        })
+    }
+
+    /// Notes each column of the scan whose inferred type would change if the sample had `file`.
+    fn record_wider_types(&self, file: &File, footer: &Footer) {
+        for &table_index in &self.column_indexes {
+            let column = self.get_table_column(table_index);
+            let Ok(StoredField { array, value: Some(stored) }) = self.find_stored_column(table_index, footer)
+            else {
+                continue;
+            };
+            let part = if array.is_some() { &column.parts[0] } else { column };
+            if let Some(data_type) = part.find_wider_type(stored) {
+                let additions = &self.caches.sample_additions;
+                additions.record_candidate(&self.definition.url, (column.name.clone(), data_type), file);
+            }
+        }
+    }
+
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = self.find_stored_column(self.column_indexes[index], footer)?;
@@ -318,6 +361,13 @@ impl Selector {
     ) -> Result<Vec<SelectedRowGroup<'a>>> {
         if footer.row_groups.is_empty() {
             return Ok(Vec::new());
+        }
+        // A location that names one file reads it.
+        if file.origin == Origin::External && *file.url != self.definition.url {
+            check_committed_file(file, footer)?;
+        }
+        if self.definition.may_lack_columns && indexes.start == 0 {
+            self.record_wider_types(file, footer);
         }
         let placements = (0..self.spec.columns.len()).map(|index| self.place_column(index, file, footer));
         let placements =

@@ -134,6 +134,15 @@ impl TableSnapshot {
         Self::new(self.definition.clone(), self.groups.iter().map(|group| group.prune_files(may_match)))
     }
 
+    /// Returns every file if there are at most `file_limit`, and otherwise a sample, each with its logged statistics.
+    pub(crate) fn sample_statistics(&self, file_limit: usize) -> Vec<(File, FileStatistics)> {
+        let indexes = spread_indexes(self.get_file_count(), file_limit);
+        let get_file = |(group, index): (Arc<FileGroup>, usize)| {
+            Some((group.get_file(index), group.records.get(index)?.statistics.clone()))
+        };
+        locate_files(self.groups.clone(), indexes).filter_map(get_file).collect()
+    }
+
     pub fn compute_difference<'a>(&'a self, later: &'a Self) -> SnapshotDifference<'a> {
         let subtract_groups = |left: &'a Self, right: &Self| {
             let right_groups = HashSet::<_>::from_iter(&*right.groups);
@@ -178,19 +187,33 @@ pub(crate) fn select_files(
     groups: Arc<[Arc<FileGroup>]>,
     indexes: impl Iterator<Item = usize> + Send,
 ) -> impl Iterator<Item = File> + Send {
+    locate_files(groups, indexes).map(|(group, index)| group.get_file(index))
+}
+
+/// Like [`select_files`], but returns each file's group and its index there.
+fn locate_files(
+    groups: Arc<[Arc<FileGroup>]>,
+    indexes: impl Iterator<Item = usize> + Send,
+) -> impl Iterator<Item = (Arc<FileGroup>, usize)> + Send {
     let (mut group_index, mut start) = (0, 0);
     indexes.map(move |index| {
         while index >= start + groups[group_index].files.len() {
             start += groups[group_index].files.len();
             group_index += 1;
         }
-        groups[group_index].get_file(index - start)
+        (groups[group_index].clone(), index - start)
     })
 }
 
 /// A sample of more than `limit` items is incomplete at any size, so it has only a quarter of `limit`.
 pub(crate) fn get_sample_size(count: usize, limit: usize) -> usize {
     if count <= limit { count } else { limit / 4 }
+}
+
+/// Returns a sample of the indexes below `count`, evenly spaced from the first to the last.
+pub(crate) fn spread_indexes(count: usize, limit: usize) -> impl Iterator<Item = usize> {
+    let chosen_count = get_sample_size(count, limit);
+    (0..chosen_count).map(move |index| index * (count - 1) / (chosen_count - 1).max(1))
 }
 
 /// Compares the URLs of two directories in scan order, which is depth-first.

@@ -23,6 +23,11 @@ pub trait TableSource: Send + Sync {
     /// Returns the approximate rows of all partitions, once a snapshot has been taken.
     fn get_estimated_row_count(&self) -> f64;
 
+    /// Returns whether `COPY TO` may have written all the sampled files.
+    fn may_be_export(&self) -> bool {
+        false
+    }
+
     /// Fails if any file has a column that the definition lacks, and that a natural join or an outer name of `usage`
     /// would have matched. Only a source that sets [`TableDefinition::may_lack_columns`] needs to implement it.
     async fn check_all_columns(&self, _usage: &NameUsage) -> Result<()> {

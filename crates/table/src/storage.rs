@@ -13,6 +13,7 @@ use crate::directory::SharedListings;
 use crate::footer::FooterCache;
 use crate::lake::{LogCache, MissingFiles};
 use crate::row_sample::SampleCache;
+use crate::sample_additions::SampleAdditions;
 use crate::shared_failures::SharedFailures;
 use crate::snapshot::FileGroup;
 use crate::weak_map::WeakMap;
@@ -27,6 +28,8 @@ pub struct MetadataStorage {
     pub(crate) allows_iceberg_version_guess: bool,
     /// For the parsing of metadata that expands much more than is usual.
     pub(crate) memory_pool: Option<Pool>,
+    /// For the file lists of earlier versions, whether they are cached or in use.
+    pub(crate) file_list_pool: Option<Pool>,
     pub(crate) caches: Arc<Caches>,
 }
 
@@ -37,6 +40,7 @@ pub(crate) struct Caches {
     /// Those of footers and deletions by their file, and those of a log's file list by its table.
     pub failures: SharedFailures,
     pub samples: SampleCache,
+    pub sample_additions: SampleAdditions,
     pub logs: LogCache,
     /// The files from logs that were recently found to be missing, or whose deletions were.
     pub missing_files: MissingFiles,
@@ -53,12 +57,17 @@ impl MetadataStorage {
             check_location: Arc::new(|_| Box::pin(async { Ok(()) })),
             allows_iceberg_version_guess: false,
             memory_pool: None,
+            file_list_pool: None,
             caches: Arc::default(),
         }
     }
 
     pub fn with_memory_pool(self, pool: Pool) -> Self {
         Self { memory_pool: Some(pool), ..self }
+    }
+
+    pub fn with_file_list_limit(self, capacity_bytes: usize) -> Self {
+        Self { file_list_pool: Some(Pool::new("the file lists of AS OF versions", capacity_bytes)), ..self }
     }
 
     /// If `is_allowed`, an Iceberg table without a hint is read at its highest metadata file, which may be uncommitted.

@@ -21,6 +21,7 @@ use crate::column::{NameUsage, TableDefinition};
 use crate::estimate::{self, ScanEstimate};
 use crate::file::load_footers;
 use crate::lake::{AntiJoin, Revision, open_any_format};
+use crate::logged_statistics::prune_files;
 use crate::nested::FieldColumn;
 use crate::partition::Partition;
 use crate::row_sample;
@@ -151,6 +152,11 @@ impl Table {
         self.source.get_estimated_row_count()
     }
 
+    /// See [`TableSource::may_be_export`].
+    pub fn may_be_export(&self) -> bool {
+        self.source.may_be_export()
+    }
+
     /// Makes the statement fail if a column outside the schema could have changed how its names were resolved.
     pub fn add_name_usage(&self, usage: &NameUsage) {
         let definition = self.get_definition();
@@ -209,7 +215,6 @@ impl Table {
     /// Fails if `spec` uses an unreadable column.
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
         let (selector, snapshot) = self.prepare_scan(spec, None).await?;
-        let snapshot = selector.prune_files(&snapshot);
         estimate::estimate_scan(self.source.get_storage(), &snapshot, &selector, spec.columns.len()).await
     }
 
@@ -255,7 +260,6 @@ impl Table {
         runtime_predicate: Option<Expr>,
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let (selector, snapshot) = self.prepare_scan(&spec, runtime_predicate).await?;
-        let snapshot = selector.prune_files(&snapshot);
         let usage = self.name_usage.lock().clone();
         let reads_all_columns = selector.reads_all_columns() || usage.has_partial_wildcard;
         let expanded_structs = selector.list_expanded_structs(&usage);
@@ -288,6 +292,7 @@ impl Table {
         Ok(row_groups.try_flatten().boxed())
     }
 
+    /// Returns the selector of `spec`, and the files that their partitions and logged statistics do not exclude.
     pub(crate) async fn prepare_scan(
         &self,
         spec: &ScanSpec,
@@ -299,10 +304,11 @@ impl Table {
             None => self.freeze(std::slice::from_ref(spec), None).await?,
         };
         let selected = snapshot.select_partitions(&|partition| selector.select_partition(partition));
+        let selected = prune_files(self.source.get_storage(), &selector, selected).await?;
         Ok((selector, selected))
     }
 
     fn create_selector(&self, spec: &ScanSpec, runtime_predicate: Option<Expr>) -> Result<Selector> {
-        Selector::new(spec, runtime_predicate, self.get_definition().clone())
+        Selector::new(self.source.get_storage(), spec, runtime_predicate, self.get_definition().clone())
     }
 }

@@ -47,6 +47,7 @@ pub struct HandleParameter {
 /// What the PostgreSQL protocol sends as notices.
 #[derive(Default)]
 pub struct Notices {
+    /// The last one, if the statement ran again.
     query_id: Option<QueryId>,
     warnings: Vec<&'static str>,
 }
@@ -56,7 +57,7 @@ impl Notices {
         let mut notices = Self::default();
         while let Ok(notice) = receiver.try_recv() {
             match notice {
-                Notice::QueryStarted(query_id) => _ = notices.query_id.get_or_insert(query_id),
+                Notice::QueryStarted(query_id) => notices.query_id = Some(query_id),
                 Notice::Warning(message) if !notices.warnings.contains(&message) => {
                     notices.warnings.push(message)
                 }

@@ -100,7 +100,7 @@ impl Contents {
             None => remove_uncommitted_files(storage, url, &mut entries.files).await?,
         }
         remove_hidden_entries(&mut entries);
-        remove_empty_files(url, &mut entries.files).await?;
+        remove_empty_files(storage, url, &mut entries.files, entries.directories.is_empty()).await?;
         remove_staging_entries(url, &mut entries)?;
         let link_targets = remove_aliases(directory, &mut entries).await?;
         let Entries { files, directories: directory_names, is_atomic, change_times, .. } = entries;

@@ -63,7 +63,7 @@ impl DataDirectory {
             }
         }
         remove_hidden_entries(&mut entries);
-        remove_empty_files(&self.url, &mut entries.files).await?;
+        remove_empty_files(storage, &self.url, &mut entries.files, false).await?;
         let directories = entries.directories.iter().filter(|name| !name.is_empty());
         let mut tables: Vec<_> =
             directories.map(|name| (name.clone(), format!("{}/{name}", self.url))).collect();

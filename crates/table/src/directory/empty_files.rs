@@ -1,22 +1,59 @@
 //! Tells an empty file that never had rows from one that a writer has truncated to overwrite it.
 
+use std::collections::HashSet;
 use std::fs::Metadata;
 use std::time::Duration;
 
 use plimsoll_protocol::Result;
 use plimsoll_storage::{FileEntry, get_path, is_local, limit_file_request, run_file_access};
 
-use super::names::is_parquet_name;
+use super::names::{is_listed, is_parquet_name};
+use crate::MetadataStorage;
+use crate::partition::is_number;
 
 /// `touch` sets the modification time of a file just after it creates it.
 const CREATION_DURATION: Duration = Duration::from_millis(10);
 /// How long an empty file counts as truncated, on a file system that records no creation times.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(3600);
 
-fn is_truncated(name: &str, metadata: &Metadata) -> bool {
+/// Markers, locks and logs are often truncated too. Their names have one of these words.
+const MARKER_WORDS: &[&str] = &[
+    "complete",
+    "completed",
+    "done",
+    "err",
+    "finished",
+    "flag",
+    "heartbeat",
+    "lck",
+    "lock",
+    "log",
+    "marker",
+    "ok",
+    "out",
+    "pid",
+    "ready",
+    "stamp",
+    "stderr",
+    "stdout",
+    "success",
+    "trigger",
+    "txt",
+];
+
+/// Why an empty file may have had rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    /// It has a Parquet extension, or its footer has been read.
+    Certain,
+    /// It is named as the data files of its directory are.
+    SimilarName,
+}
+
+fn is_truncated(evidence: Evidence, metadata: &Metadata) -> bool {
     // Touching a marker again sets both times, and a truncation only one. A read just before that can set the other, so
     // a Parquet file is not taken for a marker.
-    if !is_parquet_name(name) && metadata.accessed().ok() == metadata.modified().ok() {
+    if evidence != Evidence::Certain && metadata.accessed().ok() == metadata.modified().ok() {
         return false;
     }
     match (metadata.created(), metadata.modified()) {
@@ -25,31 +62,56 @@ fn is_truncated(name: &str, metadata: &Metadata) -> bool {
     }
 }
 
+/// Returns the extension of `name` unless that is a number, and whether `name` has a digit.
+fn get_name_pattern(name: &str) -> (Option<&str>, bool) {
+    let extension = name.rsplit_once('.').map(|(_, extension)| extension).filter(|text| !is_number(text));
+    (extension, name.bytes().any(|byte| byte.is_ascii_digit()))
+}
+
+fn is_marker_name(name: &str) -> bool {
+    name.split(|character: char| !character.is_ascii_alphabetic()).any(|word| is_listed(word, MARKER_WORDS))
+}
+
 /// Removes the empty `files` of the directory `url`, but for the truncated data files, which fail their scans.
-/// An object in a bucket is replaced atomically.
-pub async fn remove_empty_files(url: &str, files: &mut Vec<FileEntry>) -> Result<()> {
-    // Hive and Trino number their files, and give them no extension. Markers, locks and logs are often truncated too.
-    let has_extensions = files.iter().any(|file| file.bytes > 0 && is_parquet_name(&file.name));
-    let is_data_name = |name: &str| {
-        is_parquet_name(name)
-            || !has_extensions && !name.contains('.') && name.bytes().any(|byte| byte.is_ascii_digit())
+/// `is_leaf` is whether it belongs to one table and has no subdirectory. An object in a bucket is replaced atomically.
+pub async fn remove_empty_files(
+    storage: &MetadataStorage,
+    url: &str,
+    files: &mut Vec<FileEntry>,
+    is_leaf: bool,
+) -> Result<()> {
+    files.retain(|file| file.bytes > 0 || is_local(url));
+    if files.iter().all(|file| file.bytes > 0) {
+        return Ok(());
+    }
+    let names = files.iter().filter(|file| file.bytes > 0).map(|file| &*file.name);
+    let patterns = HashSet::<_>::from_iter(names.clone().map(get_name_pattern));
+    let has_extensions = names.clone().any(is_parquet_name);
+    let find_evidence = |name: &str| {
+        if is_parquet_name(name) || storage.caches.footers.was_parquet_file(&format!("{url}/{name}")) {
+            return Some(Evidence::Certain);
+        }
+        let pattern = get_name_pattern(name);
+        // Hive and Trino number their files, and give them no extension.
+        let is_numbered = !has_extensions && pattern == (None, true);
+        let is_similar = is_numbered || patterns.contains(&pattern) || is_leaf && patterns.is_empty();
+        (is_similar && !is_marker_name(name)).then_some(Evidence::SimilarName)
     };
-    files.retain(|file| file.bytes > 0 || is_local(url) && is_data_name(&file.name));
-    if files.iter().any(|file| file.bytes == 0) {
-        let (path, mut examined) = (get_path(url).to_owned(), std::mem::take(files));
+    let empty_names = files.iter().filter(|file| file.bytes == 0).map(|file| &file.name);
+    let mut suspects =
+        Vec::from_iter(empty_names.filter_map(|name| Some((name.clone(), find_evidence(name)?))));
+    if !suspects.is_empty() {
+        let path = get_path(url).to_owned();
         let examine_files = move || {
             // The scan of a file that cannot be examined has the error.
-            examined.retain(|file| {
-                file.bytes > 0
-                    || path
-                        .join(&*file.name)
-                        .metadata()
-                        .ok()
-                        .is_none_or(|metadata| is_truncated(&file.name, &metadata))
+            suspects.retain(|(name, evidence)| {
+                path.join(&**name).metadata().ok().is_none_or(|metadata| is_truncated(*evidence, &metadata))
             });
-            examined
+            suspects
         };
-        *files = limit_file_request(url, run_file_access(url, examine_files)).await??;
+        suspects = limit_file_request(url, run_file_access(url, examine_files)).await??;
     }
+    let truncated_names = HashSet::<_>::from_iter(suspects.into_iter().map(|(name, _)| name));
+    files.retain(|file| file.bytes > 0 || truncated_names.contains(&file.name));
     Ok(())
 }

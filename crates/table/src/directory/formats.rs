@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_scan::{Footer, WriterKind};
 use plimsoll_storage::{Entries, Preview};
 
 use super::names::{is_hidden_directory, split_partition_name};
 use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
-use crate::MetadataStorage;
 use crate::partition::is_number;
+use crate::{File, MetadataStorage};
 
 /// The subdirectories by which a table's root is recognized.
 const MARKER_NAMES: [&str; 7] =
@@ -71,6 +72,20 @@ pub async fn check_directory(storage: &MetadataStorage, url: &str, entries: &Ent
         return refuse_format(url, "DuckLake");
     }
     check_names(storage, url, &names).await
+}
+
+/// Fails if delta-rs wrote `file` for a table. It creates the log only after the files of the first write.
+pub fn check_committed_file(file: &File, footer: &Footer) -> Result<()> {
+    let name = file.url.rsplit('/').next().unwrap_or_default();
+    if footer.writer_kind == WriterKind::DeltaRs && name.starts_with("part-") && name.contains("-c000.") {
+        bail!(
+            Unsupported,
+            "{} was written for a Delta table that has no log here, so it may be uncommitted or deleted: complete the \
+             write, or rename the file not to start with part- to read it",
+            file.url
+        );
+    }
+    Ok(())
 }
 
 /// Checks each directory above `url`, and above `target_url` which has its links resolved, as [`check_directory`] does.

@@ -27,12 +27,14 @@ use arrow::datatypes::Field;
 use async_trait::async_trait;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_scan::WriterKind;
 use plimsoll_storage::normalize_url;
 
 pub use self::data_directory::DataDirectory;
-pub(crate) use self::formats::ICEBERG_MARKER;
 pub use self::formats::may_affect_table;
+pub(crate) use self::formats::{ICEBERG_MARKER, check_committed_file};
 pub(crate) use self::inference::infer_file_columns;
+pub(crate) use self::names::is_parquet_name;
 use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
 pub(crate) use self::stream_log::describe_damaged_files;
@@ -72,6 +74,7 @@ struct DirectorySource {
     /// The declared columns that no sampled file has.
     unseen_names: Vec<String>,
     estimated_row_count: f64,
+    may_be_export: bool,
 }
 
 pub(crate) async fn open_directory(
@@ -116,7 +119,7 @@ fn has_column((file, footer): &SampledFile, name: &str) -> bool {
 impl DirectorySource {
     async fn open(storage: &MetadataStorage, url: &str, declaration: &Declaration) -> Result<Self> {
         let root = Directory::open_root(storage, url).await?;
-        let (sample, omissions) = take_sample(storage, &root).await?;
+        let (mut sample, omissions) = take_sample(storage, &root).await?;
         let is_partial = omissions.exceeds_limits || omissions.first_error.is_some();
         match omissions.first_error {
             Some(error) if sample.is_empty() => return Err(error),
@@ -126,11 +129,14 @@ impl DirectorySource {
             _ => {}
         }
         let keys = partition_keys::infer_partition_columns(storage, &root, &sample).await?;
-        let definition =
-            inference::build_definition(&normalize_url(url)?, &sample, is_partial, keys, declaration)?;
+        let sampled_row_count: f64 = sample.iter().map(|(_, footer)| footer.get_row_count() as f64).sum();
+        let table_url = normalize_url(url)?;
+        if is_partial {
+            sample.extend(storage.load_sample_additions(&table_url).await?);
+        }
+        let definition = inference::build_definition(&table_url, &sample, is_partial, keys, declaration)?;
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
         unseen_names.retain(|name| !sample.iter().any(|file| has_column(file, name)));
-        let sampled_row_count: f64 = sample.iter().map(|(_, footer)| footer.get_row_count() as f64).sum();
         Ok(Self {
             storage: storage.clone(),
             url: url.into(),
@@ -139,6 +145,7 @@ impl DirectorySource {
             definition: definition.into(),
             unseen_names,
             estimated_row_count: sampled_row_count * omissions.file_weight,
+            may_be_export: sample.iter().all(|(_, footer)| footer.writer_kind == WriterKind::ParquetRs),
         })
     }
 
@@ -180,6 +187,10 @@ impl TableSource for DirectorySource {
 
     fn get_estimated_row_count(&self) -> f64 {
         self.estimated_row_count
+    }
+
+    fn may_be_export(&self) -> bool {
+        self.may_be_export
     }
 
     async fn check_all_columns(&self, usage: &NameUsage) -> Result<()> {

@@ -34,7 +34,23 @@ const STAGING_WORDS: &[&str] = &[
     "uploading",
 ];
 
-fn is_listed(word: &str, words: &[&str]) -> bool {
+/// Those of the checksums and signatures that are stored beside a file.
+const SIDECAR_EXTENSIONS: &[&str] = &[
+    "asc",
+    "cksum",
+    "crc",
+    "crc32",
+    "crc32c",
+    "md5",
+    "md5sum",
+    "sha1",
+    "sha256",
+    "sha256sum",
+    "sha512",
+    "sig",
+];
+
+pub fn is_listed(word: &str, words: &[&str]) -> bool {
     words.iter().any(|listed| listed.eq_ignore_ascii_case(word))
 }
 
@@ -93,6 +109,8 @@ pub fn is_staging_file(name: &str, has_file: impl Fn(&str) -> bool) -> bool {
     // DuckDB writes `tmp_NAME` while it replaces the file `NAME`.
     name.strip_prefix("tmp_").is_some_and(&has_file)
         || has_staging_extension(name)
+        || strip_extension(name, SIDECAR_EXTENSIONS)
+            .is_some_and(|original| is_parquet_name(original) || has_file(original))
         || match is_parquet_name(name) {
             true => name.contains(".tmp.") && has_file(&name.replacen(".tmp.", ".", 1)),
             false => list_splits(name).any(|(original, suffix)| {
@@ -118,7 +136,7 @@ pub fn is_staged_value(value: &str) -> bool {
     })
 }
 
-/// Removes unfinished copies and backups from the `entries` of the directory `url`. Fails for a file that may be one.
+/// Removes unfinished copies, backups and checksum files from the `entries` of the directory `url`. Fails for a file that may be one.
 pub fn remove_staging_entries(url: &str, entries: &mut Entries) -> Result<()> {
     let has_file = |name: &str| entries.files.binary_search_by(|file| (*file.name).cmp(name)).is_ok();
     let mut staged_names = Vec::new();

@@ -12,7 +12,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result};
 use super::tree::{CONCURRENT_LISTINGS, Directory};
 use crate::MetadataStorage;
 use crate::file::{File, load_footers};
-use crate::snapshot::{count_files, get_sample_size, select_files};
+use crate::snapshot::{count_files, get_sample_size, select_files, spread_indexes};
 use plimsoll_scan::Footer;
 
 pub type SampledFile = (File, Arc<Footer>);
@@ -102,10 +102,4 @@ pub async fn visit_sample(
         }
     }
     Ok(omissions)
-}
-
-/// Returns a sample of the indexes below `count`, evenly spaced from the first to the last.
-fn spread_indexes(count: usize, limit: usize) -> impl Iterator<Item = usize> {
-    let chosen_count = get_sample_size(count, limit);
-    (0..chosen_count).map(move |index| index * (count - 1) / (chosen_count - 1).max(1))
 }

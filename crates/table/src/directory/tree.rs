@@ -94,7 +94,7 @@ impl Directory {
             Root::File { parent_url, entry } => {
                 root = Self::create_root(&parent_url, &parent_url, HashMap::new());
                 let mut files = vec![entry];
-                remove_empty_files(&parent_url, &mut files).await?;
+                remove_empty_files(storage, &parent_url, &mut files, true).await?;
                 files
             }
         };

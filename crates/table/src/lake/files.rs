@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use plimsoll_budget::Reservation;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_storage::normalize_url;
 use tokio::sync::OnceCell;
@@ -27,6 +28,8 @@ pub struct VersionFiles {
     /// The directories outside the table's own that have one of the files.
     foreign_urls: BTreeSet<String>,
     permission: OnceCell<()>,
+    /// It is set for an earlier version.
+    pub reservation: OnceCell<Reservation>,
 }
 
 impl VersionFiles {
@@ -59,6 +62,7 @@ impl VersionFiles {
             estimated_memory_bytes: memory_sizes.chain(delete_file_sizes).sum::<usize>() as u64,
             foreign_urls: urls.filter(|&url| url != table_url).map(String::from).collect(),
             permission: OnceCell::new(),
+            reservation: OnceCell::new(),
             groups,
             equality_deletes,
         })

@@ -1,7 +1,7 @@
 //! One version of a table with a log, as a statement reads it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
@@ -94,9 +94,21 @@ impl OpenedVersion {
             version.load_files(storage).await.map(Some)
         };
         let load_files = || async {
+            let (logs, wait_start) = (&storage.caches.logs, Instant::now());
+            // A client can name any number of earlier versions, and each has its own list.
+            let pool = storage.file_list_pool.as_ref().filter(|_| *revision != Revision::Latest);
+            let _permit = match pool {
+                Some(_) => Some(logs.acquire_earlier_load(&location.get_name()).await),
+                None => None,
+            };
+            storage.caches.failures.check_failure(self.version.get_url(), wait_start)?;
             let files = retry_reading(read_files).await?.ok_or_else(|| self.build_column_error())?;
+            if let Some(pool) = pool {
+                let reserve = || async { logs.reserve_earlier_list(pool, files.estimated_memory_bytes) };
+                files.reservation.get_or_try_init(reserve).await?;
+            }
             let key = (location.get_name(), *revision);
-            storage.caches.logs.record_size(key, |size| size.file_list_bytes = files.estimated_memory_bytes);
+            logs.record_size(key, |size| size.file_list_bytes = files.estimated_memory_bytes);
             files.check_locations(storage).await?;
             Ok(files)
         };

@@ -19,7 +19,7 @@ use plimsoll_storage::{FileEntry, is_local, name_file};
 use serde::Deserialize;
 
 use super::LOG_DIRECTORY;
-use super::commit_counts::check_action_count;
+use super::commit_counts::{check_action_count, check_hadoop_checksums};
 use super::nesting::check_json_depth;
 use super::page_sizes::PageSizes;
 use super::protocol::remove_empty_features;
@@ -28,6 +28,8 @@ use crate::{File, MetadataStorage};
 const HINT_NAME: &str = "_last_checkpoint";
 /// A commit is read whole.
 const MAX_JSON_BYTES: u64 = 1 << 30;
+/// Hadoop has 4 bytes for each 512.
+const MAX_CHECKSUM_BYTES: u64 = MAX_JSON_BYTES / 64;
 
 /// The state of `_last_checkpoint`.
 #[derive(Default)]
@@ -102,6 +104,23 @@ impl LogStore {
         store::Error::Generic { store: "log", source: error.into() }
     }
 
+    /// Returns no bytes if Hadoop's local file system has not written the file at `url`.
+    async fn read_hadoop_checksums(&self, url: &str) -> Result<Vec<u8>> {
+        let (directory_url, name) = url.rsplit_once('/').unwrap_or_default();
+        let reading = async {
+            let url = format!("{directory_url}/.{name}.crc");
+            let Some(FileEntry { bytes, version, .. }) = self.storage.describe_file(&url).await? else {
+                return Ok(Vec::new());
+            };
+            let file = File { version, ..File::from_log(url.into(), bytes) };
+            file.read_start(&self.storage, MAX_CHECKSUM_BYTES).await
+        };
+        match reading.await {
+            Err(error) if error.kind != ErrorKind::Io => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    }
+
     async fn read_object(&self, url: &str, path: &Path, options: GetOptions) -> Result<GetResult> {
         let is_hint = path.filename() == Some(HINT_NAME);
         if is_hint && self.hint.lock().is_hidden {
@@ -131,6 +150,9 @@ impl LogStore {
         if is_json {
             check_json_depth(&bytes)?;
             check_action_count(&bytes)?;
+            if is_local(url) && url.ends_with(".json") && !bytes.is_empty() {
+                check_hadoop_checksums(&bytes, &self.read_hadoop_checksums(url).await?)?;
+            }
             remove_empty_features(&mut bytes);
         } else if let Some(page_sizes) = self.page_sizes.lock().get_mut(path) {
             page_sizes.check_range(&range, &bytes)?;

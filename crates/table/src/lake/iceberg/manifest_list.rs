@@ -1,10 +1,10 @@
 //! Reads a snapshot's manifest list.
 //!
-//! An Avro file that is truncated between two blocks is valid, and nothing records a list's size. Only the totals in
+//! An Avro file that is truncated between two blocks is valid, and nothing records a list's size. Only the counts in
 //! the snapshot's summary show that manifests are missing.
 
-use iceberg::spec::Snapshot;
-use plimsoll_protocol::{Result, bail, error};
+use iceberg::spec::{Operation, Snapshot};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::name_file;
 
 use super::IcebergVersion;
@@ -66,18 +66,47 @@ fn get_summary_count(snapshot: &Snapshot, property: &str) -> u64 {
 fn count_unlisted_files(snapshot: &Snapshot, manifests: &[ManifestFile]) -> u64 {
     let total_count =
         get_summary_count(snapshot, "total-data-files") + get_summary_count(snapshot, "total-delete-files");
-    let listed_count: Option<u64> = manifests.iter().map(|manifest| manifest.live_file_count).sum();
-    listed_count.map_or(0, |listed_count| total_count.saturating_sub(listed_count))
+    count_live_files(manifests).map_or(0, |listed_count| total_count.saturating_sub(listed_count))
+}
+
+fn count_live_files(manifests: &[ManifestFile]) -> Option<u64> {
+    manifests.iter().map(|manifest| manifest.live_file_count).sum()
 }
 
 impl IcebergVersion {
+    /// Returns how many live files an append has by its own counts and its parent's list, if its summary has no total.
+    async fn count_appended_files(&self, storage: &MetadataStorage, snapshot: &Snapshot) -> Result<u64> {
+        let (summary, added_count) = (snapshot.summary(), get_summary_count(snapshot, "added-data-files"));
+        if summary.operation != Operation::Append
+            || added_count == 0
+            || summary.additional_properties.contains_key("total-data-files")
+        {
+            return Ok(0);
+        }
+        let mut parent_count = 0;
+        if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| self.metadata.snapshot_by_id(id)) {
+            match self.read_manifest_list(storage, parent).await {
+                Ok(manifests) => parent_count = count_live_files(&manifests).unwrap_or(0),
+                Err(error) if error.kind == ErrorKind::Io => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let removed_count: u64 = ["deleted-data-files", "removed-delete-files", "deleted-duplicate-files"]
+            .iter()
+            .map(|property| get_summary_count(snapshot, property))
+            .sum();
+        Ok((parent_count + added_count).saturating_sub(removed_count))
+    }
+
     pub(super) async fn list_manifests(
         &self,
         storage: &MetadataStorage,
         snapshot: &Snapshot,
     ) -> Result<Vec<ManifestFile>> {
         let manifests = self.read_manifest_list(storage, snapshot).await?;
-        let unlisted_count = count_unlisted_files(snapshot, &manifests);
+        let appended_count = self.count_appended_files(storage, snapshot).await?;
+        let unlisted_count = count_unlisted_files(snapshot, &manifests)
+            .max(count_live_files(&manifests).map_or(0, |count| appended_count.saturating_sub(count)));
         // Writers derive the totals from the parent's, and subtract a file that was added twice only once.
         let mut explained_count = get_summary_count(snapshot, "deleted-duplicate-files");
         if unlisted_count > explained_count

@@ -8,13 +8,15 @@ use flate2::read::GzDecoder;
 use iceberg::spec::TableMetadata;
 use parking_lot::Mutex;
 use plimsoll_budget::Reservation;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::{FileEntry, name_file};
 use serde_json::{Map, Value};
 
 use super::metadata_json::{convert_json_error, parse_metadata};
+use super::moved_metadata::list_moved_files;
 use super::{MAX_METADATA_FILE_BYTES, METADATA_DIRECTORY, read_whole_file};
 use crate::MetadataStorage;
+use crate::lake::files::convert_absolute_path;
 use crate::lake::run_blocking;
 
 const HINT_NAME: &str = "version-hint.text";
@@ -55,7 +57,7 @@ struct Candidate<'a> {
 }
 
 /// Returns the number of `v3.metadata.json`, `00003-UUID.metadata.json` and their compressed forms.
-fn parse_file_number(name: &str) -> Option<u64> {
+pub fn parse_file_number(name: &str) -> Option<u64> {
     let stem = name.trim_end_matches(".gz").strip_suffix(".metadata.json")?.trim_end_matches(".gz");
     match stem.strip_prefix('v') {
         Some(number) => number.parse().ok(),
@@ -68,12 +70,27 @@ impl MetadataFiles {
     pub async fn read_current(&self, storage: &MetadataStorage, table_url: &str) -> Result<SizedMetadata> {
         let url = &format!("{table_url}/{METADATA_DIRECTORY}");
         let choice = choose_files(storage, url).await?;
+        let current_name = choice.current.name.clone();
+        let metadata = self.read_choice(storage, url, choice).await?;
+        // A table whose files are its commits cannot have that property.
+        if !current_name.starts_with('v') {
+            check_moved_files(storage, table_url, &current_name, &metadata.0).await?;
+        }
+        Ok(metadata)
+    }
+
+    async fn read_choice(
+        &self,
+        storage: &MetadataStorage,
+        url: &str,
+        choice: Choice,
+    ) -> Result<SizedMetadata> {
         if let Some((_, metadata)) = self.0.lock().as_ref().filter(|(known, _)| *known == choice) {
             return Ok(metadata.clone());
         }
         // Each file's memory is released before the next is reserved.
         let JsonFile { url: current_url, members, decompressed_bytes, _reservation } =
-            read_json(storage, url, &choice.current).await?;
+            read_json(storage, url, &choice.current.name).await?;
         let identity = Map::from_iter(
             IDENTITY_MEMBERS.iter().filter_map(|&name| Some((name.into(), members.get(name)?.clone()))),
         );
@@ -84,7 +101,7 @@ impl MetadataFiles {
         let metadata = run_blocking(parse).await;
         for (other, check) in &choice.others {
             if let Some(cause) =
-                check.find_conflict(&identity, &read_json(storage, url, other).await?.members)
+                check.find_conflict(&identity, &read_json(storage, url, &other.name).await?.members)
             {
                 return Err(build_ambiguity_error(url, &choice.current, other, cause));
             }
@@ -93,6 +110,43 @@ impl MetadataFiles {
         *self.0.lock() = Some((choice, metadata.clone()));
         Ok(metadata)
     }
+}
+
+/// Fails if another directory has a later file of the table than `current_name`, whose content is `metadata`.
+async fn check_moved_files(
+    storage: &MetadataStorage,
+    table_url: &str,
+    current_name: &str,
+    metadata: &TableMetadata,
+) -> Result<()> {
+    // The property of a table that was copied names a directory of the original.
+    let is_original =
+        convert_absolute_path(metadata.location().trim_end_matches('/')).is_ok_and(|url| url == table_url);
+    let stated_path = metadata.properties().get("write.metadata.path").filter(|_| is_original);
+    let mut stated_url = stated_path.and_then(|path| convert_absolute_path(path.trim_end_matches('/')).ok());
+    if let Some(url) = stated_url.clone()
+        && (storage.check_location)(url).await.is_err_and(|error| error.kind != ErrorKind::Io)
+    {
+        stated_url = None;
+    }
+    let current_number = parse_file_number(current_name).unwrap_or_default();
+    for (url, name) in list_moved_files(storage, table_url, stated_url, current_number).await? {
+        let members = match read_json(storage, &url, &name).await {
+            Ok(file) => file.members,
+            Err(error) if matches!(error.kind, ErrorKind::Io | ErrorKind::OutOfMemory) => return Err(error),
+            Err(_) => continue,
+        };
+        if members.get("table-uuid").and_then(Value::as_str) == Some(&metadata.uuid().to_string())
+            && members.get("last-updated-ms").and_then(Value::as_i64) >= Some(metadata.last_updated_ms())
+        {
+            bail!(
+                DataCorrupted,
+                "{url}/{name} is a later version of the Iceberg table than {METADATA_DIRECTORY}/{current_name}, as \
+                 after a change of write.metadata.path: use --iceberg-catalog"
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Check {
@@ -215,7 +269,7 @@ fn build_ambiguity_error(
 /// Returns `None` also while a writer replaces the hint.
 async fn read_hint(storage: &MetadataStorage, url: &str) -> Result<Option<String>> {
     match read_whole_file(storage, &format!("{url}/{HINT_NAME}")).await {
-        Err(error) if error.kind == plimsoll_protocol::ErrorKind::SourceChanged => Ok(None),
+        Err(error) if error.kind == ErrorKind::SourceChanged => Ok(None),
         bytes => Ok(String::from_utf8_lossy(&bytes?)
             .trim()
             .rsplit('/')
@@ -263,8 +317,8 @@ fn decompress_file(url: &str, stored: &[u8], output: &mut impl Write) -> Result<
     outcome.map_err(|source| error!(DataCorrupted, "{url} cannot be decompressed: {source}"))
 }
 
-async fn read_json(storage: &MetadataStorage, directory_url: &str, file: &FileEntry) -> Result<JsonFile> {
-    let url = format!("{directory_url}/{}", file.name);
+async fn read_json(storage: &MetadataStorage, directory_url: &str, name: &str) -> Result<JsonFile> {
+    let url = format!("{directory_url}/{name}");
     let stored = read_whole_file(storage, &url).await?;
     let (url, stored, estimated_bytes) = run_blocking(move || {
         let mut estimator = MemoryEstimator::default();

@@ -7,6 +7,7 @@ mod manifest_entry;
 mod manifest_list;
 mod metadata_files;
 mod metadata_json;
+mod moved_metadata;
 mod rest_catalog;
 mod rest_client;
 mod schema;

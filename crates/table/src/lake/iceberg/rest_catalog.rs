@@ -119,6 +119,9 @@ impl RestSession {
             }
             parent_name = Some(name);
         }
+        if status == StatusCode::FORBIDDEN {
+            bail!(PermissionDenied, "listing the tables of namespace \"{schema_name}\" is denied");
+        }
         Err(build_status_error("the tables of a listed namespace", status))
     }
 

@@ -28,8 +28,7 @@ pub struct RestClient {
     /// It has no user, password or query.
     pub redacted_url: String,
     properties: Properties,
-    http_client: Client,
-    /// Its OAuth token expires, so it is replaced after a failure.
+    /// Its OAuth token expires, and its connections may lead to a failed server, so it is replaced after a failure.
     session: Mutex<Option<Arc<RestSession>>>,
 }
 
@@ -57,6 +56,13 @@ fn convert_transport_error(source: iceberg_reqwest::Error) -> Error {
     let source = source.without_url();
     let causes = std::iter::successors(Some(&source as &dyn std::error::Error), |cause| cause.source());
     error!(Io, "{}", Vec::from_iter(causes.map(ToString::to_string)).join(": "))
+}
+
+/// It reads the system's certificates.
+fn build_http_client() -> Result<Client> {
+    let builder = Client::builder().user_agent(concat!("plimsoll/", env!("CARGO_PKG_VERSION")));
+    let client = builder.connect_timeout(CONNECT_TIMEOUT).build();
+    client.map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response> {
@@ -114,13 +120,10 @@ impl RestClient {
         properties.insert(URI_PROPERTY.into(), url.trim_end_matches('/').into());
         // It fails only if a provider is installed already.
         _ = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let builder = Client::builder().user_agent(concat!("plimsoll/", env!("CARGO_PKG_VERSION")));
-        let http_client = builder.connect_timeout(CONNECT_TIMEOUT).build();
+        build_http_client()?;
         Ok(Self {
             redacted_url: redacted_url.trim_end_matches('/').into(),
             properties,
-            http_client: http_client
-                .map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))?,
             session: Mutex::default(),
         })
     }
@@ -152,26 +155,27 @@ impl RestClient {
         if let Some(session) = self.session.lock().clone() {
             return Ok(session);
         }
-        let token = self.obtain_token(&self.properties, None).await?;
-        let request = self.http_client.get(format!("{}/v1/config", self.properties[URI_PROPERTY]));
+        let http_client = run_blocking(build_http_client).await?;
+        let token = Self::obtain_token(&http_client, &self.properties, None).await?;
+        let request = http_client.get(format!("{}/v1/config", self.properties[URI_PROPERTY]));
         let query = Vec::from_iter(self.properties.get_key_value("warehouse"));
         let request = request.headers(build_headers(&self.properties, token.as_ref())?).query(&query);
         let config: CatalogConfig = parse_response(send_request(request).await?, "the configuration").await?;
         let properties: Properties =
             config.defaults.into_iter().chain(self.properties.clone()).chain(config.overrides).collect();
-        let token = self.obtain_token(&properties, token).await?;
+        let token = Self::obtain_token(&http_client, &properties, token).await?;
         let prefix = properties.get("prefix").map(|prefix| format!("/{prefix}")).unwrap_or_default();
         let session = RestSession {
             base_url: format!("{}/v1{prefix}", properties[URI_PROPERTY].trim_end_matches('/')),
             headers: build_headers(&properties, token.as_ref())?,
-            http_client: self.http_client.clone(),
+            http_client,
         };
         Ok(self.session.lock().insert(Arc::new(session)).clone())
     }
 
     /// Returns the property `token`, or else `earlier_token`, or else one for the property `credential`.
     async fn obtain_token(
-        &self,
+        http_client: &Client,
         properties: &Properties,
         earlier_token: Option<String>,
     ) -> Result<Option<String>> {
@@ -192,7 +196,7 @@ impl RestClient {
         let url = url.unwrap_or_else(|| format!("{}/v1/oauth/tokens", properties[URI_PROPERTY]));
         let mut headers = build_headers(properties, None)?;
         headers.remove(CONTENT_TYPE);
-        let request = self.http_client.post(url).headers(headers).form(&form);
+        let request = http_client.post(url).headers(headers).form(&form);
         let response: TokenResponse = parse_response(send_request(request).await?, "an OAuth token").await?;
         Ok(Some(response.access_token))
     }

@@ -1,0 +1,52 @@
+//! Searches for the metadata files that a table has had since its `write.metadata.path` was set.
+//!
+//! The commit that sets the property is already written to the new directory, so `metadata/` seldom has a trace of it.
+
+use std::collections::VecDeque;
+
+use plimsoll_protocol::{ErrorKind, Result};
+
+use super::METADATA_DIRECTORY;
+use super::metadata_files::parse_file_number;
+use crate::MetadataStorage;
+
+const MAX_DIRECTORY_COUNT: usize = 32;
+const DATA_DIRECTORY: &str = "data";
+const FILE_EXTENSIONS: [&str; 9] = ["avro", "crc", "gz", "json", "orc", "parquet", "puffin", "stats", "text"];
+
+/// Returns the directory and the name of the highest metadata file in each other directory of the table, and in
+/// `stated_url`, if its number exceeds `current_number`.
+pub async fn list_moved_files(
+    storage: &MetadataStorage,
+    table_url: &str,
+    stated_url: Option<String>,
+    current_number: u64,
+) -> Result<Vec<(String, String)>> {
+    let (metadata_url, data_url) =
+        (format!("{table_url}/{METADATA_DIRECTORY}"), format!("{table_url}/{DATA_DIRECTORY}"));
+    let (mut pending, mut files) = (VecDeque::from_iter(stated_url), Vec::new());
+    pending.push_back(table_url.into());
+    for _ in 0..MAX_DIRECTORY_COUNT {
+        let Some(url) = pending.pop_front() else { break };
+        let preview = match storage.preview_directory(&url).await {
+            Err(error) if error.kind != ErrorKind::Io => None,
+            preview => preview?,
+        };
+        let Some(mut names) = preview.map(|preview| preview.names) else { continue };
+        if url != metadata_url && names.iter().any(|name| name.ends_with(".avro") || name.contains(".json")) {
+            // The preview may be incomplete.
+            let listing = storage.list_file_range(&url, "0".into().."w".into()).await?;
+            let numbered = listing.into_iter().filter(|(file, _)| file.bytes > 0).filter_map(|(file, _)| {
+                Some((parse_file_number(&file.name).filter(|&number| number > current_number)?, file.name))
+            });
+            files.extend(numbered.max().map(|(_, name)| (url.clone(), name.into())));
+        }
+        names.retain(|name| {
+            !name.contains('=')
+                && name.rsplit_once('.').is_none_or(|(_, extension)| !FILE_EXTENSIONS.contains(&extension))
+        });
+        names.sort();
+        pending.extend(names.iter().map(|name| format!("{url}/{name}")).filter(|url| *url != data_url));
+    }
+    Ok(files)
+}

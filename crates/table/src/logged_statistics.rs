@@ -1,0 +1,60 @@
+//! Skips files by the statistics in their table's log, unless a sample of the footers contradicts those.
+
+use futures::{StreamExt, stream};
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_scan::prune::{Domain, ValueSet, compare_scalars};
+
+use crate::MetadataStorage;
+use crate::selector::Selector;
+use crate::snapshot::TableSnapshot;
+
+/// The most files that are all checked. The sample does not depend on the filter's values, so its footers stay cached.
+const CHECKED_FILE_LIMIT: usize = 64;
+/// A footer's bound of this length may be truncated, and so lie beyond every value.
+const MIN_TRUNCATED_BYTES: usize = 16;
+
+/// Returns whether a footer's `stored` domain has a value that the `logged` one excludes.
+pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool {
+    let is_attained = |bound: &Scalar| match bound {
+        Scalar::Text(text) => text.len() < MIN_TRUNCATED_BYTES,
+        _ => matches!(bound, Scalar::Integer(_)),
+    };
+    let is_less = |left, right| compare_scalars(left, right).is_some_and(|order| order.is_lt());
+    has_null && !logged.may_be_null
+        || match (&logged.values, &stored.values) {
+            (ValueSet::Empty, ValueSet::Between(..)) => true,
+            (ValueSet::Between(logged_min, logged_max), ValueSet::Between(min, max)) => {
+                is_attained(min) && is_less(min, logged_min) || is_attained(max) && is_less(logged_max, max)
+            }
+            _ => false,
+        }
+}
+
+/// Returns `snapshot` without the files whose logged statistics allow no row that `selector` needs.
+pub async fn prune_files(
+    storage: &MetadataStorage,
+    selector: &Selector,
+    snapshot: TableSnapshot,
+) -> Result<TableSnapshot> {
+    let pruned = selector.prune_files(&snapshot);
+    if pruned.get_file_count() == snapshot.get_file_count() {
+        return Ok(pruned);
+    }
+    let check_file = |(file, statistics): (crate::File, _)| async move {
+        match file.load_footer(storage).await {
+            Ok(footer) => Ok(selector.contradicts_statistics(&file, &footer, &statistics)),
+            Err(error) if error.kind == ErrorKind::Io => Err(error),
+            // A missing or damaged file fails only the scans that select it.
+            Err(_) => Ok(false),
+        }
+    };
+    let sample = snapshot.sample_statistics(CHECKED_FILE_LIMIT);
+    let mut checks = stream::iter(sample).map(check_file).buffer_unordered(CHECKED_FILE_LIMIT);
+    while let Some(has_contradiction) = checks.next().await {
+        if has_contradiction? {
+            return Ok(snapshot);
+        }
+    }
+    Ok(pruned)
+}

@@ -1,0 +1,140 @@
+"""An unsampled file with a wider type widens its column, as a sampled one does."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date, datetime
+from decimal import Decimal
+
+import asyncpg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyarrow import flight
+
+from harness.session import raises_sqlstate
+from harness.wire import build_flight_descriptor
+
+UNSAMPLED_DAY = 37
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    return tmp_path_factory.mktemp("data")
+
+
+@pytest.fixture
+def table(data, tmp_path_factory):
+    """The directory of a new table."""
+    return data / tmp_path_factory.mktemp("table").name
+
+
+def write_day(table, day, values):
+    (table / f"day={day}").mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"x": values}), table / f"day={day}/0.parquet")
+
+
+def write_days(table, usual_values, unsampled_values):
+    for day in range(100):
+        write_day(table, day, unsampled_values if day == UNSAMPLED_DAY else usual_values)
+
+
+@pytest.fixture
+def readings(table):
+    write_days(table, pa.array([0.5], pa.float32()), pa.array([0.1]))
+    return table.name
+
+
+@pytest.mark.parametrize(
+    ("usual_values", "value"),
+    [
+        (pa.array([0.5], pa.float32()), 0.5),
+        (pa.array([0.5], pa.float32()), 0.1),
+        (pa.array([Decimal("0.5")]), Decimal("0.125")),
+        (pa.array([date(2026, 3, 1)]), datetime(2026, 3, 1, 9, 30)),
+        (pa.array([1], pa.int32()), 2**40),
+        (pa.array([1]), 0.5),
+        (pa.nulls(1), "fragile"),
+        (pa.nulls(1, pa.float64()), "fragile"),
+        (pa.array([[0.5]], pa.list_(pa.float32())), [0.1]),
+    ],
+)
+def test_unsampled_file_widens_a_column(cluster, table, usual_values, value):
+    write_days(table, usual_values, [value])
+    rows = cluster.fetch_rows(f"SELECT x FROM {table.name} ORDER BY day")
+    assert (len(rows), rows[UNSAMPLED_DAY]) == (100, (value,))
+
+
+@pytest.mark.parametrize(
+    ("usual_values", "value", "expression"),
+    [
+        (pa.array([{"a": 0.5}], pa.struct({"a": pa.float32()})), {"a": 0.1}, "sum((x).a) - 49.5"),
+        (pa.nulls(1), 0.1, "sum(x)"),
+        (pa.nulls(1), 0.1, "max(x) FILTER (WHERE x > 0)"),
+        (pa.nulls(1), "a", "count(*) FILTER (WHERE x = 'a') / 10.0::float8"),
+    ],
+)
+def test_expression_has_the_wider_type(cluster, table, usual_values, value, expression):
+    write_days(table, usual_values, [value])
+    assert cluster.fetch_value(f"SELECT {expression} FROM {table.name}") == pytest.approx(0.1)
+
+
+def test_several_files_widen_a_column_in_turn(cluster, table):
+    write_days(table, [Decimal("0.5")], [Decimal("0.25")])
+    write_day(table, UNSAMPLED_DAY + 1, [Decimal("0.125")])
+    assert cluster.fetch_value(f"SELECT sum(x) FROM {table.name}") == Decimal("49.375")
+
+
+def test_values_that_fit_change_no_type(connection, table):
+    write_days(table, pa.array([1], pa.int32()), [2])
+    for _ in range(2):
+        cursor = connection.execute(f"SELECT max(x) FROM {table.name}")
+        assert (cursor.fetchall(), cursor.description[0].type_display) == ([(2,)], "int4")
+
+
+def test_incompatible_type_still_fails(cluster, table):
+    write_days(table, [1], ["one"])
+    for _ in range(2):
+        with raises_sqlstate("42804", f"day={UNSAMPLED_DAY}"):
+            cluster.execute(f"SELECT sum(x) FROM {table.name}")
+    assert cluster.fetch_value(f"SELECT sum(x) FROM {table.name} WHERE day < 10") == 10
+
+
+def test_replaced_file_leaves_the_sample(connection, table, readings):
+    connection.execute(f"TABLE {readings}")
+    write_day(table, UNSAMPLED_DAY, pa.array([0.5, 0.5], pa.float32()))
+    assert connection.execute(f"TABLE {readings}").description[0].type_display == "float4"
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE TABLE {0}_copy AS", "CREATE TABLE {0}_copy (x float8); INSERT INTO {0}_copy"]
+)
+def test_write_in_a_transaction_runs_again(connection, readings, statement):
+    with connection.transaction():
+        connection.execute(f"{statement.format(readings)} SELECT x FROM {readings}")
+    assert connection.execute(f"SELECT count(*), min(x) FROM {readings}_copy").fetchall() == [(100, 0.1)]
+
+
+def test_concurrent_statements_all_run_again(cluster, readings):
+    def fetch_minimum(_):
+        with cluster.connect() as connection:
+            return connection.execute(f"SELECT min(x) FROM {readings} WHERE day >= %s", [0]).fetchone()[0]
+
+    with ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(fetch_minimum, range(8))) == [0.1] * 8
+
+
+def test_client_that_has_described_the_statement_prepares_it_again(cluster, readings):
+    async def fetch_minimum():
+        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+        try:
+            return await connection.fetchval(f"SELECT min(x) FROM {readings}")
+        finally:
+            await connection.close()
+
+    assert asyncio.run(fetch_minimum()) == 0.1
+
+
+def test_flight_sql_returns_the_result_of_the_last_run(cluster, readings):
+    with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
+        info = client.get_flight_info(build_flight_descriptor(f"SELECT min(x) FROM {readings}"))
+        assert client.do_get(info.endpoints[0].ticket).read_all().column(0).to_pylist() == [0.1]
