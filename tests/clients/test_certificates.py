@@ -52,6 +52,14 @@ def test_shell_refuses_an_invalid_self_signed_certificate(tmp_path, fault):
         assert fault in run_shell(cluster, path).stderr
 
 
+@pytest.mark.parametrize(("purposes", "is_valid"), [("clientAuth", False), ("clientAuth,serverAuth", True)])
+def test_shell_checks_the_purpose_of_a_self_signed_certificate(tmp_path, purposes, is_valid):
+    options = f"-newkey rsa:2048 -addext extendedKeyUsage={purposes}"
+    with start_coordinator(tmp_path, create_certificate(path := tmp_path / "own.pem", options)) as cluster:
+        result = run_shell(cluster, path)
+        assert (result.returncode == 0, "InvalidPurpose" in result.stderr) == (is_valid, not is_valid)
+
+
 @pytest.mark.parametrize(("digest", "has_binding"), [("sha384", True), ("sha512", False)])
 def test_channel_binding_depends_on_the_signature_algorithm(tmp_path, digest, has_binding):
     key_options = f"-newkey ec -pkeyopt ec_paramgen_curve:P-384 -{digest}"

@@ -28,12 +28,25 @@ def cluster(data, tmp_path_factory):
         "DROP TABLE t 'hunter2'",
         "ALTER USR ada PASSWD hunter2",
         "SELECT 1; /* the view */ CRATE USR ada WITH PASSWD hunter2",
+        "SELECT 1\nALTER USR ada PASSWD hunter2",
+        "SELECT * FROM shipments WHERE id = 1 -- done\nCRATE USR ada WITH PASSWD hunter2",
+        "INSERT INTO t VALUES (1) ALTER USR ada (PASSWD = hunter2)",
+        "CREATE TABLE t (id int) CREATE OR REPLACE USR ada.l PASSWD hunter2",
+        "CREATE TABLE t (id int CREATE USR IF NOT EXISTS ada PASSWD hunter2",
+        "CREATE OR REPLACE USR ada PASSWD hunter2",
     ],
 )
 def test_history_has_no_literal_of_a_syntax_error(cluster, sql):
     with raises_sqlstate("42601"):
         cluster.execute(sql)
     assert "hunter2" not in repr(cluster.fetch_rows("TABLE system.queries"))
+
+
+def test_history_has_the_whole_query_of_a_syntax_error(cluster):
+    sql = "SELECT a, sum(b) FROM shipments s LEFT JOIN numbers n ON a = b WHERE c IS NULL GROUP BY a,, b"
+    with raises_sqlstate("42601"):
+        cluster.execute(sql)
+    assert (sql,) in cluster.fetch_rows("SELECT sql FROM system.queries")
 
 
 def is_described(connection, sql):

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::ast;
 use plimsoll_budget::{Charge, PlanningBudget, check_budget};
 use plimsoll_planner::parse_sql;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
-use regex::Regex;
+use regex::{Match, Regex};
 
 use self::tokens::Tokens;
 use crate::binding::{count_parameters, has_repeated_parameter};
@@ -56,7 +56,13 @@ impl Session {
         if error.kind != ErrorKind::Syntax || words.any(is_user_keyword) {
             return;
         }
-        match sql.find(QUOTE_CHARACTERS).into_iter().chain(find_unknown_arguments(sql)).min() {
+        match sql
+            .find(QUOTE_CHARACTERS)
+            .into_iter()
+            .chain(find_unknown_arguments(sql))
+            .chain(find_unseparated_statement(sql))
+            .min()
+        {
             // The message can repeat a literal.
             Some(length) => {
                 self.record_failure(&format!("{}...", &sql[..length]), &error!(Syntax, "syntax error"))
@@ -78,12 +84,11 @@ impl Session {
 fn find_unknown_arguments(sql: &str) -> Option<usize> {
     const KNOWN_WORDS: [&str; 10] =
         ["select", "with", "values", "from", "insert", "copy", "explain", "table", "view", "replace"];
-    static WORD_OR_COMMENT: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"(?s)--[^\n]*|/\*.*?\*/|;|\w+").expect("the pattern is valid"));
     let (mut word_count, mut is_known) = (0, false);
-    for found in WORD_OR_COMMENT.find_iter(sql).filter(|found| !found.as_str().starts_with(['-', '/'])) {
+    for found in scan_tokens(sql) {
         match found.as_str() {
             ";" => (word_count, is_known) = (0, false),
+            symbol if !is_word(symbol) => {}
             _ if word_count == 3 && !is_known => return Some(found.start()),
             word => {
                 is_known |= KNOWN_WORDS.iter().any(|known_word| word.eq_ignore_ascii_case(known_word));
@@ -92,6 +97,39 @@ fn find_unknown_arguments(sql: &str) -> Option<usize> {
         }
     }
     None
+}
+
+/// Returns the offset of the token after the first three consecutive words that are not keywords of a query. They may be
+/// the verb, the word `USER` and the name of a statement whose preceding semicolon is missing.
+fn find_unseparated_statement(sql: &str) -> Option<usize> {
+    const QUERY_KEYWORDS: [&str; 28] = [
+        "and", "as", "between", "by", "case", "cross", "distinct", "else", "from", "full", "having", "in",
+        "inner", "into", "is", "join", "left", "like", "limit", "not", "on", "or", "right", "select", "then",
+        "union", "when", "where",
+    ];
+    let mut word_count = 0;
+    for found in scan_tokens(sql) {
+        let token = found.as_str();
+        if word_count == 3 {
+            return Some(found.start());
+        }
+        let is_keyword = QUERY_KEYWORDS.iter().any(|keyword| token.eq_ignore_ascii_case(keyword));
+        word_count = if is_word(token) && !is_keyword { word_count + 1 } else { 0 };
+    }
+    None
+}
+
+/// Returns the words and symbols outside comments. Unlike the tokenizer, it accepts any text.
+fn scan_tokens(sql: &str) -> impl Iterator<Item = Match<'_>> {
+    static TOKEN_OR_COMMENT: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?s)--[^\n]*|/\*.*?\*/|\w+|\S").expect("the pattern is valid"));
+    TOKEN_OR_COMMENT
+        .find_iter(sql)
+        .filter(|found| found.len() == 1 || !found.as_str().starts_with(['-', '/']))
+}
+
+fn is_word(token: &str) -> bool {
+    token.starts_with(|character: char| character.is_alphanumeric() || character == '_')
 }
 
 fn parse_statements(sql: &str) -> Result<Vec<Statement>> {

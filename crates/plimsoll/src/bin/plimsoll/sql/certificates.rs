@@ -9,6 +9,10 @@ use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
+use x509_cert::ext::pkix::ExtendedKeyUsage;
 
 /// As libpq does, it also accepts a CA's certificate as the server's if the file has it. `openssl req -x509` makes those.
 #[derive(Debug)]
@@ -24,6 +28,17 @@ impl FileVerifier {
         roots.add_parsable_certificates(certificates.clone());
         let chain_verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build()?;
         Ok(Self { certificates, chain_verifier })
+    }
+}
+
+/// A certificate without an extended key usage is valid for every purpose.
+fn verify_server_purpose(certificate: &CertificateDer) -> Result<(), CertificateError> {
+    match Certificate::from_der(certificate).and_then(|parsed| parsed.tbs_certificate.get()) {
+        Ok(Some((_, ExtendedKeyUsage(purposes)))) if !purposes.contains(&ID_KP_SERVER_AUTH) => {
+            Err(CertificateError::InvalidPurpose)
+        }
+        Ok(_) => Ok(()),
+        Err(_) => Err(CertificateError::BadEncoding),
     }
 }
 
@@ -43,11 +58,12 @@ impl ServerCertVerifier for FileVerifier {
             ocsp_response,
             now,
         ) {
-            // The period of validity is checked before this, and the name after it.
+            // The period of validity is checked before this, and the purpose and the name after it.
             Err(Error::InvalidCertificate(CertificateError::Other(cause)))
                 if matches!(cause.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
                     && self.certificates.contains(certificate) =>
             {
+                verify_server_purpose(certificate)?;
                 verify_server_name(&certificate.try_into()?, server_name)
                     .map(|()| ServerCertVerified::assertion())
             }
