@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.postgres import run_statement
+from harness.postgres import fetch_text_or_sqlstate, run_statement
 from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_thread_files, wait_until
 from harness.session import raises_sqlstate, run_in_background
 from harness.wire import SYNC, RawSession, build_message, build_parse
@@ -270,6 +270,10 @@ def test_parquet_export_of_padded_numerics(cluster, connection, tables, tmp_path
     assert texts == {f"{weight}.{'0' * 1000}" for weight in range(100)}
 
 
+def is_process_idle(pid):
+    return not any("State:\tR" in status for [status] in read_thread_files(pid, "status"))
+
+
 def test_cancelled_parquet_export_stops_encoding(cluster, connection, tables):
     details = {f"f{index}": True for index in range(1500)}
     pq.write_table(pa.table({"details": [details]}), tables / "claims.parquet")
@@ -279,11 +283,7 @@ def test_cancelled_parquet_export_stops_encoding(cluster, connection, tables):
     with run_in_background(connection, sql) as (_, future):
         wait_until(lambda: future.done() or read_cpu_seconds(pid) > 3, "the coordinator encodes", 120)
     end_seconds = read_cpu_seconds(pid)
-
-    def is_idle():
-        return not any("State:\tR" in status for [status] in read_thread_files(pid, "status"))
-
-    wait_until(is_idle, "no thread computes")
+    wait_until(lambda: is_process_idle(pid), "no thread computes")
     assert read_cpu_seconds(pid) < end_seconds + 10
 
 
@@ -301,3 +301,28 @@ def test_jsonb_exponents_are_reserved(cluster, connection, method):
     assert cluster.fetch_rows("SELECT count(*), max(document ->> 0) FROM readings") == [
         (row_count, str(10**1999))
     ]
+
+
+@pytest.mark.parametrize("method", ["insert", "transaction", "copy", "default"])
+def test_conversion_of_uploaded_values_is_cancellable(cluster, connection, method):
+    array, pid = "{" + ",".join(["1e1999"] * 300_000) + "}", cluster.coordinators[0].pid
+    default_sql = "length(md5(repeat(random()::text, 200000)))"
+    connection.execute(f"CREATE TABLE amounts (list numeric[], digest int DEFAULT {default_sql})")
+    if method == "transaction":
+        connection.execute("BEGIN")
+    connection.execute("SET statement_timeout = '500ms'")
+    start_seconds = read_cpu_seconds(pid)
+    match method:
+        case "copy":
+            outcome = run_statement(connection, "COPY amounts FROM STDIN", [f"{array}\t1\n".encode()])
+        case "default":
+            outcome = run_statement(
+                connection, f"INSERT INTO amounts (list) VALUES {'(NULL), ' * 4000}(NULL)"
+            )
+        case _:
+            outcome = fetch_text_or_sqlstate(
+                connection, "INSERT INTO amounts VALUES ($1, 1)", [(None, array)]
+            )
+    wait_until(lambda: is_process_idle(pid), "no thread computes", 120)
+    assert read_cpu_seconds(pid) - start_seconds <= 3
+    assert outcome == "57014"

@@ -360,6 +360,29 @@ def test_utf16_of_one_column_of_which_psql_sends_a_letter_is_refused(cluster, ci
     copy_bytes(cities, "COPY cities (id) FROM STDIN (FORMAT csv, HEADER)", b"number")
 
 
+@pytest.mark.parametrize(
+    ("options", "severity"),
+    [("csv header", "ERROR"), ("csv encoding 'UTF16BE'", "ERROR"), ("csv", "WARNING")],
+)
+def test_big_endian_utf16_of_which_psql_sends_nothing_is_reported(
+    cluster, cities, tmp_path, options, severity
+):
+    (path := tmp_path / "cities.csv").write_bytes("id,city,price\n1,Bern,2\n".encode("utf-16-be"))
+    stderr = run_psql(cluster, f"\\copy cities FROM '{path}' {options}").stderr
+    assert severity in stderr
+    assert "iconv" in stderr
+
+
+def test_empty_upload_loads_no_rows(cluster, cities):
+    copy_bytes(cities, "COPY cities FROM STDIN (FORMAT csv, HEADER)", b"")
+    for script in [
+        "COPY cities FROM STDIN;\n\\.\n",
+        "\\copy cities FROM PROGRAM 'echo id,city,price' csv header",
+    ]:
+        result = run_psql(cluster, script)
+        assert (result.stdout, "WARNING" in result.stderr) == ("COPY 0\n", False)
+
+
 def test_adbc_reports_the_failed_commit_of_returned_rows(cluster):
     """The rows exceed the connection's buffers, so the commit waits for the client."""
     cluster.execute("CREATE OR REPLACE TABLE returned (note text)")

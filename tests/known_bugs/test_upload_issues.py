@@ -1,17 +1,24 @@
-"""Known issues of `INSERT ... VALUES` and `COPY FROM`."""
+"""Known issues of `COPY FROM`."""
 
-from known_issues import check_at_most, intermittent_issue
+import subprocess
 
-from harness.cluster import Cluster, ClusterConfig
-from harness.process import read_cpu_seconds
+import pytest
+from known_issues import check_equal, deterministic_issue
+
+from harness.programs import require_program
 
 
-@intermittent_issue
-def test_array_conversion_is_cancellable(tmp_path):
-    array = "{" + ",".join(["1e1999"] * 300_000) + "}"
-    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("CREATE TABLE amounts (list numeric[])")
-        connection.execute("SET statement_timeout = '500ms'")
-        start_seconds = read_cpu_seconds(cluster.coordinators[0].pid)
-        connection.pgconn.exec_params(b"INSERT INTO amounts VALUES ($1)", [array.encode()])
-        check_at_most(read_cpu_seconds(cluster.coordinators[0].pid) - start_seconds, 3)
+@deterministic_issue
+@pytest.mark.parametrize("encoding", ["utf-16-be", "utf-16-le"])
+def test_unmarked_utf16_without_a_header_loads_whole_or_fails(empty_cluster, tmp_path, encoding):
+    (path := tmp_path / "ids.csv").write_bytes("10\n20\n".encode(encoding))
+    empty_cluster.execute("CREATE OR REPLACE TABLE ids (id int)")
+    command = [
+        require_program("psql"),
+        "-X",
+        empty_cluster.get_conninfo(),
+        "-c",
+        f"\\copy ids FROM '{path}' csv",
+    ]
+    result = subprocess.run(command, capture_output=True)
+    check_equal(empty_cluster.fetch_rows("TABLE ids"), [] if result.returncode else [(10,), (20,)])

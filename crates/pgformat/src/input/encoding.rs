@@ -17,6 +17,10 @@ pub enum TextEncoding {
 }
 
 impl TextEncoding {
+    pub fn is_utf16(self) -> bool {
+        matches!(self, Self::Other(encoding) if [UTF_16LE, UTF_16BE].contains(&encoding))
+    }
+
     /// Accepts PostgreSQL's names, and those of UTF-16.
     pub fn parse_name(name: &str) -> Result<Self> {
         let letters: String = name.to_ascii_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
@@ -153,7 +157,7 @@ impl Transcoder {
         let is_valid = outcome == DecoderResult::InputEmpty;
         self.has_zero_byte = self.has_zero_byte || bytes.contains(&0);
         // Every delimiter and line break has a zero byte in UTF-16. What psql leaves of a file could pass for its header.
-        if [UTF_16LE, UTF_16BE].contains(&encoding) && !self.has_zero_byte && (is_last || !is_valid) {
+        if self.encoding.is_utf16() && !self.has_zero_byte && (is_last || !is_valid) {
             bail!(
                 InvalidEncoding,
                 "the data is UTF-16 without its zero bytes, at which psql's \\copy truncates each line; save the file as UTF-8, or use FROM PROGRAM 'iconv -f UTF-16 -t UTF-8 FILE'"

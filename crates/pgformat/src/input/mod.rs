@@ -174,6 +174,10 @@ impl RecordReader {
             && self.buffer.len() - self.parsed_bytes < self.required_bytes
     }
 
+    pub fn has_input(&self) -> bool {
+        self.has_input
+    }
+
     pub fn is_finished(&self) -> bool {
         self.has_input_ended && self.parsed_bytes == self.buffer.len()
     }

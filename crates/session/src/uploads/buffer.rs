@@ -166,16 +166,16 @@ impl Session {
         {
             return Ok(rows.map(|batches| (cached.target.clone(), batches)));
         }
-        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let target = Arc::new(self.resolve_target(&resolver, &insertion.target).await?);
         let rows = self.convert_values(&resolver, insertion, &target, parameters).await?;
-        Ok(rows.map(|batches| (target.into(), batches)))
+        Ok(rows.map(|batches| (target, batches)))
     }
 
     async fn convert_values(
         &self,
         resolver: &Resolver<'_>,
         insertion: &Insertion,
-        target: &WriteTarget,
+        target: &Arc<WriteTarget>,
         parameters: &[Parameter],
     ) -> Result<Option<Vec<Batch>>> {
         // The write would change a column's type, which a `Describe` must see.

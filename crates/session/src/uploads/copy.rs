@@ -58,8 +58,9 @@ impl Execution<'_> {
         let reading = async {
             let conversion_sender = conversion_sender;
             // An error waits for its turn, so that of the first line is reported.
-            if let Err(error) =
-                self.read_input(input, reader, (&converter, &target), default_bytes, &conversion_sender).await
+            if let Err(error) = self
+                .read_input((input, format), reader, (&converter, &target), default_bytes, &conversion_sender)
+                .await
             {
                 _ = conversion_sender.send(std::future::ready(Err(error)).boxed()).await;
             }
@@ -75,9 +76,26 @@ impl Execution<'_> {
         Ok(format!("COPY {}", self.append_files(&target, written).await?))
     }
 
+    /// psql truncates each line at its first zero byte, so it sends nothing of a file in big-endian UTF-16.
+    fn check_empty_input(&self, format: &InputFormat) -> Result<()> {
+        const MESSAGE: &str = "psql has sent no data, so the file is empty or in big-endian UTF-16; for UTF-16, use FROM PROGRAM 'iconv -f UTF-16BE -t UTF-8 FILE'";
+        let settings = self.session.get_settings();
+        if let InputFormat::Delimited(input) = format
+            && settings.get_entry("application_name")?.1 == "psql"
+        {
+            if input.format.has_header || input.encoding.is_utf16() {
+                bail!(InvalidCopyFormat, "{MESSAGE}");
+            }
+            if settings.are_warnings_enabled() {
+                self.session.send_notice(Notice::Warning(MESSAGE));
+            }
+        }
+        Ok(())
+    }
+
     async fn read_input(
         &self,
-        mut input: mpsc::Receiver<CopyInput>,
+        (mut input, format): (mpsc::Receiver<CopyInput>, &InputFormat),
         mut reader: RecordReader,
         (converter, target): (&Arc<RecordConverter>, &Arc<WriteTarget>),
         default_bytes: usize,
@@ -88,7 +106,12 @@ impl Execution<'_> {
             while reader.needs_input() {
                 match input.recv().await {
                     Some(CopyInput::Data(bytes)) => reader.push_input(&bytes, false)?,
-                    Some(CopyInput::Done) => reader.push_input(&[], true)?,
+                    Some(CopyInput::Done) => {
+                        if !reader.has_input() {
+                            self.check_empty_input(format)?;
+                        }
+                        reader.push_input(&[], true)?
+                    }
                     None => bail!(Cancelled, "the client has not sent all data"),
                 }
                 charge.resize(reader.get_buffer_bytes())?;

@@ -9,7 +9,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{get_result_schema, has_set_call, normalize_name, plan_local_query};
@@ -84,13 +84,13 @@ impl Session {
         &self,
         resolver: &Resolver<'_>,
         insertion: &'a Insertion,
-        target: &'a WriteTarget,
+        target: &'a Arc<WriteTarget>,
         parameters: &'a [Parameter],
     ) -> Result<Option<BoxStream<'a, Result<Batch>>>> {
         if let Some(rows) = &insertion.literal_rows
             && let Some(batches) = rows.convert_rows(resolver, target, parameters).await?
         {
-            return Ok(Some(stream::iter(batches).boxed()));
+            return Ok(Some(batches));
         }
         let parameter_bytes: usize = parameters.iter().flat_map(|value| &value.text).map(String::len).sum();
         if !insertion.is_values_list && parameter_bytes <= MAX_DISTRIBUTED_PARAMETER_BYTES {
@@ -173,7 +173,7 @@ pub async fn bind_returning(
 
 impl Execution<'_> {
     pub async fn insert_rows(&self, insertion: &Insertion) -> Result<Response> {
-        let target = self.session.resolve_target(&self.resolver, &insertion.target).await?;
+        let target = Arc::new(self.session.resolve_target(&self.resolver, &insertion.target).await?);
         self.session.describe_returning(insertion, self.parameters).await?;
         let written =
             match self.session.compute_values(&self.resolver, insertion, &target, self.parameters).await? {

@@ -1,10 +1,13 @@
 //! A VALUES list of literals and parameters. Its entries are converted by column, with no plan.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::interleave;
 use arrow::datatypes::DataType;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_pgformat::input::{MAX_JSONB_CHUNK_BYTES, estimate_jsonb_bytes, has_jsonb};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
@@ -13,8 +16,12 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::ColumnType;
 
 use super::WriteTarget;
+use super::writer::spawn_work;
 use crate::managed_table::get_data_type;
 use crate::resolver::Resolver;
+
+/// A single row with this much text, as `executemany` sends, is converted sooner than a thread would wake.
+const MAX_INLINE_ROW_BYTES: usize = 4 << 10;
 
 #[derive(Debug, Default)]
 pub struct LiteralRows {
@@ -142,11 +149,11 @@ impl LiteralRows {
 
     /// Returns the rows with all columns of the table, or `None` if a parameter needs the planner.
     pub(crate) async fn convert_rows<'a>(
-        &'a self,
+        self: &'a Arc<Self>,
         resolver: &Resolver<'_>,
-        target: &'a WriteTarget,
+        target: &'a Arc<WriteTarget>,
         parameters: &'a [Parameter],
-    ) -> Result<Option<impl Iterator<Item = Result<Batch>> + use<'a>>> {
+    ) -> Result<Option<BoxStream<'a, Result<Batch>>>> {
         let is_missing = |entry: &Entry| matches!(entry.literal, Literal::Parameter(number) if usize::from(number) > parameters.len());
         if self.entries.iter().any(is_missing)
             || parameters.iter().any(|parameter| find_value_type(&parameter.value_type).is_none())
@@ -154,49 +161,65 @@ impl LiteralRows {
             return Ok(None);
         }
         let cast_types = self.resolve_cast_types(resolver, target).await?;
-        let column_indexes = target.insertion.list_indexes(self.column_count)?;
-        let column_types =
-            column_indexes.iter().map(|&index| target.insertion.schema.field(index).data_type());
-        let may_expand = cast_types.iter().chain(column_types).any(has_jsonb);
-        let convert_chunk = move |entries: &'a [Entry]| {
-            let arrays = column_indexes.iter().enumerate().map(|(position, &column_index)| {
-                let (groups, indexes) =
-                    self.group_entries(entries[position..].iter().step_by(self.column_count), parameters);
-                let arrays =
-                    groups.into_iter().map(|group| group.convert_texts(target, column_index, &cast_types));
-                match &arrays.collect::<Result<Vec<_>>>()?[..] {
-                    [array] => Ok(array.clone()),
-                    arrays => Ok(interleave(
-                        &Vec::<&dyn Array>::from_iter(arrays.iter().map(AsRef::as_ref)),
-                        &indexes,
-                    )?),
-                }
-            });
-            let mut byte_count = 0;
-            let arrays = arrays.map(|array: Result<ArrayRef>| {
-                let array = array?;
-                byte_count += Batch::new(vec![array.clone()], array.len()).get_decoded_bytes();
-                if array.len() == 1 && byte_count > 2 * MAX_ROW_BYTES {
-                    bail!(LimitExceeded, "a row exceeds the row size limit of {MAX_ROW_BYTES} bytes");
-                }
-                Ok(array)
-            });
-            target.complete_rows(arrays.collect::<Result<_>>()?, |_, error| error)
-        };
+        let parameter_bytes: usize = parameters.iter().flat_map(|value| &value.text).map(String::len).sum();
         let has_one_row = self.entries.len() == self.column_count;
+        if has_one_row && self.texts.len() + parameter_bytes <= MAX_INLINE_ROW_BYTES {
+            return Ok(Some(
+                stream::iter([self.convert_chunk(&self.entries, target, &cast_types, parameters)]).boxed(),
+            ));
+        }
+        let fields = target.insertion.list_fields(self.column_count)?;
+        let may_expand = cast_types.iter().chain(fields.iter().map(|field| field.data_type())).any(has_jsonb);
         let default_bytes = if has_one_row { 0 } else { target.estimate_default_bytes(&[]) };
-        let chunks = self.entries.chunks(self.column_count * target.count_batch_rows(default_bytes));
-        let divide_chunk = move |mut entries: &'a [Entry]| {
-            std::iter::from_fn(move || {
-                let length = if may_expand {
-                    self.count_jsonb_chunk_entries(entries, parameters)
-                } else {
-                    entries.len()
-                };
-                entries.split_off(..length).filter(|chunk| !chunk.is_empty())
+        let (max_entry_count, mut start) = (self.column_count * target.count_batch_rows(default_bytes), 0);
+        let ranges = std::iter::from_fn(move || {
+            let entries = self.entries[start..].chunks(max_entry_count).next()?;
+            let length =
+                if may_expand { self.count_jsonb_chunk_entries(entries, parameters) } else { entries.len() };
+            start += length;
+            Some(start - length..start)
+        });
+        let inputs = Arc::new((self.clone(), target.clone(), cast_types, parameters.to_vec()));
+        let spawn_conversion = move |range: Range<usize>| {
+            let inputs = inputs.clone();
+            spawn_work(move || {
+                let (rows, target, cast_types, parameters) = &*inputs;
+                rows.convert_chunk(&rows.entries[range], target, cast_types, parameters)
             })
         };
-        Ok(Some(chunks.flat_map(divide_chunk).map(convert_chunk)))
+        Ok(Some(stream::iter(ranges).then(spawn_conversion).boxed()))
+    }
+
+    fn convert_chunk(
+        &self,
+        entries: &[Entry],
+        target: &WriteTarget,
+        cast_types: &[DataType],
+        parameters: &[Parameter],
+    ) -> Result<Batch> {
+        let column_indexes = target.insertion.list_indexes(self.column_count)?;
+        let arrays = column_indexes.iter().enumerate().map(|(position, &column_index)| {
+            let (groups, indexes) =
+                self.group_entries(entries[position..].iter().step_by(self.column_count), parameters);
+            let arrays =
+                groups.into_iter().map(|group| group.convert_texts(target, column_index, cast_types));
+            match &arrays.collect::<Result<Vec<_>>>()?[..] {
+                [array] => Ok(array.clone()),
+                arrays => {
+                    Ok(interleave(&Vec::<&dyn Array>::from_iter(arrays.iter().map(AsRef::as_ref)), &indexes)?)
+                }
+            }
+        });
+        let mut byte_count = 0;
+        let arrays = arrays.map(|array: Result<ArrayRef>| {
+            let array = array?;
+            byte_count += Batch::new(vec![array.clone()], array.len()).get_decoded_bytes();
+            if array.len() == 1 && byte_count > 2 * MAX_ROW_BYTES {
+                bail!(LimitExceeded, "a row exceeds the row size limit of {MAX_ROW_BYTES} bytes");
+            }
+            Ok(array)
+        });
+        target.complete_rows(arrays.collect::<Result<_>>()?, |_, error| error)
     }
 
     /// Counts the leading `entries` that fit in [`MAX_JSONB_CHUNK_BYTES`] if all become `jsonb`, or else those of one row.

@@ -6,19 +6,27 @@ use std::sync::Arc;
 use futures::{Stream, TryStreamExt};
 use plimsoll_page::Batch;
 use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::{ResultWriter, SpanKind};
+use tokio::sync::oneshot;
 
 use super::WriteTarget;
 use crate::query::Execution;
 use crate::table_writes::WrittenFiles;
 
-/// Starts `work` at once, off the threads that serve connections.
+/// Starts `work` at once, off the threads that serve connections. Dropping the future stops its expressions.
 pub fn spawn_work<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> impl Future<Output = Result<T>> {
-    let task = tokio::task::spawn_blocking(work);
-    async { task.await.map_err(|source| error!(Internal, "a task of an upload has failed: {source}"))? }
+    let (sender, receiver) = oneshot::channel::<()>();
+    let check =
+        move || if sender.is_closed() { Err(error!(Cancelled, "the upload has ended")) } else { Ok(()) };
+    let task = tokio::task::spawn_blocking(|| run_with_check(check, work));
+    async {
+        let _receiver = receiver;
+        task.await.map_err(|source| error!(Internal, "a task of an upload has failed: {source}"))?
+    }
 }
 
 impl Execution<'_> {
