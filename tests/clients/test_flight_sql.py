@@ -76,6 +76,35 @@ def test_statement_with_parameters_is_described_without_running(flight_client):
         assert cursor.adbc_execute_schema(sql) == pa.schema({"total": pa.int32()})
 
 
+@pytest.mark.parametrize(
+    ("sql_type", "value"),
+    [
+        ("boolean", pa.scalar(True)),
+        ("smallint", pa.scalar(1, pa.int16())),
+        ("integer", pa.scalar(1, pa.int32())),
+        ("bigint", pa.scalar(1)),
+        ("real", pa.scalar(1.5, pa.float32())),
+        ("float8", pa.scalar(1.5)),
+        ("numeric", pa.scalar(Decimal("1.5"), pa.decimal128(38, 16))),
+        ("text", pa.scalar("a")),
+        ("bytea", pa.scalar(b"a")),
+        ("date", pa.scalar(1, pa.date32())),
+        ("time", pa.scalar(1, pa.time32("ms"))),
+        ("timestamp", pa.scalar(1, pa.timestamp("ms"))),
+        ("timestamptz", pa.scalar(1, pa.timestamp("ms", "UTC"))),
+        ("interval", pa.scalar((1, 2, 3000), pa.month_day_nano_interval())),
+        ("bigint[]", pa.scalar([1, 2])),
+    ],
+)
+def test_parameter_is_described_with_a_type_that_can_be_bound(flight_client, sql_type, value):
+    sql = f"SELECT $1::{sql_type}"
+    with flight_client.cursor() as cursor:
+        schema = cursor.adbc_prepare(sql)
+        assert schema.types == [value.type]
+        cursor.execute(sql, pa.record_batch([pa.repeat(value, 1)], schema=schema))
+        assert cursor.fetchall() == [(value.as_py(),)]
+
+
 @pytest.fixture
 def plain_client(cluster):
     with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:

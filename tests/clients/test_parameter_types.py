@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import re
+from decimal import Decimal
 
 import asyncpg
 import psycopg
@@ -45,6 +46,11 @@ STATEMENTS = [
     "INSERT INTO t (city) SELECT $1 FROM t WHERE id = $2 RETURNING $1::int, id + $3",
     "INSERT INTO t DEFAULT VALUES RETURNING $1, weight * $2",
     "SELECT (WITH unused AS (SELECT day < $1) SELECT 1) FROM t",
+    "SELECT 1 FROM t WHERE $1::int[] IS NULL OR id = ANY ($1) OR $2::date[] IS NULL OR day <> ALL ($2)",
+    "SELECT 1 FROM t WHERE cardinality($1::int[]) = 0 OR id = ANY ($1) OR city = ANY ($2::text[])",
+    "SELECT 1 FROM t WHERE id IN (SELECT unnest($1::int[])) AND id = ANY ($1::int[])",
+    "SELECT 1 FROM t WHERE ARRAY[city] && $1 AND city = ANY ($1)",
+    "SELECT 1 FROM t WHERE price = ANY ($1) AND cardinality($1::int[]) > 0",
     "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
 ]
 # The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.
@@ -196,4 +202,28 @@ def test_statement_runs_after_it_is_described(cluster, sql, value, expected):
             await connection.close()
 
     cluster.execute("CREATE TABLE IF NOT EXISTS returned (weight integer)")
+    assert asyncio.run(fetch_value()) == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("SELECT id FROM fees WHERE $1::int[] IS NULL OR id = ANY ($1)", [1], 1),
+        ("SELECT id FROM fees WHERE $1::int[] IS NULL OR id = ANY ($1)", None, 1),
+        ("SELECT id FROM fees WHERE $1::int[] IS NULL OR id = ANY ($1)", [2], None),
+        ("INSERT INTO fees (fee) VALUES (2) RETURNING fee * $1", Decimal("1.19"), Decimal("2.38")),
+        ("INSERT INTO fees (fee) VALUES ($1) RETURNING $1::numeric", Decimal("1.19"), Decimal("1.19")),
+    ],
+)
+def test_described_statement_runs_with_its_value(cluster, sql, value, expected):
+    async def fetch_value():
+        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
+        try:
+            return await connection.fetchval(sql, value)
+        finally:
+            await connection.close()
+
+    cluster.execute(
+        "CREATE OR REPLACE TABLE fees (id int, fee numeric(6,2)); INSERT INTO fees VALUES (1, 1.5)"
+    )
     assert asyncio.run(fetch_value()) == expected

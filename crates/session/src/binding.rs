@@ -4,7 +4,7 @@
 //! Values never pass through SQL text.
 
 use std::collections::BTreeSet;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -42,8 +42,9 @@ pub struct BoundQuery {
     pub statement: PlannerStatement,
     /// The relations and table functions that it names, other than its own CTEs.
     pub references: Vec<TableReference>,
-    /// The numbers of the array parameters that were kept. Each stands in the statement for one element.
-    pub untyped_array_numbers: Vec<usize>,
+    /// By the number of each kept parameter that has an [element placeholder](format_element_placeholder), whether
+    /// another use of it comes first.
+    pub untyped_arrays: HashMap<usize, bool>,
     /// The query whose saved result this one returns unchanged.
     pub whole_result_id: Option<QueryId>,
     /// The relations whose column metadata it needs.
@@ -189,7 +190,8 @@ impl BindingContext {
         }
         let mut binder = Binder {
             context: self,
-            untyped_array_numbers: Vec::new(),
+            untyped_arrays: HashMap::new(),
+            kept_numbers: HashSet::new(),
             bound_bytes: 0,
             has_relations: false,
             reads_catalog: false,
@@ -218,7 +220,7 @@ impl BindingContext {
             dependencies: self.dependencies.clone(),
             insertion_target: None,
             recorder: None,
-            untyped_array_numbers: binder.untyped_array_numbers,
+            untyped_arrays: binder.untyped_arrays,
         })
     }
 
@@ -334,7 +336,9 @@ pub fn has_no_value(expr: &Expr) -> bool {
 
 struct Binder<'a> {
     context: &'a BindingContext,
-    untyped_array_numbers: Vec<usize>,
+    untyped_arrays: HashMap<usize, bool>,
+    /// Those of the placeholders that have been kept so far.
+    kept_numbers: HashSet<usize>,
     bound_bytes: usize,
     has_relations: bool,
     reads_catalog: bool,
@@ -395,7 +399,9 @@ impl<'a> Binder<'a> {
 
     fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
         if let Some(parameter) = self.find_parameter(expr)? {
-            if !self.context.is_placeholder_kept(parameter) {
+            if self.context.is_placeholder_kept(parameter) {
+                self.kept_numbers.extend(get_parameter_number(expr));
+            } else {
                 *expr = match (self.build_literal(parameter)?, &parameter.value_type) {
                     (text @ Expr::Value(_), &Type::TEXT | &Type::NAME) => build_cast(text, DataType::Text),
                     (text @ Expr::Value(_), &Type::VARCHAR) => build_cast(text, DataType::Varchar(None)),
@@ -437,9 +443,12 @@ impl<'a> Binder<'a> {
             element_types.last().and_then(|target| find_direct_type(&parameter.value_type, target));
         element_types.pop_if(|_| direct_type.is_some());
         let cast_element = |element| element_types.iter().rev().cloned().fold(element, build_cast);
-        if self.context.is_placeholder_kept(parameter) {
-            self.untyped_array_numbers.extend(get_parameter_number(operand));
-            let right = Box::new(cast_element(operand.clone()));
+        if let Some(number) =
+            get_parameter_number(operand).filter(|_| self.context.is_placeholder_kept(parameter))
+        {
+            self.untyped_arrays.entry(number).or_insert(self.kept_numbers.contains(&number));
+            let right =
+                Box::new(cast_element(Expr::value(Value::Placeholder(format_element_placeholder(number)))));
             *expr = Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right };
             return Ok(());
         }
@@ -510,6 +519,11 @@ fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
         Type::BYTEA => DataType::Bytea,
         _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
     })
+}
+
+/// Returns the placeholder for one element of an array parameter. It has the same number, but is typed separately.
+pub fn format_element_placeholder(number: usize) -> String {
+    format!("$0{number}")
 }
 
 pub fn get_parameter_number(expr: &Expr) -> Option<usize> {

@@ -12,7 +12,7 @@ use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
 
-use crate::binding::{BindingMode, BoundQuery, count_parameters};
+use crate::binding::{BindingMode, BoundQuery, count_parameters, format_element_placeholder};
 use crate::command::Insertion;
 use crate::parser::tokens::tokenize;
 use crate::pg_catalog::type_lookup::replace_type_lookup;
@@ -54,7 +54,11 @@ impl ParameterizedColumns {
 
 impl Statement {
     pub fn get_parameterized_columns(&self) -> ParameterizedColumns {
-        self.command.get_query().map(|query| query.parameterized_columns.clone()).unwrap_or_default()
+        let query = match &self.command {
+            Command::Insert(insertion) => insertion.returning.as_deref(),
+            other => other.get_query(),
+        };
+        query.map(|query| query.parameterized_columns.clone()).unwrap_or_default()
     }
 }
 
@@ -163,8 +167,7 @@ async fn infer_bound_types(
     query: Result<BoundQuery>,
     types: &mut [Type],
 ) -> Result<()> {
-    let array_numbers: HashSet<_> =
-        query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
+    let untyped_arrays = query.as_ref().map(|query| query.untyped_arrays.clone()).unwrap_or_default();
     let planning = async { resolver.plan_query(query?).await };
     let inferred = match planning.await {
         Ok(plan) => Some(run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?),
@@ -175,9 +178,14 @@ async fn infer_bound_types(
     for (value_type, number) in
         types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
     {
-        let data_type = inferred.as_ref().and_then(|inferred| inferred.get(&format!("${number}")).cloned());
-        let data_type = data_type.unwrap_or(DataType::Utf8View);
-        *value_type = match (SqlType::from_arrow(&data_type), array_numbers.contains(&number)) {
+        let find_type = |placeholder: String| inferred.as_ref()?.get(&placeholder);
+        let data_type = match (find_type(format!("${number}")), untyped_arrays.get(&number)) {
+            (data_type, None) => data_type,
+            (Some(DataType::List(element)), Some(true)) => Some(element.data_type()),
+            _ => find_type(format_element_placeholder(number)),
+        };
+        let data_type = data_type.cloned().unwrap_or(DataType::Utf8View);
+        *value_type = match (SqlType::from_arrow(&data_type), untyped_arrays.contains_key(&number)) {
             (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
             // Beside a `char(n)`, the trailing spaces of a `varchar` do not count either.
             (Ok(SqlType::Bpchar), true) => Type::VARCHAR_ARRAY,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayData, RecordBatch, RecordBatchOptions, Time64MicrosecondArray};
 use arrow::compute::{cast, max};
-use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator};
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use arrow_flight::decode::FlightRecordBatchStream;
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type, measure_arrow_values};
 use plimsoll_expr::{NumericExtent, SqlType, convert_from_numerics, convert_json_to_text};
+use plimsoll_pgformat::{Kind, Type};
 use plimsoll_protocol::expr::{is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{Delivery, RowStream, Service};
@@ -26,6 +27,30 @@ pub struct EncodedRows {
     pub schema_frame: Vec<u8>,
     /// Each of its chunks is one frame.
     pub delivery: Delivery,
+}
+
+/// Returns the Arrow type in which a client can bind a parameter of `value_type`.
+pub fn convert_parameter_type(value_type: &Type) -> DataType {
+    match *value_type {
+        Type::BOOL => DataType::Boolean,
+        Type::INT2 => DataType::Int16,
+        Type::INT4 => DataType::Int32,
+        Type::INT8 => DataType::Int64,
+        Type::FLOAT4 => DataType::Float32,
+        Type::FLOAT8 => DataType::Float64,
+        Type::NUMERIC => DataType::Decimal128(38, 16),
+        Type::BYTEA => DataType::Binary,
+        Type::DATE => DataType::Date32,
+        // Some releases of Arrow's JDBC driver write milliseconds, whatever the unit is.
+        Type::TIME => DataType::Time32(TimeUnit::Millisecond),
+        Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Millisecond, None),
+        Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Millisecond, Some("UTC".into())),
+        Type::INTERVAL => DataType::Interval(IntervalUnit::MonthDayNano),
+        _ if let Kind::Array(element_type) = value_type.kind() => {
+            DataType::new_list(convert_parameter_type(element_type), true)
+        }
+        _ => DataType::Utf8,
+    }
 }
 
 /// Replaces the view types, which many Arrow libraries cannot read yet. A per-value `numeric` becomes text.

@@ -1,6 +1,6 @@
 //! The gRPC methods. Each authenticates its request, and then delegates.
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{Field, Schema};
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
@@ -13,14 +13,15 @@ use arrow_flight::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{RowStream, Session};
 use prost::Message;
 use tonic::{Code, Request, Response, Status, Streaming};
 
-use super::encoding::{decode_parameters, encode_rows, encode_schema};
+use super::encoding::{convert_parameter_type, decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
-use super::statements::{Handle, Notices, build_inline_info, create_interrupt};
+use super::statements::{Handle, Notices, build_inline_info, create_interrupt, infer_parameter_types};
 use super::transport::{RowBody, RowResponse};
 use super::{FlightServer, convert_error};
 
@@ -82,19 +83,28 @@ async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any>
         request.ok_or_else(|| build_request_error(&message.type_url))?;
     let handle = build_handle(&query, transaction_id.as_deref())?;
     let interrupt = create_interrupt(session);
-    // The null type stands for any type: the client chooses each parameter's.
-    let parameter_count = handle.parse_statement(session, &interrupt).await?.count_parameters();
-    let parameter_fields: Vec<_> =
-        (1..=parameter_count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
-    let schema = match handle.describe(session, &interrupt).await {
+    let statement = handle.parse_statement(session, &interrupt).await?;
+    let parameter_count = statement.count_parameters();
+    let mut parameter_types = vec![Type::UNKNOWN; parameter_count];
+    let description = async {
+        if parameter_count > 0 {
+            parameter_types = infer_parameter_types(session, &statement, &interrupt).await?;
+        }
+        interrupt.run(session.describe(&statement, &Parameter::build_nulls(&parameter_types))).await
+    };
+    let schema = match description.await {
         // The statement may be valid only with the parameter types that the client will send.
         Err(error) if parameter_count > 0 && error.kind != ErrorKind::Cancelled => None,
         schema => schema?,
     };
+    // A client may bind other types, but Arrow's JDBC driver binds these.
+    let parameter_fields = parameter_types.iter().zip(1..).map(|(value_type, number)| {
+        Field::new(format!("${number}"), convert_parameter_type(value_type), true)
+    });
     let result = ActionCreatePreparedStatementResult {
         prepared_statement_handle: handle.encode_to_vec().into(),
         dataset_schema: schema.as_deref().map(encode_schema).transpose()?.unwrap_or_default(),
-        parameter_schema: encode_schema(&Schema::new(parameter_fields))?,
+        parameter_schema: encode_schema(&Schema::new(Vec::from_iter(parameter_fields)))?,
     };
     Ok(result.as_any())
 }

@@ -78,6 +78,15 @@ pub fn create_interrupt(session: &Session) -> Interrupt {
     Interrupt::new(session.get_settings().get_statement_timeout())
 }
 
+pub async fn infer_parameter_types(
+    session: &Session,
+    statement: &Statement,
+    interrupt: &Interrupt,
+) -> Result<Vec<Type>> {
+    let mut types = vec![Type::UNKNOWN; statement.count_parameters()];
+    interrupt.run(session.infer_parameter_types(statement, &mut types)).await.map(|()| types)
+}
+
 impl Handle {
     pub fn from_sql(sql: String) -> Self {
         Self { sql, ..Self::default() }
@@ -129,9 +138,8 @@ impl Handle {
         let (statement, mut parameters) =
             (self.parse_statement(session, interrupt).await?, self.list_parameters());
         if parameters.is_empty() {
-            let mut types = vec![Type::UNKNOWN; statement.count_parameters()];
-            interrupt.run(session.infer_parameter_types(&statement, &mut types)).await?;
-            parameters = Parameter::build_nulls(&types);
+            parameters =
+                Parameter::build_nulls(&infer_parameter_types(session, &statement, interrupt).await?);
         }
         interrupt.run(session.describe(&statement, &parameters)).await
     }

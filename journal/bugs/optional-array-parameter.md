@@ -1,0 +1,8 @@
+# `$1::int[] IS NULL OR id = ANY($1)` was described as `text`
+
+- **Found by** the clients tester (a model).
+- **Symptom.** asyncpg refused the list.
+- **Cause.** For inference, the placeholder stood for one element in `ANY` and for the array elsewhere, and had one type.
+- **Fix.** The element has a placeholder of its own. The first use decides, as in PostgreSQL.
+- **Cost.** None.
+- **Test.** `test_described_statement_runs_with_its_value` and five statements in `tests/clients/test_parameter_types.py`. The former failed before the fix.
