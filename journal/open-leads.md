@@ -6,7 +6,6 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- Not re-examined: the [raw message sequences](client-protocols.md) that differ.
 - About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
 - The REST catalog was not fuzzed, or tried over HTTPS.
 - One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
@@ -27,9 +26,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
   spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
-- A Flight SQL client that is lost behind a proxy keeps its connection for as long as the proxy does.
 - `IN` lists of mixed types fail if they are nested 14 deep.
-- Prepared Flight SQL parameters have the null type, which Arrow's Java driver may refuse to bind. That driver has never been tested.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 
@@ -41,6 +38,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Queued queries fail once workers have been unable to reach each other for 40 s, as in 73f8706. Each would otherwise wait to fail in turn, far beyond 60 s.
   Test: `every_query_fails_within_a_minute_if_no_workers_can_talk`.
 - A user's 47 underestimated queries hold up that user's short one on the same columns, for which the last of the 48 is not meant. One on other columns took 6 s during the burst, and another user's 0.1 s.
+- A client that is lost behind a TCP proxy keeps its connection for as long as the proxy does, on both ports. The proxy acknowledges keepalives, and an HTTP/2 `PING` [times out behind a slow client's rows](bugs/slow-flight-client.md).
 - Four workers with full spill disks fail a query that spills, at its fourth error. Each attempt reveals only one of them.
 
 ## Checks
@@ -67,7 +65,5 @@ None has a test. Each was seen once, or comes from reading the code.
 | Area | Lead |
 |---|---|
 | Store | Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
-| Clients | Two writes got a connection error at `--shutdown-timeout` although they had committed. An idle asyncpg session after `prepare()` holds a shutdown until then. `--tls-ca` accepts a certificate for client authentication only |
-| Clients | Big-endian UTF-16 without a byte order mark loads no rows through psql. A password reaches the history if the semicolon before its misspelled statement is missing too |
 | SQL | `sql_fuzz.scopes` differs from PostgreSQL at seeds 303255, 303780, 306692, 307463 and 309642, also on c218ada8; not examined. Two offsets of `America/Havana` in 2026 differ, probably by the zone data |
 | SQL | `HAVING` on a float key does not filter before a failing aggregate argument. A variance of terms below 1e-1000 is 0. `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |

@@ -44,12 +44,23 @@ def exchange_messages(cluster, request):
         (STARTUP + build_message(b"?"), "08P01"),
         (STARTUP + build_message(b"P", b"\0SELECT 1\0\0\x09"), "08P01"),
         (STARTUP + build_message(b"B", b"\0\0\0\0\0\1\x7f\xff\xff\xff"), "08P01"),
-        (STARTUP + build_message(b"Q", b"SELECT '\xff'\0"), "22021"),
     ],
 )
 def test_malformed_message_ends_only_its_connection(cluster, connection, request_bytes, sqlstate):
     assert exchange_messages(cluster, request_bytes) == ("E", [sqlstate])
     assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "request_bytes",
+    [build_message(b"Q", b"SELECT '\xff'\0"), build_parse(b"SELECT '\xff'") + BIND + build_execute() + SYNC],
+)
+def test_invalid_utf8_fails_its_transaction_and_keeps_the_session(cluster, request_bytes):
+    begin, query = build_message(b"Q", b"BEGIN\0"), build_message(b"Q", b"SELECT 1\0")
+    assert exchange_messages(cluster, STARTUP + begin + request_bytes + query) == (
+        "CZEZEZ",
+        ["22021", "25P02"],
+    )
 
 
 def test_data_for_a_refused_copy_is_ignored(cluster):

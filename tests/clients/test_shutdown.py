@@ -1,14 +1,17 @@
 """What the clients of a coordinator see between its SIGTERM and its exit."""
 
 import asyncio
+import errno
 import select
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
+import adbc_driver_flightsql.dbapi as flight_sql
 import asyncpg
 import psycopg
 import pytest
@@ -17,7 +20,7 @@ import trustme
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import run_command, wait_until
 from harness.programs import require_program
-from harness.proxy import Proxy
+from harness.proxy import HoldingProxy, Proxy
 from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background
 from harness.wire import SYNC, RawSession, build_message, build_parse
 
@@ -96,16 +99,21 @@ def test_cancel_request_is_accepted_during_a_shutdown(cluster, sslmode):
 
 
 @pytest.mark.parametrize("password", [None, "correct-horse"])
-def test_new_sessions_go_to_the_next_host_during_a_shutdown(tmp_path, password):
+def test_new_sessions_go_to_the_next_host_during_a_shutdown(data, tmp_path, password):
     async def connect_with_asyncpg():
         await (await asyncpg.connect(f"postgresql://admin@{hosts}/plimsoll", password=password)).close()
 
     config = ClusterConfig(
-        worker_count=1, admin_password=password, coordinator_arguments=["--shutdown-timeout=10min"]
+        data, 1, admin_password=password, coordinator_arguments=["--shutdown-timeout=10min"]
     )
-    with Cluster(config, tmp_path, 2) as cluster, closing(cluster.connect()) as open_connection:
+    with (
+        Cluster(config, tmp_path, 2) as cluster,
+        closing(cluster.connect()) as open_connection,
+        ExitStack() as stack,
+    ):
         hosts = ",".join(f"127.0.0.1:{coordinator.port}" for coordinator in cluster.coordinators)
         open_connection.execute("BEGIN")
+        stack.enter_context(run_in_background(stack.enter_context(cluster.connect()), ENDLESS_QUERY))
         begin_shutdown(cluster)
         with pytest.raises(HTTPError, match="503"):
             urlopen(f"http://127.0.0.1:{cluster.coordinators[0].http_port}/readyz")
@@ -120,8 +128,33 @@ def test_new_sessions_go_to_the_next_host_during_a_shutdown(tmp_path, password):
         run_command(
             require_program("java"), "-cp", require_program("/usr/share/java/postgresql.jar"), source, url
         )
+        stack.close()
         open_connection.execute("COMMIT")
         assert cluster.coordinators[0].popen.wait(60) == 0
+
+
+def is_port_closed(port):
+    with socket.socket() as client:
+        return client.connect_ex(("127.0.0.1", port)) == errno.ECONNREFUSED
+
+
+def test_port_is_open_only_while_a_request_runs_during_a_shutdown(cluster):
+    """libpq and TCP load balancers try another address only after a refused connection."""
+    with closing(cluster.connect()) as connection:
+        connection.execute("BEGIN")
+        cluster.coordinators[0].popen.terminate()
+        for _ in range(2):
+            wait_until(lambda: is_port_closed(cluster.port), "the port is closed")
+            connection.execute("SAVEPOINT start")
+            with run_in_background(connection, f"INSERT INTO target {ENDLESS_QUERY}") as (_, future):
+                connection.cancel_safe()
+                with raises_sqlstate("57014"):
+                    future.result()
+            connection.execute("ROLLBACK TO start")
+        wait_until(lambda: is_port_closed(cluster.port), "the port is closed")
+        with socket.create_server(("127.0.0.1", cluster.port)):
+            connection.execute(f"{INSERT_SQL}; COMMIT")
+    assert count_rows_after_exit(cluster) == 1
 
 
 def test_committed_insert_of_a_pool_succeeds_during_a_shutdown(cluster):
@@ -199,3 +232,71 @@ def test_endless_cleanup_does_not_hold_a_shutdown(cluster):
         request = build_message(b"Q", b"ROLLBACK\0")
         assert wait_until(lambda: session.exchange_messages(request), "the session is ended", 60) == ["57P01"]
     assert count_rows_after_exit(cluster) == 0
+
+
+def test_session_that_has_only_prepared_a_statement_does_not_hold_a_shutdown(cluster):
+    async def prepare_statement():
+        connection = await asyncpg.connect(f"postgresql://analyst@127.0.0.1:{cluster.port}")
+        await connection.prepare(INSERT_SQL)
+        cluster.coordinators[0].popen.terminate()
+        assert await asyncio.to_thread(count_rows_after_exit, cluster) == 0
+
+    asyncio.run(prepare_statement())
+
+
+def test_flushed_insert_can_commit_during_a_shutdown(cluster):
+    execution = build_message(b"B", bytes(8)) + build_message(b"E", bytes(5))
+    with closing(RawSession(cluster.port)) as session, closing(cluster.connect()) as idle_connection:
+        session.socket.sendall(build_parse(INSERT_SQL.encode()) + execution + build_message(b"H"))
+        assert any(tag == b"C" for tag, _ in session.read_replies())
+        idle_connection.execute("SELECT 1")
+        cluster.coordinators[0].popen.terminate()
+        assert select.select([idle_connection], [], [], 60)[0]
+        assert not session.exchange_messages(SYNC)
+    assert count_rows_after_exit(cluster) == 1
+
+
+def insert_with_psycopg(coordinator):
+    with closing(coordinator.connect()) as connection:
+        connection.execute("INSERT INTO target VALUES (1)")
+
+
+def insert_with_asyncpg_pool(coordinator):
+    async def insert_row():
+        pool = await asyncpg.create_pool(f"postgresql://analyst@127.0.0.1:{coordinator.port}", min_size=0)
+        await pool.execute("INSERT INTO target VALUES ($1)", 1)
+        pool.terminate()
+
+    asyncio.run(insert_row())
+
+
+def insert_with_flight_sql(coordinator):
+    url = f"grpc://127.0.0.1:{coordinator.flight_port}"
+    with flight_sql.connect(url, autocommit=True) as client, client.cursor() as cursor:
+        cursor.executescript("INSERT INTO target VALUES (1)")
+
+
+@pytest.mark.parametrize(
+    "insert_row", [insert_with_psycopg, insert_with_asyncpg_pool, insert_with_flight_sql]
+)
+def test_commit_that_outlasts_the_shutdown_timeout_is_confirmed(minio, tmp_path, insert_row):
+    with HoldingProxy(minio.port, b"add_files") as proxy, ThreadPoolExecutor() as executor:
+        config = ClusterConfig(
+            worker_count=1,
+            store=minio.get_url(tmp_path.name),
+            environment={**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"},
+            coordinator_arguments=["--shutdown-timeout=100ms"],
+        )
+        with Cluster(config, tmp_path, 2) as cluster, closing(RawSession(cluster.port)) as open_session:
+            cluster.execute("CREATE TABLE target (id bigint)")
+            assert not open_session.exchange_messages(build_message(b"Q", b"BEGIN\0"))
+            future = executor.submit(insert_row, cluster.coordinators[0])
+            assert proxy.has_request.wait(60)
+            cluster.coordinators[0].popen.terminate()
+            assert open_session.exchange_messages(b"") == ["57P01"]
+            # Longer than a coordinator waits for its last messages and for the history.
+            with suppress(subprocess.TimeoutExpired):
+                cluster.coordinators[0].popen.wait(4)
+            proxy.heal()
+            future.result()
+            assert count_rows_after_exit(cluster) == 1

@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from harness.postgres import run_statement
+from harness.session import fetch_with_id
+
 with Path(__file__).with_name("postgres_values.tsv").open(encoding="utf-8") as file:
     CASES = list(csv.DictReader(file, delimiter="\t", quoting=csv.QUOTE_NONE))
 
@@ -29,3 +32,12 @@ def test_consecutive_values_match_python(connection, is_binary):
         for value in range(300_000)
     ]
     assert connection.execute(sql, binary=is_binary).fetchall() == expected
+
+
+@pytest.mark.parametrize("value", ["row()", "ARRAY[row(1, row())]"])
+def test_export_of_an_empty_row_is_refused(connection, value):
+    assert run_statement(connection, f"COPY (SELECT {value}) TO 'empty.parquet'") == "0A000"
+    query_id, _ = fetch_with_id(connection, f"SELECT {value} AS item FROM numbers")
+    source = f"query_result('{query_id}')"
+    assert run_statement(connection, f"COPY (SELECT * FROM {source}) TO 'empty.parquet'") == "0A000"
+    assert connection.execute(f"SELECT count(item::text) FROM {source}").fetchone() == (300_000,)

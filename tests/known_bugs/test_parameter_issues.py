@@ -33,7 +33,3 @@ def test_parameter_of_a_limited_insert_has_the_type_of_its_column(connection):
     connection.execute("CREATE TABLE counts (n integer)")
     connection.pgconn.prepare(b"", b"INSERT INTO counts (SELECT $1 LIMIT 0)")
     check_equal(connection.pgconn.describe_prepared(b"").param_type(0), 23)
-
-
-def test_export_of_an_empty_row_is_refused(connection):
-    check_equal(fetch_rows_or_sqlstate(connection, "COPY (SELECT row()) TO 'empty.parquet'"), "0A000")

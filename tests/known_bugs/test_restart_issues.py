@@ -9,15 +9,16 @@ from known_issues import check_equal, deterministic_issue
 from harness.cluster import Cluster, ClusterConfig
 from harness.mounts import require_mount_namespace
 from harness.process import wait_until
+from harness.session import ENDLESS_QUERY, run_in_background
 
 
 @deterministic_issue
-def test_psql_tries_another_address_during_a_shutdown(tmp_path):
+def test_psql_tries_another_address_during_a_shutdown(data, tmp_path):
     """The name is in an /etc/hosts that only psql sees. The resolver decides which address is first."""
     require_mount_namespace()
     addresses, hosts_path = ["127.0.0.2", "127.0.0.3"], tmp_path / "hosts"
     hosts_path.write_text("".join(f"{address} plimsoll.test\n" for address in addresses))
-    config = ClusterConfig(worker_count=0, coordinator_arguments=["--shutdown-timeout=300s"])
+    config = ClusterConfig(data, worker_count=1, coordinator_arguments=["--shutdown-timeout=300s"])
     with Cluster(config, tmp_path, 2) as cluster, ExitStack() as stack:
 
         def run_in_namespace(command):
@@ -35,7 +36,8 @@ def test_psql_tries_another_address_during_a_shutdown(tmp_path):
             command = [argument for argument in coordinator.command if not argument.startswith("--port=")]
             coordinator.command = [*command, f"--port={cluster.port}", f"--listen={address}"]
             coordinator.start()
-            wait_until(lambda address=address: connect(address), "it listens").execute("SELECT 1")
+            connection = wait_until(lambda address=address: connect(address), "it listens")
+            stack.enter_context(run_in_background(connection, ENDLESS_QUERY))
         psql_command = f"psql -X -h plimsoll.test -p {cluster.port} -U ann -c 'SHOW TimeZone' plimsoll"
         assert run_in_namespace(psql_command).stderr == ""
         first_address = run_in_namespace("getent ahosts plimsoll.test").stdout.split()[0]

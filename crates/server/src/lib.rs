@@ -35,6 +35,10 @@ pub use crate::store::StoreConfig;
 /// The `application_name` of `plimsoll sql`, which reads a value by its length and not as a C string.
 pub const SQL_COMMAND_NAME: &str = "plimsoll sql";
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long a commit may outlast `--shutdown-timeout`. The files in `deploy/` allow 30 s beyond that timeout.
+const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a shutdown waits to tell a client the outcome of its statement or its login.
+const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -137,11 +141,22 @@ impl Coordinator {
         }
         self.http.set_accepting_sql(false);
         draining.cancel();
-        let timeout = *self.config.shutdown_timeout;
-        _ = tokio::join!(
-            self.postgres.drain(self.sql_listener, timeout),
-            tokio::time::timeout(timeout, flight)
-        );
+        let mut clients = std::pin::pin!(futures::future::join(
+            self.postgres.drain(self.sql_listener, self.sql_address),
+            flight
+        ));
+        if tokio::time::timeout(*self.config.shutdown_timeout, &mut clients).await.is_err() {
+            self.postgres.terminate_sessions();
+            let final_replies = async {
+                _ = tokio::time::timeout(FINAL_COMMIT_TIMEOUT, self.service.finish_commits()).await;
+                tokio::time::sleep(FINAL_MESSAGE_TIMEOUT).await;
+            };
+            tokio::select! {
+                biased;
+                () = final_replies => {}
+                _ = clients => {}
+            }
+        }
         self.service.fail_deliveries(&error!(Shutdown, "the delivery outlasted --shutdown-timeout"));
         if !matches!(
             tokio::time::timeout(FINAL_FLUSH_TIMEOUT, self.service.flush_history()).await,

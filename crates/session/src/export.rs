@@ -27,10 +27,10 @@ use crate::{RowStream, Service};
 const PIECE_BYTES: usize = 1 << 20;
 
 pub fn is_parquet_type(data_type: &DataType) -> bool {
-    let has_repeated_name = |part: &SqlType| matches!(part, SqlType::Struct(fields) if std::collections::HashSet::<_>::from_iter(fields.iter().map(|field| &field.0)).len() < fields.len());
+    let is_invalid_group = |part: &SqlType| matches!(part, SqlType::Struct(fields) if fields.is_empty() || std::collections::HashSet::<_>::from_iter(fields.iter().map(|field| &field.0)).len() < fields.len());
     if plimsoll_protocol::expr::is_nested_type(data_type) {
         return SqlType::from_arrow(data_type)
-            .is_ok_and(|sql_type| !sql_type.contains_type(has_repeated_name));
+            .is_ok_and(|sql_type| !sql_type.contains_type(is_invalid_group));
     }
     !matches!(data_type, DataType::Interval(_) | DataType::Null)
 }
@@ -122,7 +122,7 @@ impl Execution<'_> {
         let row_count = writing.await?;
         upload.flush().await?;
         let _name_intent = service.store.lock_export_name(self.handle.get_id(), &url).await?;
-        let outcome = self.session.interrupt.begin_commit().map(|()| row_count);
+        let outcome = self.session.interrupt.begin_commit(&service.commits).map(|()| row_count);
         upload.finish(outcome).await.map(|row_count| format!("COPY {row_count}"))
     }
 }

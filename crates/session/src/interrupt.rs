@@ -1,15 +1,17 @@
 //! The ways in which a statement is stopped from outside: a request, a disconnection or a timeout.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::pending;
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::StallClock;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// Clones refer to the same statement.
 #[derive(Clone, Default)]
@@ -17,6 +19,8 @@ pub struct Interrupt {
     reason: Arc<SetOnce<Error>>,
     deadline: Option<Instant>,
     is_committing: Arc<AtomicBool>,
+    /// Shared by the statements of a request. Once one begins to commit, a shutdown waits for the request's reply.
+    commit_token: Arc<OnceLock<TaskTrackerToken>>,
     stall_clock: StallClock,
 }
 
@@ -31,7 +35,7 @@ impl Interrupt {
 
     /// Returns the interrupt of the next statement of the same request. One trigger stops both.
     pub fn derive_next(&self, timeout: Option<Duration>) -> Self {
-        Self { reason: self.reason.clone(), ..Self::new(timeout) }
+        Self { reason: self.reason.clone(), commit_token: self.commit_token.clone(), ..Self::new(timeout) }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -44,9 +48,21 @@ impl Interrupt {
         }
     }
 
-    /// Fails if the statement is interrupted. Otherwise [`Self::run`] no longer drops it, so its outcome is known.
-    pub(crate) fn begin_commit(&self) -> Result<()> {
-        self.check().map(|()| self.is_committing.store(true, Relaxed))
+    /// Fails if the statement is interrupted, or `commits` is closed. Otherwise [`Self::run`] no longer drops it, so its
+    /// outcome is known.
+    pub(crate) fn begin_commit(&self, commits: &TaskTracker) -> Result<()> {
+        self.check()?;
+        self.commit_token.get_or_init(|| commits.token());
+        if commits.is_closed() {
+            bail!(Shutdown, "the statement outlasted --shutdown-timeout, and has not committed");
+        }
+        self.is_committing.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether a statement of this request has begun to commit.
+    pub fn has_begun_commit(&self) -> bool {
+        self.commit_token.get().is_some()
     }
 
     /// The first reason stands.

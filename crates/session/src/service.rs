@@ -18,6 +18,7 @@ use plimsoll_scan::TableStorage;
 use plimsoll_store::{QueryRecord, RelationId, Retention, Store};
 use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
+use tokio_util::task::TaskTracker;
 
 use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
@@ -118,6 +119,8 @@ pub struct Service {
     pub(crate) planner_state: SessionState,
     pub(crate) local_executor: LocalExecutor,
     pub(crate) builtin_relations: OnceCell<Vec<RelationInfo>>,
+    /// The requests that have begun to commit. Once it is closed, no commit begins.
+    pub(crate) commits: TaskTracker,
     pub(crate) coordinator_id: u64,
     pub(crate) unsaved_history: Mutex<Vec<QueryRecord>>,
     /// Keeps the segments of the history in order.
@@ -157,6 +160,7 @@ impl Service {
             ),
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
+            commits: TaskTracker::new(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
             history_write_lock: Default::default(),
@@ -183,6 +187,12 @@ impl Service {
     /// Returns a new account for the memory of one session or request.
     pub fn create_account(&self) -> Account {
         Account::new(&self.memory.sessions)
+    }
+
+    /// Refuses further commits, and waits for the end of the requests that have begun one.
+    pub async fn finish_commits(&self) {
+        self.commits.close();
+        self.commits.wait().await;
     }
 
     pub fn get_cluster(&self) -> &Cluster {

@@ -77,6 +77,11 @@ impl Session {
         self.transaction.as_ref()?.start_time
     }
 
+    /// Returns whether a transaction has run a statement. A pipeline that has only prepared statements has not.
+    pub fn has_uncommitted_statements(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| transaction.statement_count > 0)
+    }
+
     /// Makes an open transaction refuse statements until it ends. The protocol calls this for every error.
     pub fn fail_transaction(&mut self) {
         self.transaction.iter_mut().for_each(|transaction| transaction.has_failed = true);
@@ -195,7 +200,7 @@ impl Session {
         let planned = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.
         let plan_commit = |catalog: &Catalog| {
-            self.interrupt.begin_commit()?;
+            self.interrupt.begin_commit(&self.service.commits)?;
             self.service.refresh_identity(&self.identity)?;
             let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
             self.temporary_charge.lock().resize(relations.estimate_bytes())?;

@@ -116,29 +116,39 @@ impl Connection {
 
     async fn serve_requests(&mut self) -> Result<()> {
         self.send_ready().await?;
+        let mut request_guard = None;
         loop {
             // A buffered request may depend on the statement that the disconnection has cancelled.
             if self.phase == Phase::Idle && self.reader.is_disconnected {
                 return Ok(());
             }
-            let is_idle = self.phase == Phase::Idle
-                && self.portals.is_empty()
-                && self.session.get_transaction_status() == TransactionStatus::Idle;
+            let is_outside_transaction = self.portals.is_empty()
+                && self.session.get_transaction_status() == TransactionStatus::Idle
+                && !self.session.has_uncommitted_statements();
+            let is_idle = self.phase == Phase::Idle && is_outside_transaction;
+            // asyncpg ends a preparation with `Flush`, and sends the `Sync` only with its next statement.
+            let is_only_prepared = self.phase == Phase::Flushed && is_outside_transaction;
             let is_waiting = !self.reader.has_buffered_message();
             // A client that has all its replies runs no statement, so a cancellation during this wait has no target.
             let is_paused = self.phase == Phase::Flushed && is_waiting && self.interrupt.check().is_ok();
+            if self.phase == Phase::Idle || is_paused {
+                request_guard = None;
+            }
+            // A driver would report an error before its `Sync` or its cleanup as the failure of the committed statement.
+            let is_confirming = self.closing_time.is_some()
+                || self.interrupt.has_begun_commit() && (is_idle || self.reader.is_sync_next());
             let server = &self.registration.server;
             let idle_shutdown = async {
                 server.draining.cancelled().await;
-                if !self.is_reset {
+                if !(is_idle && self.is_reset) {
                     self.writer.wait_for_cleanup_timeout().await;
                 }
             };
             let request = tokio::select! {
                 biased;
-                () = server.terminating.cancelled() => return Err(build_shutdown_error()),
+                () = server.terminating.cancelled(), if !is_confirming => return Err(build_shutdown_error()),
                 request = self.reader.read_request() => request?,
-                () = idle_shutdown, if is_idle => return Err(build_shutdown_error()),
+                () = idle_shutdown, if is_idle || is_only_prepared => return Err(build_shutdown_error()),
             };
             if is_idle && server.draining.is_cancelled() {
                 self.is_pipelined = !is_waiting;
@@ -152,6 +162,12 @@ impl Connection {
                 self.interrupt = self.registration.start_request(timeout);
             } else if is_waiting {
                 self.interrupt = self.interrupt.derive_next(timeout);
+            }
+            if request_guard.is_none()
+                && self.closing_time.is_none()
+                && !matches!(request, Ok(Request::Terminate(_)))
+            {
+                request_guard = Some(server.cancellation_port.register_request().await);
             }
             let request = match request {
                 Ok(request) => request,

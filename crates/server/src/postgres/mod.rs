@@ -3,6 +3,7 @@
 //! pgwire supplies the messages, TLS negotiation and SCRAM. The message loop is ours, because it reads the
 //! socket while a statement runs, limits message sizes, and writes rows that were encoded in bulk.
 
+mod cancellation_port;
 mod connection;
 mod copy_input;
 mod delivery;
@@ -13,6 +14,7 @@ mod startup;
 mod wire;
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,13 +28,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use self::cancellation_port::CancellationPort;
 use crate::CoordinatorConfig;
 use crate::connection_limits::ConnectionLimits;
 use crate::tls::CertificateSource;
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a shutdown waits to tell a client that its statement or its login has failed.
-const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What other connections need to cancel a session's statement.
 struct Backend {
@@ -51,7 +52,8 @@ pub struct PostgresServer {
     backends: Mutex<HashMap<i32, Backend>>,
     connection_permits: Arc<Semaphore>,
     draining: CancellationToken,
-    /// Fires when the drain has closed the port.
+    cancellation_port: CancellationPort,
+    /// Fires when the drain has closed the port permanently.
     listener_closed: CancellationToken,
     /// Fires when the timeout of the drain has passed.
     terminating: CancellationToken,
@@ -104,6 +106,7 @@ impl PostgresServer {
             backends: Mutex::default(),
             connection_permits: Arc::new(Semaphore::new(limits.session_count + limits.login_count)),
             draining: CancellationToken::new(),
+            cancellation_port: CancellationPort::new(),
             listener_closed: CancellationToken::new(),
             terminating: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -126,32 +129,20 @@ impl PostgresServer {
         }
     }
 
-    /// Closes each connection when it is idle outside a transaction, and interrupts the statements that outlast `timeout`.
-    ///
-    /// A cancel request needs a new connection, so `listener` stays open while a session exists. Logins are refused.
-    pub async fn drain(self: &Arc<Self>, listener: TcpListener, timeout: Duration) {
+    /// Completes when all connections have closed, which each does when it is idle outside a transaction.
+    pub async fn drain(self: &Arc<Self>, listener: TcpListener, address: SocketAddr) {
         self.draining.cancel();
         self.sessions.close();
         self.tasks.close();
-        let wait_for_connections = async {
-            // Closing the port resets the connections in its backlog, so those are accepted first.
-            tokio::select! {
-                biased;
-                () = self.accept_clients(&listener) => {}
-                () = self.sessions.wait() => {}
-            }
-            drop(listener);
-            self.listener_closed.cancel();
-            self.tasks.wait().await;
-        };
-        if tokio::time::timeout(timeout, wait_for_connections).await.is_err() {
-            self.terminating.cancel();
-            self.backends
-                .lock()
-                .values()
-                .for_each(|backend| backend.interrupt.trigger(build_shutdown_error()));
-            _ = tokio::time::timeout(FINAL_MESSAGE_TIMEOUT, self.tasks.wait()).await;
-        }
+        self.cancellation_port.serve_requests(self, listener, address).await;
+        self.listener_closed.cancel();
+        self.tasks.wait().await;
+    }
+
+    /// Interrupts all statements, and closes each session that has no commit to confirm.
+    pub fn terminate_sessions(&self) {
+        self.terminating.cancel();
+        self.backends.lock().values().for_each(|backend| backend.interrupt.trigger(build_shutdown_error()));
     }
 
     fn register_session(self: &Arc<Self>, identity: &Identity) -> Result<Registration> {

@@ -26,7 +26,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::connection::Connection;
 use super::wire::{Reader, Writer, split_socket};
-use super::{FINAL_MESSAGE_TIMEOUT, PostgresServer, Registration};
+use super::{PostgresServer, Registration};
+use crate::FINAL_MESSAGE_TIMEOUT;
 use crate::peer_monitor::KEEPALIVE;
 use crate::tls::Certificate;
 

@@ -11,7 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use pgwire::tokio::server::MaybeTls;
 use plimsoll_budget::{Account, Charge};
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -80,7 +80,7 @@ pub struct Reader {
     pub is_disconnected: bool,
 }
 
-/// A message that was discarded for lack of memory.
+/// A message that was discarded for lack of memory, or because its text is not UTF-8.
 pub struct RefusedMessage {
     pub is_simple_query: bool,
     pub error: Error,
@@ -109,18 +109,24 @@ impl Reader {
             self.pipeline_charge.resize(0)?;
             self.fill_buffer().await?;
         };
+        let is_simple_query = self.buffer[0] == b'Q';
         if let Err(error) = self.message_charge.resize(frame_bytes) {
             self.skipped_bytes = frame_bytes;
-            return Ok(Err(RefusedMessage { is_simple_query: self.buffer[0] == b'Q', error }));
+            return Ok(Err(RefusedMessage { is_simple_query, error }));
         }
         if frame_bytes > self.buffer.len() {
             self.buffer.reserve(frame_bytes - self.buffer.len() + READ_BYTES);
         }
-        let message = self.read_message().await?;
+        let message = self.read_message().await;
         if frame_bytes > self.buffer.len().max(READ_BYTES) {
             self.shrink_buffer();
         }
-        Ok(Ok(message))
+        match message {
+            Err(error) if error.kind == ErrorKind::InvalidEncoding => {
+                Ok(Err(RefusedMessage { is_simple_query, error }))
+            }
+            message => message.map(Ok),
+        }
     }
 
     /// Returns the next bytes of `CopyData` messages, which may have any size, or `None` if another message is next. Cancel-safe.
