@@ -36,8 +36,12 @@ pub struct Consultation<'a> {
 
 pub enum Answer {
     Covered(CacheCoverage),
-    /// Has the fills that complete the coverage, and their cost.
-    Filling(Vec<QueryId>, f64),
+    /// The scan has `coverage` once the fills have ended.
+    Filling {
+        coverage: CacheCoverage,
+        fill_ids: Vec<QueryId>,
+        cost: f64,
+    },
     /// The scan would wait for fills, if another query started them.
     Unjustified,
     Uncached,
@@ -107,6 +111,9 @@ impl Consultation<'_> {
             fill
         };
         let sources = form_segments(scan, &selection.uncovered_indexes, self.shape, self.is_forced).await?;
+        let chosen_reads = selection.chosen.iter().map(|offer| offer.overlap.build_read());
+        let segments = chosen_reads.chain(sources.iter().map(|source| source.segment.build_read())).collect();
+        let coverage = CacheCoverage { columns: scan.columns.clone(), segments };
         let mut fills = Vec::from_iter(sources.into_iter().map(|source| build_fill(source, 1.0)));
         for offer in selection.chosen.iter().filter(|offer| !offer.state.unrequested_columns.is_empty()) {
             fills.extend(
@@ -139,7 +146,7 @@ impl Consultation<'_> {
                     fill.backoff_ids.insert(scan.demand.backoff_id);
                 });
             }
-            Answer::Filling(fill_ids, wait_cost)
+            Answer::Filling { coverage, fill_ids, cost: wait_cost }
         }))
     }
 

@@ -30,6 +30,12 @@ impl Segment {
             manifest,
         }
     }
+
+    /// Returns the read of all its files.
+    pub fn build_read(&self) -> SegmentRead {
+        let hot_keys = self.manifest.hot_keys.clone();
+        SegmentRead { segment: self.id, row_count: self.row_count, excluded_files: Vec::new(), hot_keys }
+    }
 }
 
 /// Files that both a segment and a scan have.
@@ -63,14 +69,14 @@ impl Overlap {
     }
 
     pub fn build_read(&self) -> SegmentRead {
-        let Segment { id, ref manifest, row_count, .. } = *self.segment;
+        let manifest = &self.segment.manifest;
         let mut included = self.files.iter().map(|&(index, _)| index as usize).peekable();
         let mut excluded_files = Vec::new();
         for index in (0..manifest.files.len()).filter(|index| included.next_if_eq(index).is_none()) {
             excluded_files.resize(index / 64 + 1, 0);
             excluded_files[index / 64] |= 1 << (index % 64);
         }
-        SegmentRead { segment: id, row_count, excluded_files, hot_keys: manifest.hot_keys.clone() }
+        SegmentRead { excluded_files, ..self.segment.build_read() }
     }
 }
 

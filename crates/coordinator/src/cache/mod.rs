@@ -78,6 +78,15 @@ impl PartitionCache {
         self.layout_locks.retain(|_, lock| Arc::strong_count(lock) > 1);
     }
 
+    /// Lets the fills that `query_id` has requested, but does not await, go on after its success.
+    fn sponsor_fills(&mut self, query_id: QueryId, fill_ids: &[QueryId]) {
+        for (_, fill) in self.fills.iter_mut().filter(|(fill_id, _)| fill_ids.contains(fill_id)) {
+            if fill.requester_ids.remove(&query_id) && fill.requester_ids.is_empty() {
+                fill.sponsor_ids.insert(query_id);
+            }
+        }
+    }
+
     /// Returns the bytes of pending fills, of `own_ids`, and of the segments that have been used since `use_time`.
     fn count_protected_bytes(&self, own_ids: &HashSet<SegmentId>, use_time: Duration) -> u64 {
         let entries = self.directory.iterate_entries();

@@ -103,36 +103,42 @@ pub async fn apply_cache(
         let scan = open_scan(candidate, table).await?;
         Some((consultation.answer_scan(&scan).await, scan))
     };
-    let (mut coverages, mut awaited_ids, mut fill_cost, mut uncached_layouts) =
-        (Vec::new(), Vec::new(), 0.0, Vec::new());
+    let (mut coverages, mut fills, mut uncached_layouts) = (Vec::new(), Vec::new(), Vec::new());
     for answer in join_all(candidates.into_iter().map(answer_candidate)).await {
         let mut coverage = None;
         match answer {
             Some((Answer::Covered(found), _)) => coverage = Some(found),
-            Some((Answer::Filling(fill_ids, cost), _)) => {
-                awaited_ids.extend(fill_ids);
-                fill_cost += cost;
+            Some((Answer::Filling { coverage: future_coverage, fill_ids, cost }, _)) => {
+                fills.push((coverages.len(), fill_ids, cost));
+                coverage = Some(future_coverage);
             }
             Some((Answer::Unjustified, scan)) => uncached_layouts.push(scan.layout.clone()),
             Some((Answer::Uncached, _)) | None => {}
         }
         coverages.push(coverage);
     }
-    if !awaited_ids.is_empty() {
-        let cpu_time = Duration::from_nanos(fill_cost as u64)
-            .min(Duration::from_millis(cold_plan.plan.estimated_cpu_ms));
-        return PlanningOutcome::Wait { fill_ids: awaited_ids, cpu_time };
-    }
-    let mut chosen = cold_plan;
-    if coverages.iter().any(Option::is_some) {
-        match plan_with_cache(coverages, shape).await {
-            Ok(plan) if is_forced || plan.plan.estimated_cpu_ms < chosen.plan.estimated_cpu_ms => {
-                chosen = plan
-            }
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, "cannot plan with the partition cache"),
+    let cold_cpu_ms = cold_plan.plan.estimated_cpu_ms;
+    let find_cheaper_plan = async |coverages: Vec<Option<CacheCoverage>>| {
+        coverages.iter().find(|coverage| coverage.is_some())?;
+        let plan = plan_with_cache(coverages, shape).await;
+        plan.inspect_err(|error| tracing::warn!(%error, "cannot plan with the partition cache"))
+            .ok()
+            .filter(|plan| is_forced || plan.plan.estimated_cpu_ms < cold_cpu_ms)
+    };
+    if !fills.is_empty() {
+        let fill_ids = Vec::from_iter(fills.iter().flat_map(|(_, fill_ids, _)| fill_ids).copied());
+        // The fills of one table may be of no use without those of another.
+        if is_forced || find_cheaper_plan(coverages.clone()).await.is_some() {
+            let fill_cost: f64 = fills.iter().map(|(_, _, cost)| cost).sum();
+            let cpu_time = Duration::from_nanos(fill_cost as u64).min(Duration::from_millis(cold_cpu_ms));
+            return PlanningOutcome::Wait { fill_ids, cpu_time };
         }
+        fills.iter().for_each(|(index, ..)| coverages[*index] = None);
+        shared.update_state(|state, _| {
+            state.cache.sponsor_fills(consultation.requester.get_query_ids()[0], &fill_ids)
+        });
     }
+    let mut chosen = find_cheaper_plan(coverages).await.unwrap_or(cold_plan);
     shared.update_state(|state, now| {
         for read in chosen.plan.cached_inputs.iter().flat_map(|input| &input.coverage.segments) {
             if let Some(entry) = state.cache.directory.find_entry(read.segment) {
