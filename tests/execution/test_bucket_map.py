@@ -7,6 +7,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import fetch_with_id
+from harness.store_documents import decode_document
 
 BUCKET_COUNT = 16_384
 # Nearly all of its CPU time is used on the worker that receives the key.
@@ -137,3 +138,33 @@ def test_an_unusable_cache_directory_is_refused(tmp_path):
         worker = cluster.add_worker(f"--cache-dir={tmp_path}/file")
         wait_until(lambda: not worker.is_running(), "the worker exits")
         assert "cannot use --cache-dir" in worker.read_log()
+
+
+def test_gradual_shutdown_keeps_the_owners_of_buckets(tmp_path):
+    map_path, worker_count = tmp_path / "store/bucket_map", 100
+
+    def wait_for_owners(node_count):
+        def read_owners():
+            present = [
+                node for node in decode_document(map_path.read_bytes())["map"]["nodes"] if node["weight"]
+            ]
+            owners = {bucket: node["id"] for node in present for bucket in node["buckets"]}
+            return len(present) == node_count and owners
+
+        return wait_until(read_owners, f"the stored map has {node_count} nodes", 120)
+
+    config = ClusterConfig(None, worker_count, 1, worker_arguments=["--reported-speed=1"])
+    with Cluster(config, tmp_path) as cluster:
+        wait_until(map_path.exists, "the map is stored")
+        owners = wait_for_owners(worker_count)
+        for stopped_count, worker in enumerate(cluster.workers[:-1], 1):
+            worker.stop()
+            # Each change of the map takes a second, so only the last 30 workers stop singly.
+            if stopped_count % 5 == 0 or stopped_count > worker_count - 30:
+                wait_for_owners(worker_count - stopped_count)
+        cluster.workers[-1].stop()
+        for started_count, worker in enumerate(cluster.workers, 1):
+            worker.start()
+            if started_count % 10 == 0:
+                wait_for_owners(started_count)
+        assert len(owners.items() - wait_for_owners(worker_count).items()) == 0

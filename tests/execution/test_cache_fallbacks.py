@@ -206,3 +206,34 @@ def test_queries_that_wait_for_a_fill_add_their_columns(tmp_path):
         assert [future.result().fetchall() for future in futures] == [[(5_700_000,)]] * 2
         count_sql = "SELECT complete_column_count FROM system.partition_cache WHERE table_name = 'b'"
         assert set(cluster.fetch_rows(count_sql)) == {(5,)}
+
+
+def test_evicted_members_do_not_delay_their_cached_join(generate_freight, tmp_path):
+    template = """SELECT route_id, max({}) FROM scan_events JOIN parcels USING (parcel_id)
+        WHERE depot_id <> {} GROUP BY 1"""
+    value = "(price + dwell_seconds + weight_grams)::text || scanned_at::text"
+    ordinary_sql = template.format("price), max(dwell_seconds), sum(weight_grams), max(scanned_at", 1)
+    statements = [ordinary_sql, *(template.format(f"md5(repeat({value}, 100))", key) for key in (2, 3, 4))]
+    config = ClusterConfig(generate_freight(0.005), 2, 1, worker_arguments=["--spill-quota=2GB"])
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        with cluster.connect(options="-cpartition_cache=force") as connection:
+            expected_rows = sorted(connection.execute(ordinary_sql).fetchall())
+        runs = []
+        for index, sql in enumerate(statements):
+            connection = stack.enter_context(cluster.connect(f"user_{index}", options="-cforce_group_size=4"))
+            runs.append(stack.enter_context(run_in_background(connection, sql)))
+        query_id, future = runs[0]
+
+        def has_ordinary_query_ended():
+            # Each costly member may use 2 s on each worker, which is 12 s in all.
+            cpu_sql = "SELECT sum(cpu_ms) FROM system.queries WHERE user_name LIKE 'user%'"
+            has_ended, cpu_ms = future.done(), cluster.fetch_value(cpu_sql)
+            assert (cpu_ms or 0) <= 35_000
+            return has_ended
+
+        wait_until(has_ordinary_query_ended, "the ordinary member ends", 500)
+        assert sorted(future.result().fetchall()) == expected_rows
+        assert cluster.fetch_rows(
+            f"""SELECT attempt_count, shared_with_count, partition_cache_read_bytes > 0
+            FROM system.queries WHERE query_id = '{query_id}'"""
+        ) == [(1, 3, True)]

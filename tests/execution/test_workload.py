@@ -100,6 +100,38 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
         cluster.wait_until_released()
 
 
+def test_31_queries_run_at_once_on_the_partition_cache(generate_freight, tmp_path):
+    data = generate_freight(0.01)
+    queries = [draw_query(name, random.Random(name)) for name in CONCURRENT_QUERY_NAMES]
+    reference = connect_duckdb(data)
+    expected_rows = {query: reference.execute(query.sql).fetchall() for query in set(queries)}
+
+    def check_query(query, user_name, options):
+        with cluster.connect(user_name, options=f"-csharing=off -cpriority=low {options}") as connection:
+            assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
+
+    def run_burst(user_name, condition):
+        with occupy_all_threads(cluster):
+            futures = [executor.submit(check_query, query, user_name, "") for query in queries]
+            sql = f"SELECT count(*) FROM system.queries WHERE user_name = '{user_name}' AND ({condition})"
+            wait_until(lambda: cluster.fetch_value(sql) == 31, f"{condition} holds for all queries")
+        assert [future.exception() for future in futures] == [None] * 31
+
+    config = ClusterConfig(
+        data, 4, memory_cap_bytes=8_000_000_000, worker_arguments=["--partition-cache-size=1GB"]
+    )
+    with ThreadPoolExecutor(len(queries)) as executor, Cluster(config, tmp_path) as cluster:
+        run_burst("cold", "state = 'running' OR wait_reason LIKE '%cache to be filled'")
+        for query in expected_rows:
+            check_query(query, "filler", "-cpartition_cache=force")
+        run_burst("warm", "state = 'running'")
+        sql = (
+            "SELECT count(*) FROM system.queries WHERE user_name = 'warm' AND partition_cache_read_bytes > 0"
+        )
+        assert cluster.fetch_value(sql) == 31
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
+
+
 def test_tables_and_store_on_s3(minio, freight_reference, tmp_path):
     data = minio.get_url("freight")
     run_plimsoll("generate", data, "--scale", 0.001, environment=minio.client_environment)

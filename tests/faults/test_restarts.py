@@ -121,7 +121,7 @@ def test_short_query_runs_beside_a_quarantined_one_on_the_only_worker(data, tmp_
             worker.start()
             wait_for_status(f"attempt_count = {attempt_count}")
         cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
-        with cluster.connect("bob", options="-cstatement_timeout=120s") as other:
+        with cluster.connect("bob", options="-cstatement_timeout=5s") as other:
             previous_cpu_ms = cluster.fetch_value(cpu_sql)
             assert other.execute("SELECT max(value % 7) FROM numbers").fetchall() == [(6,)]
         assert cluster.fetch_value(cpu_sql) - previous_cpu_ms < 5000

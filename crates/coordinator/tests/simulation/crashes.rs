@@ -12,12 +12,13 @@ use crate::scenarios::{HOUR, check_all_succeeded, get_error_message, start_world
 use crate::world::{World, parse_limits};
 
 /// Crashes a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
-/// comes once `is_due` accepts the attempt's age and its CPU time on that worker. Returns the number of crashes.
+/// comes once `is_due` accepts the attempt's age and its CPU time on that worker. Returns the numbers of crashes and
+/// of attempts.
 fn crash_until_failed(
     world: &mut World,
     query_id: QueryId,
     is_due: impl Fn(Duration, Duration) -> bool,
-) -> usize {
+) -> (usize, usize) {
     let (mut crashed_attempt_count, mut crash_count) = (0, 0);
     while world.records[&query_id].response.is_none() {
         let starts = &world.records[&query_id].starts;
@@ -38,7 +39,7 @@ fn crash_until_failed(
     assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("times and is not retried"));
     // The quarantine of a neighbour may preempt it once.
     assert!(record.starts.len() <= crash_count + 1, "{:?}", record.starts);
-    crash_count
+    (crash_count, record.starts.len())
 }
 
 #[test]
@@ -50,8 +51,13 @@ fn a_query_that_crashes_workers_fails_none_of_its_long_neighbours() {
             world.run_for(Duration::from_secs(3));
             let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
             let is_due = |_, cpu_time| cpu_time >= Duration::from_millis(cpu_time_ms);
-            let crash_count = crash_until_failed(&mut world, query_id, is_due);
+            let (crash_count, attempt_count) = crash_until_failed(&mut world, query_id, is_due);
             assert_eq!(crash_count, 4, "beside {neighbour_count} queries");
+            // Only an attempt that outlasts a quarantined neighbour's deadline is preempted.
+            assert!(
+                attempt_count == 4 || cpu_time_ms > 40_000,
+                "{attempt_count} attempts of {cpu_time_ms} ms"
+            );
             world.run_for(Duration::from_secs(600));
             world.check_final_state();
             check_all_succeeded(&world);
