@@ -19,13 +19,11 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
-- A long query that ends in a gather needs up to two attempts for each cut worker, so eight or more may fail it ([a cut of several workers](bugs/cut-of-a-rack.md)).
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
-- `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it. A worker with a tiny
-  spill quota may cost every spilling query an attempt. A cancellation readmits a worker with a storage fault.
+- `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it.
 - `IN` lists of mixed types fail if they are nested 14 deep.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
@@ -37,9 +35,9 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
   Test: `one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all`.
 - Queued queries fail once workers have been unable to reach each other for 40 s, as in 73f8706. Each would otherwise wait to fail in turn, far beyond 60 s.
   Test: `every_query_fails_within_a_minute_if_no_workers_can_talk`.
+- A worker with a tiny spill quota costs each query that exceeds it one attempt. It is not excluded, since unequal quotas are supported.
 - A user's 47 underestimated queries hold up that user's short one on the same columns, for which the last of the 48 is not meant. One on other columns took 6 s during the burst, and another user's 0.1 s.
 - A client that is lost behind a TCP proxy keeps its connection for as long as the proxy does, on both ports. The proxy acknowledges keepalives, and an HTTP/2 `PING` [times out behind a slow client's rows](bugs/slow-flight-client.md).
-- Four workers with full spill disks fail a query that spills, at its fourth error. Each attempt reveals only one of them.
 
 ## Checks
 

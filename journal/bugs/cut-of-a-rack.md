@@ -6,5 +6,5 @@
 - **Fix.** All reports within the tick after the first count, or within 2 s once the query has met a cut before. Each worker reports another of its silent peers first, so the cut workers have the most. Reports at different times count before that, or the receivers of a gather would be excluded one by one. For the interrupted query, the faults of links since its first one stay active.
 - **Cost.** After a cut has healed, the query that it interrupted still does without those workers, unless it lacks memory or spill quota on the others.
 - **Failed attempt.** A longer wait at the first cut too broke the simulation's limit of 5 s for a restart.
-- **Left.** In a gather, only the senders report, at times that differ by seconds. Three or four cut workers of 16 cost 1 to 6 restarts in 16 queries, and a healthy receiver was excluded for up to 22 s. Many more might still use up all 16.
+- **Left.** A gather needed [a further fix](cut-senders-of-a-gather.md).
 - **Tests.** `test_cut_of_a_rack_fails_no_query` in `tests/faults/test_peer_cuts.py`, `several_cut_senders_are_left_out_however_long_an_attempt_takes_to_notice` in the simulation, and `scripts/check-faults --compound`.

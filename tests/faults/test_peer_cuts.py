@@ -1,6 +1,7 @@
 """Cuts between workers are noticed in time, and fail no query while enough workers reach each other."""
 
 import ctypes
+import math
 import random
 from contextlib import ExitStack
 from dataclasses import replace
@@ -11,8 +12,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.memory_bucket import MemoryBucket
+from harness.parquet_bytes import encode_parquet
 from harness.process import find_free_port, run_command, wait_until
-from harness.proxy import Proxy, add_proxied_worker
+from harness.proxy import Proxy, SharedRateLimit, add_proxied_worker
 from harness.session import run_in_background
 
 CLONE_NEWNET = 0x40000000
@@ -62,29 +65,65 @@ def network_namespace():
             assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
+def start_racks(cluster, *worker_counts):
+    """Start two racks of workers, and return the nftables rules that cut them from each other."""
+    # The rules recognize a rack's workers by their group id.
+    racks = {
+        60_001 + index: [find_free_port() for _ in range(count)] for index, count in enumerate(worker_counts)
+    }
+    rules = "add table ip racks; add chain ip racks output { type filter hook output priority 0; }\n"
+    for group_id, ports in racks.items():
+        for port in ports:
+            worker = cluster.add_worker(f"--exchange-port={port}", "--partition-cache-size=0")
+            worker.kill()
+            worker.command[:0] = ["setpriv", f"--regid={group_id}", "--keep-groups"]
+            worker.start()
+        others = ",".join(str(port) for rack in racks.values() for port in rack if port not in ports)
+        rules += f"add rule ip racks output meta skgid {group_id} tcp dport {{ {others} }} ct mark set 1\n"
+    cluster.wait_for_workers(cluster.workers)
+    return f"{rules}add rule ip racks output ct mark 1 drop"
+
+
 def test_cut_of_a_rack_fails_no_query(network_namespace, tmp_path):
     (data := tmp_path / "data").mkdir()
     ids = np.random.default_rng(1).integers(1 << 62, size=9_600_000)
     pq.write_table(pa.table({"id": ids}), data / "scans.parquet", row_group_size=100_000)
     sql = "SELECT count(*) FROM (SELECT DISTINCT id FROM scans) AS q"
-    ports = [find_free_port() for _ in range(48)]
-    # The packet rules recognize a rack's workers by their group id.
-    racks = {60_001: ports[:12], 60_002: ports[12:]}
     with Cluster(ClusterConfig(data, 0, 1), tmp_path) as cluster:
-        for group_id, rack_ports in racks.items():
-            for port in rack_ports:
-                worker = cluster.add_worker(f"--exchange-port={port}", "--partition-cache-size=0")
-                worker.kill()
-                worker.command[:0] = ["setpriv", f"--regid={group_id}", "--keep-groups"]
-                worker.start()
-        cluster.wait_for_workers(cluster.workers)
+        rules = start_racks(cluster, 12, 36)
         with cluster.connect() as connection:
             connection.execute(sql)
-            rules = "add table ip racks; add chain ip racks output { type filter hook output priority 0; }\n"
-            for group_id, rack_ports in racks.items():
-                others = ",".join(str(port) for port in ports if port not in rack_ports)
-                rules += (
-                    f"add rule ip racks output meta skgid {group_id} tcp dport {{ {others} }} ct mark set 1\n"
-                )
-            run_command("nft", "-f", "-", stdin=f"{rules}add rule ip racks output ct mark 1 drop")
+            run_command("nft", "-f", "-", stdin=rules)
             assert connection.execute(sql).fetchall() == [(len(ids),)]
+
+
+def test_cut_of_a_rack_fails_no_long_gather(network_namespace, tmp_path):
+    grams = np.random.default_rng(1).integers(1 << 40, size=FILE_ROW_COUNT // 8)
+    with ExitStack() as stack:
+        # The threads of pyarrow's S3 client belong to another namespace.
+        bucket = stack.enter_context(MemoryBucket())
+        for index in range(96):
+            bucket.put_object(f"data/scans/{index}.parquet", encode_parquet(grams=grams))
+        proxy = stack.enter_context(Proxy(bucket.server_port))
+        proxy.reply_limit = rate_limit = SharedRateLimit()
+        environment = {**bucket.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig("s3://bucket/data", 0, 1, environment=environment)
+        cluster = stack.enter_context(Cluster(config, tmp_path))
+        rules = start_racks(cluster, 8, 16)
+        connection = stack.enter_context(cluster.connect(options="-cforce_planned_workers=24"))
+        expected_rows = connection.execute(SUM_SQL).fetchall()
+        # The scan then takes 100 s, and no worker has a row to send before its end.
+        rate_limit.bytes_per_second = 96 * grams.nbytes / 100
+        run_command("nft", "-f", "-", stdin=rules)
+        query_id, future = stack.enter_context(run_in_background(connection, SUM_SQL))
+        sql = "SELECT pid FROM system.workers WHERE state = 'active' AND weight = 0"
+        cut_rows = {(worker.pid,) for worker in cluster.workers[:8]}
+        wait_until(
+            lambda: future.done() or cut_rows <= set(cluster.fetch_rows(sql)), "the rack is excluded", 60
+        )
+        rate_limit.bytes_per_second = math.inf
+        assert future.result(120).fetchall() == expected_rows
+        assert (
+            cluster.fetch_value(f"SELECT attempt_count FROM system.queries WHERE query_id = '{query_id}'")
+            <= 4
+        )

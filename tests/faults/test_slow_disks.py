@@ -1,9 +1,11 @@
 """A query leaves the workers whose spill or cache disks are slow, within the promised 60 seconds."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cgroup import can_create_cgroups
@@ -51,3 +53,33 @@ def test_query_leaves_two_slow_disks(config, tmp_path):
         cluster.wait_for_workers([cluster.add_worker() for _ in range(2)])
         with cluster.connect() as connection:
             check_restart_with_slow_disks(cluster, connection, 2)
+
+
+def test_equally_slow_disks_restart_no_query(tmp_path):
+    """The query starts on two of four workers, whose disks are all slow."""
+    if not can_create_cgroups():
+        pytest.skip("needs cgroups")
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"k": range(2_400_000)}), data / "scans.parquet", row_group_size=100_000)
+    sql = """SELECT max(length(s) + n) FROM (SELECT s, row_number() OVER (PARTITION BY k ORDER BY s) n
+        FROM (SELECT k, md5(k::text) || md5(k || 'a') || md5(k || 'b') || md5(k || 'c') s FROM scans) a) q"""
+    arguments = ["--partition-cache-size=0", "--spill-quota=400MB", "--query-spill-quota=400MB"]
+    config = ClusterConfig(data, 2, 1, 110_000_000, use_cgroups=True, worker_arguments=arguments)
+    with Cluster(config, tmp_path / "state") as cluster, ExitStack() as stack:
+
+        def limit_disks(workers):
+            for worker in workers:
+                stack.enter_context(worker.cgroup.limit_disk(cluster.state_directory, 1_200_000))
+
+        def fetch_status(expression):
+            return cluster.fetch_value(
+                f"SELECT {expression} FROM system.queries WHERE query_id = '{query_id}'"
+            )
+
+        limit_disks(cluster.workers)
+        query_id, future = stack.enter_context(run_in_background(stack.enter_context(cluster.connect()), sql))
+        wait_until(lambda: fetch_status("attempt_count"), "the query starts")
+        limit_disks([cluster.add_worker() for _ in range(2)])
+        with suppress(TimeoutError):
+            wait_until(lambda: future.done() or fetch_status("retry_reason"), "the query restarts or ends")
+        assert fetch_status("retry_reason") is None

@@ -14,7 +14,7 @@ from faults.cluster_faults import hang_store
 from faults.injection import Injection
 from faults.matrix import QUERIES, QUERIES_PER_FAULT, Case, CaseRunner, select_faults
 from faults.record import Request
-from faults.rules import CHARGED_FAULTS, MAX_ATTEMPT_COUNT, RECOVERY_SECONDS, STORE_ERRORS
+from faults.rules import RECOVERY_SECONDS, STORE_ERRORS
 from faults.testbed import Testbed
 from faults.worker_faults import LINK_LIMIT_FAULTS, PAIR_FAULT, RECURRING_FAULTS
 from harness.minio import BUCKET
@@ -71,9 +71,6 @@ OUTAGE_CASES = {"hang store with waiting statements": hang_store, "remove store'
 class GroupRunner(CaseRunner):
     """Like a case of the matrix, but its faults begin on several workers together."""
 
-    # Two cut senders can blame one healthy receiver in turn, and a second exclusion lasts 32 s.
-    max_exclusion_seconds = 45
-
     def run_fault(self, request: Request) -> None:
         worker_count, name = GROUP_CASES[self.case.fault_name]
         faults = select_faults(self.case.store_kind)
@@ -81,8 +78,6 @@ class GroupRunner(CaseRunner):
         choices = sorted(faults.keys() - {PAIR_FAULT, *LINK_LIMIT_FAULTS, *RECURRING_FAULTS})
         names = self.rng.sample(choices, worker_count) if name == MIXED_FAULT else [name] * worker_count
         self.faulty_workers = self.rng.sample(self.cluster.workers, worker_count)
-        if sum(name in CHARGED_FAULTS for name in names) >= MAX_ATTEMPT_COUNT:
-            self.permitted_error = f"failed {MAX_ATTEMPT_COUNT} times|403 Forbidden"
         with ExitStack() as stack:
             for name, worker in zip(names, self.faulty_workers, strict=True):
                 print(f"{name} targets {worker.log_path.stem}", flush=True)

@@ -84,8 +84,6 @@ def write_tables(directory: Path) -> None:
 
 
 class CaseRunner:
-    max_exclusion_seconds = MAX_EXCLUSION_SECONDS
-
     def __init__(
         self, case: Case, data_directory: Path, directory: Path, seed: int, stack: ExitStack
     ) -> None:
@@ -108,8 +106,6 @@ class CaseRunner:
         self.exclusion_seconds: Counter[str] = Counter()
         self.requests: list[Request] = []
         self.violations: list[str] = []
-        self.permitted_error: str | None = None
-        """A pattern for the errors of queries that are no violation."""
 
     def run_case(self) -> None:
         self.finish_query(self.start_query())
@@ -131,7 +127,7 @@ class CaseRunner:
         ) < MIN_QUERY_SECONDS:
             self.violations.append(f"a query took only {seconds:.1f} s")
         for name, seconds in self.exclusion_seconds.items():
-            if seconds > self.max_exclusion_seconds:
+            if seconds > MAX_EXCLUSION_SECONDS:
                 self.violations.append(f"the healthy {name} was excluded for {seconds} s")
 
     def run_fault(self, request: Request) -> None:
@@ -190,10 +186,7 @@ class CaseRunner:
             self.refresh_exclusions()
             if time.monotonic() > max([request.start_time, *request.attempt_times]) + RECOVERY_SECONDS:
                 raise TimeoutError(f"not ended or retried for {RECOVERY_SECONDS} s: {request}")
-        if request.error and self.permitted_error and re.search(self.permitted_error, request.error):
-            print(f"A query has used all its attempts: {request.error}", flush=True)
-            self.requests.remove(request)
-        elif request.error:
+        if request.error:
             self.violations.append(f"a query failed with {request.sqlstate}: {request.error}")
         elif request.digest != self.expected_digest:
             self.violations.append(f"wrong answer: {request}")

@@ -28,6 +28,7 @@ use crate::bucket_map::{NodeClaim, NodeId};
 use crate::cache::piece::{CacheCommand, CacheReport, CacheStatus};
 use crate::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
+    WorkerId,
 };
 use crate::failure::Resource;
 use crate::metrics::CpuTimes;
@@ -156,6 +157,14 @@ pub enum CoordinatorMessage {
     EndQuarantine(ExecutionId),
     Release(ExecutionId),
     Cache(CacheCommand),
+    /// Asks for a [`WorkerMessage::PeersProbed`] after a new connection to each of `peers` has opened or failed.
+    ProbePeers {
+        probe_id: u64,
+        peers: Vec<Peer>,
+        timeout: Duration,
+    },
+    /// Asks for a few writes to the spill disk, which give a sample of its speed unless it is very fast.
+    ProbeSpillDisk,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +186,10 @@ pub enum WorkerMessage {
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
     Cache(CacheReport),
+    PeersProbed {
+        probe_id: u64,
+        reached_ids: Vec<WorkerId>,
+    },
 }
 
 /// The workers that a query may use.

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 pub const RESOURCE_NAMES: [&str; 4] = ["CPU", "spill disk", "network link", "cache disk"];
-pub const DISK_INDEXES: [usize; 2] = [1, 3];
+pub const SPILL_DISK_INDEX: usize = 1;
+pub const DISK_INDEXES: [usize; 2] = [SPILL_DISK_INDEX, 3];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Speed {

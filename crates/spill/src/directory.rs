@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use plimsoll_protocol::execution::FULL_SPILL_INDEX_SHARE;
@@ -24,6 +24,11 @@ const FILES_PER_QUOTA: u64 = 128;
 const INDEX_SPILL_DIVISOR: u64 = 4;
 /// A query may keep this fraction of [`SpillConfig::max_extent_count`] in memory, whatever the others keep.
 const INDEX_GUARANTEE_DIVISOR: u64 = 64;
+/// [`SpillDirectory::write_probe`] has enough writes to outweigh one stall, unless a few of them are slow.
+const MAX_PROBE_WRITE_COUNT: usize = 64;
+const MAX_SLOW_WRITE_COUNT: usize = 4;
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
+const PROBE_WRITE_BYTES: usize = 256 << 10;
 
 pub struct SpillConfig {
     pub path: PathBuf,
@@ -122,6 +127,24 @@ impl SpillDirectory {
             index_demand: AtomicU32::new(0),
         };
         SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
+    }
+
+    /// Writes to a temporary file, so that [`Self::get_counters`] shows the speed of a disk that no query uses.
+    pub fn write_probe(self: &Arc<Self>) -> Result<()> {
+        let range = self.create_space().allocate_range(PROBE_WRITE_BYTES as u64)?;
+        let mut slow_write_count = 0;
+        for _ in 0..MAX_PROBE_WRITE_COUNT {
+            let start_time = Instant::now();
+            let mut buffer = range.file.acquire_buffer();
+            let bytes = &mut buffer[..PROBE_WRITE_BYTES];
+            bytes.fill(u8::MAX);
+            range.file.transfer_bytes(bytes.len(), |file| file.write_all_at(bytes, range.offset))?;
+            slow_write_count += usize::from(start_time.elapsed() > SLOW_WRITE_DURATION);
+            if slow_write_count == MAX_SLOW_WRITE_COUNT {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn measure_disk(&self, spilled_bytes: u64) -> io::Result<()> {

@@ -71,6 +71,15 @@ pub struct LinkFailure {
     pub reported_at: Duration,
 }
 
+/// The first report of a storage error, while the execution waits for those of other workers.
+pub struct StorageFailure {
+    pub error: Error,
+    pub reporter: ConnectionId,
+    /// Those that have since had an error of the same resource and cause.
+    pub other_reporters: BTreeSet<ConnectionId>,
+    pub reported_at: Duration,
+}
+
 /// The state of an execution that has started.
 pub struct Run {
     pub driver: StageDriver,
@@ -83,6 +92,7 @@ pub struct Run {
     pub last_active_time: Duration,
     pub stragglers: StragglerMonitor,
     pub link_failure: Option<LinkFailure>,
+    pub storage_failure: Option<StorageFailure>,
 }
 
 impl Run {
@@ -95,6 +105,7 @@ impl Run {
             last_active_time: now,
             stragglers: StragglerMonitor::default(),
             link_failure: None,
+            storage_failure: None,
         }
     }
 
@@ -245,6 +256,10 @@ impl Execution {
         self.run.as_mut()?.link_failure.take_if(|failure| now >= failure.reported_at + hold_duration)
     }
 
+    pub fn take_storage_failure(&mut self, now: Duration) -> Option<StorageFailure> {
+        self.run.as_mut()?.storage_failure.take_if(|failure| now >= failure.reported_at + TICK_INTERVAL)
+    }
+
     pub fn is_quarantined(&self) -> bool {
         self.requirements.quarantine_cpu_time.is_some()
     }
@@ -270,6 +285,7 @@ impl Execution {
             worker_count: self.connections.len(),
             is_narrowed: self.requirements.halving_count > 0
                 || !self.requirements.failed_worker_ids.is_empty()
+                || !self.requirements.unstable_worker_ids.is_empty()
                 || self.requirements.link_failure_time.is_some(),
             is_quarantined: self.is_quarantined(),
             cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),

@@ -2,7 +2,7 @@
 //!
 //! A fault between two workers is attributed to the one that has failed to talk to others at more times, then to the one
 //! with more such others, and on a tie to the one that was reported. If several cut workers send to one, the first
-//! attempt thus excludes the receiver, and the second the senders.
+//! attempt thus excludes the receiver, until the [connectivity check](super::connectivity) has found the senders.
 //!
 //! Faults whose exclusion has ended still count as evidence, because a query may need much
 //! longer than an exclusion to meet its fault again.
@@ -28,6 +28,8 @@ pub enum Component {
     Process,
     /// Queries can still finish on the worker.
     Speed,
+    /// It is [isolated](super::connectivity), which explains the faults of all its links.
+    Connectivity,
     Resource(Resource),
 }
 
@@ -67,6 +69,20 @@ pub struct FaultLog {
 impl FaultLog {
     pub fn record_fault(&mut self, worker_id: WorkerId, component: Component, now: Duration) {
         self.insert_fault((worker_id, component), None, now);
+    }
+
+    pub fn record_link_fault(&mut self, reporter_id: WorkerId, peer_id: WorkerId, now: Duration) {
+        let mut isolations =
+            [reporter_id, peer_id].map(|worker_id| (worker_id, Component::Connectivity)).into_iter();
+        let isolation = isolations.find(|key| self.faults.get(key).is_some_and(|fault| fault.is_active));
+        let link = (reporter_id, Component::Resource(Resource::Peer(peer_id)));
+        self.insert_fault(isolation.unwrap_or(link), None, now);
+    }
+
+    /// Replaces the faults of the worker's links, so that none excludes its other end.
+    pub fn record_isolation(&mut self, worker_id: WorkerId, now: Duration) {
+        self.faults.retain(|key, _| !(is_link(get_pair(*key)) && get_pair(*key).contains(&worker_id)));
+        self.insert_fault((worker_id, Component::Connectivity), None, now);
     }
 
     /// Records a failed access to shared storage, which is the worker's fault only if `query_ids` succeed without it.
@@ -154,7 +170,8 @@ impl FaultLog {
     ) -> BTreeSet<WorkerId> {
         let mut active = Vec::from_iter(self.faults.iter().filter(|(key, fault)| {
             fault.is_active
-                || is_link(get_pair(**key)) && link_failure_time.is_some_and(|time| fault.reported_at >= time)
+                || (is_link(get_pair(**key)) || key.1 == Component::Connectivity)
+                    && link_failure_time.is_some_and(|time| fault.reported_at >= time)
         }));
         active.sort_by_key(|((_, component), fault)| (*component != Component::Speed, fault.reported_at));
         let mut excluded = BTreeSet::new();

@@ -79,7 +79,7 @@ impl WorkerHealth {
     /// Returns whether the network as a whole has failed: such failures have followed each other, each within a peer's
     /// longest timeout, until the next could come after a fault's deadline.
     pub fn record_link_failure(&mut self, reporter_id: WorkerId, peer: &Member, now: Duration) -> bool {
-        self.faults.record_fault(reporter_id, Component::Resource(Resource::Peer(peer.get_id())), now);
+        self.faults.record_link_fault(reporter_id, peer.get_id(), now);
         let outage = self
             .network_outage
             .take()
@@ -89,7 +89,7 @@ impl WorkerHealth {
         now >= start_time + MAX_DETECTION_DURATION
     }
 
-    /// Records that a query has completed on several workers.
+    /// Records that a query has completed on several workers, or that most workers reach each other.
     pub fn record_link_success(&mut self) {
         self.network_outage = None;
     }

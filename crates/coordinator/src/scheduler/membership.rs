@@ -19,6 +19,7 @@ use super::buckets::NodeProcess;
 use super::faults::FAULT_RETENTION;
 use super::heartbeat::Heartbeats;
 use super::placement::{Capacity, Requirements};
+use super::retry::MAX_FAULT_COUNT;
 use super::speed::SpeedMonitor;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -70,6 +71,8 @@ pub struct Member {
     pub speed: SpeedMonitor,
     /// The consecutive early crashes of the processes that this one replaces.
     pub predecessor_crash_count: usize,
+    /// Its own id, and then those of the last processes that it replaces.
+    pub lineage_ids: Vec<WorkerId>,
     /// The time since it was last healthy.
     unhealthy_duration: Duration,
     /// By resource that has an outage, the time since that began.
@@ -156,6 +159,7 @@ struct LostWorker {
     uptime: Duration,
     /// The consecutive early crashes, this loss included.
     crash_count: usize,
+    lineage_ids: Vec<WorkerId>,
 }
 
 #[derive(Default)]
@@ -222,11 +226,14 @@ impl Membership {
         registration: Registration,
         now: Duration,
     ) -> Option<Duration> {
+        let mut lineage_ids = vec![registration.peer.worker_id];
         let (speed, predecessor_crash_count, predecessor_uptime) =
             if let Some(lost) = self.lost.remove(&registration.peer.worker_id) {
+                lineage_ids = lost.lineage_ids;
                 (lost.speed, lost.crash_count.saturating_sub(1), None)
             } else if let Some(predecessor) = self.find_predecessor(&registration) {
                 predecessor.capacity = None;
+                lineage_ids.extend(predecessor.lineage_ids.iter().take(MAX_FAULT_COUNT));
                 (SpeedMonitor::default(), predecessor.crash_count, Some(predecessor.uptime))
             } else {
                 (SpeedMonitor::default(), 0, None)
@@ -238,6 +245,7 @@ impl Membership {
             heartbeats: Heartbeats::default(),
             speed,
             predecessor_crash_count,
+            lineage_ids,
             unhealthy_duration: Duration::ZERO,
             outage_durations: BTreeMap::new(),
         };
@@ -277,6 +285,7 @@ impl Membership {
             lost_at: now,
             uptime: now - member.started_at,
             speed: member.speed,
+            lineage_ids: member.lineage_ids,
             crash_count,
         };
         self.connections.remove(&lost.info.worker_id);
@@ -295,6 +304,18 @@ impl Membership {
     pub fn begin_heartbeat(&mut self) -> Vec<ConnectionId> {
         self.members.values_mut().for_each(|member| member.heartbeats.record_request());
         self.list_connections()
+    }
+
+    /// Returns the healthy workers that are to probe their spill disks now.
+    pub fn begin_disk_probes(&mut self, now: Duration) -> Vec<ConnectionId> {
+        let healthy = self.members.iter_mut().filter(|(_, member)| member.is_healthy());
+        healthy
+            .filter_map(|(connection, member)| member.speed.begin_disk_probe(now).then_some(*connection))
+            .collect()
+    }
+
+    pub fn count_healthy_workers(&self) -> usize {
+        self.members.values().filter(|member| member.is_healthy()).count()
     }
 
     /// Those that are not among `reliable`, which is in ascending order, have a weight of 0.

@@ -30,6 +30,7 @@ mod admission;
 mod affinity;
 mod buckets;
 mod cache_reads;
+mod connectivity;
 mod execution;
 mod faults;
 mod fills;
@@ -128,6 +129,7 @@ pub struct Scheduler {
     membership: Membership,
     pub(crate) buckets: buckets::BucketTracker,
     health: WorkerHealth,
+    connectivity: connectivity::ConnectivityCheck,
     placer: Placer,
     admission: Admission,
     merger: Merger,
@@ -147,6 +149,7 @@ impl Scheduler {
             membership: Membership::default(),
             buckets: Default::default(),
             health: WorkerHealth::default(),
+            connectivity: Default::default(),
             placer: Placer::default(),
             admission: Admission::new(limits),
             merger: Merger::default(),
@@ -364,6 +367,9 @@ impl Scheduler {
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
+            WorkerMessage::PeersProbed { probe_id, reached_ids } => {
+                self.connectivity.record_answer(connection, probe_id, reached_ids)
+            }
             WorkerMessage::Cache(_) => {}
         }
     }
@@ -425,8 +431,10 @@ impl Scheduler {
         event: StageEvent,
         now: Duration,
     ) {
-        let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        let Some((execution, partition)) = self.workload.find_partition(execution_id, from) else { return };
+        let has_failed = execution.run.as_ref().is_some_and(|run| run.storage_failure.is_some());
         match event {
+            StageEvent::Finished { .. } if has_failed => {}
             StageEvent::Failed { error, stage } => {
                 self.handle_failure(execution_id, Some(from), stage, error, now)
             }
@@ -514,7 +522,11 @@ impl Scheduler {
             self.health.record_link_success();
         }
         if query.get_history().has_fault() {
-            let is_confirmed = outcome.is_ok() && !query.get_history().is_storage_at_fault();
+            let history = query.get_history();
+            let run = self.workload.find_run(query);
+            let has_outlasted =
+                run.is_some_and(|(run, _)| history.outlasts_storage_errors(run.get_duration(now)));
+            let is_confirmed = (outcome.is_ok() || has_outlasted) && !history.is_storage_at_fault();
             self.is_placement_stale |= self.health.faults.resolve_reports(query_id, is_confirmed);
         }
         self.admission.remove_query(query_id, query);

@@ -72,6 +72,10 @@ pub struct Requirements {
     pub failed_worker_ids: BTreeSet<WorkerId>,
     /// Each was denied an access of the query, which waits for any other healthy worker while their faults are active.
     pub denied_worker_ids: BTreeSet<WorkerId>,
+    /// The worker of each loss, silence or hung spill disk that has interrupted the query, once there are three.
+    pub unstable_worker_ids: Vec<WorkerId>,
+    /// Whether several workers may have a storage fault, so that an attempt waits a tick for further reports after its first.
+    pub collects_storage_errors: bool,
     /// When a link between two workers first failed for the query. The faults of links since then exclude workers from it after
     /// their exclusion too, since its attempts may be much longer than that.
     pub link_failure_time: Option<Duration>,
@@ -91,6 +95,8 @@ impl Default for Requirements {
             resources: BTreeSet::new(),
             failed_worker_ids: BTreeSet::new(),
             denied_worker_ids: BTreeSet::new(),
+            unstable_worker_ids: Vec::new(),
+            collects_storage_errors: false,
             link_failure_time: None,
             halving_count: 0,
             quarantine_cpu_time: None,
@@ -102,6 +108,7 @@ impl Requirements {
     fn restricts_workers(&self) -> bool {
         !self.insufficient_capacities.is_empty()
             || !self.resources.is_empty()
+            || !self.unstable_worker_ids.is_empty()
             || self.link_failure_time.is_some()
             || self.halving_count > 0
             || self.quarantine_cpu_time.is_some()
@@ -157,9 +164,11 @@ impl Candidates {
         {
             connections.retain(is_free);
         }
+        let narrowed_count = connections.len().unbounded_shr(requirements.halving_count).max(1);
+        remove_unstable_workers(&mut connections, membership, &requirements.unstable_worker_ids);
         if requirements.halving_count > 0 {
             connections.sort_by_key(|connection| Reverse((membership[*connection].started_at, *connection)));
-            connections.truncate(connections.len().unbounded_shr(requirements.halving_count).max(1));
+            connections.truncate(narrowed_count);
             connections.sort();
         }
         connections
@@ -170,6 +179,23 @@ impl Candidates {
 
     pub fn contains_all(&self, connections: &[ConnectionId]) -> bool {
         connections.iter().all(|connection| self.connections.binary_search(connection).is_ok())
+    }
+}
+
+/// Removes the workers of `unstable_ids`, and the processes that replace them, if they are at most a quarter, or at most
+/// half and one is listed twice. Otherwise all workers may be failing in turn, which reaches these last.
+fn remove_unstable_workers(
+    connections: &mut Vec<ConnectionId>,
+    membership: &Membership,
+    unstable_ids: &[WorkerId],
+) {
+    let count_faults = |connection: &ConnectionId| {
+        unstable_ids.iter().filter(|id| membership[*connection].lineage_ids.contains(id)).count()
+    };
+    let fault_counts = Vec::from_iter(connections.iter().map(count_faults).filter(|count| *count > 0));
+    let divisor = if fault_counts.iter().any(|count| *count > 1) { 2 } else { 4 };
+    if fault_counts.len() * divisor <= connections.len() {
+        connections.retain(|connection| count_faults(connection) == 0);
     }
 }
 
@@ -205,15 +231,18 @@ impl Placer {
     }
 
     /// Takes the next `width` candidates in rotation, so that narrow stages spread over the cluster. Slow workers come
-    /// last, so that only the widest stages use them.
+    /// last, so that only the widest stages use them. After a storage error the rotation skips a third of the candidates,
+    /// since neighbors in a rack share faults that only the first partition may meet.
     pub fn choose_workers(
         &mut self,
         membership: &Membership,
         candidates: &Candidates,
+        requirements: &Requirements,
         width: usize,
     ) -> Vec<ConnectionId> {
         let usable = &candidates.connections;
-        let first_index = self.rotation % usable.len();
+        let skipped_count = if requirements.resources.is_empty() { 0 } else { usable.len() / 3 };
+        let first_index = (self.rotation + skipped_count) % usable.len();
         self.rotation = first_index + if width == usable.len() { 1 } else { width };
         let mut workers = [&usable[first_index..], &usable[..first_index]].concat();
         workers.sort_by_cached_key(|connection| Reverse(membership.get_weight(*connection)));

@@ -154,13 +154,15 @@ impl Scheduler {
 
     /// Asks for the unit's slots. If its plan does not suit the workers, its members are placed one by one instead.
     pub(super) fn place_unit(&mut self, unit: Unit, now: Duration) {
-        let candidates = self.list_candidates(&self.workload.get_requirements(&unit));
+        let requirements = self.workload.get_requirements(&unit);
+        let candidates = self.list_candidates(&requirements);
         if !unit.plan.suits_workers(&candidates) {
             return unit
                 .iterate_members()
                 .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
         }
-        let connections = self.placer.choose_workers(&self.membership, &candidates, unit.plan.width);
+        let connections =
+            self.placer.choose_workers(&self.membership, &candidates, &requirements, unit.plan.width);
         let registrations = connections.iter().map(|connection| &self.membership[*connection].registration);
         let smallest =
             registrations.min_by_key(|worker| worker.admission_bytes).expect("a plan has a worker");

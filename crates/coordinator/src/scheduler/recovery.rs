@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_DURATION, Registration};
-use plimsoll_protocol::execution::{ExecutionId, QueryId, ScratchDemand, WorkerId};
+use plimsoll_protocol::control::{
+    ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION, Registration,
+};
+use plimsoll_protocol::execution::{ExecutionId, Peer, QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
-use plimsoll_protocol::speed::RESOURCE_NAMES;
+use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX};
 use plimsoll_protocol::{Error, ErrorKind, error};
 
 use super::Scheduler;
-use super::execution::{Execution, LinkFailure, Run, Unit};
+use super::execution::{Execution, LinkFailure, Run, StorageFailure, Unit};
 use super::faults::Component;
 use super::health::Diagnosis;
 use super::heartbeat::MIN_SILENCE_TIMEOUT;
@@ -21,6 +23,7 @@ use super::priority::PriorityState;
 use super::query::{Obstacle, Phase, Query};
 use super::retry::{
     Attempt, Decision, FAULT_TIMEOUT, History, Interruption, MAX_DETECTION_DURATION, Restart, Symptom,
+    is_worker_specific,
 };
 use super::speed::Outlier;
 
@@ -81,6 +84,7 @@ impl Scheduler {
             if member.registration.status.is_draining { Symptom::Drain } else { Symptom::Unreachable };
         let loss = Interruption {
             age: member.heartbeats.get_silence_duration(),
+            unreachable_worker_id: Some(member.get_id()),
             ..Interruption::new(symptom, error, now)
         };
         let (worker_id, crash_count) = (member.get_id(), self.health.count_crashes(member, now));
@@ -174,13 +178,59 @@ impl Scheduler {
             if let Some(failure) = execution.and_then(|execution| execution.take_link_failure(now)) {
                 self.handle_link_failure(execution_id, failure, now);
             }
+            let execution = self.workload.executions.get_mut(&execution_id);
+            if let Some(failure) = execution.and_then(|execution| execution.take_storage_failure(now)) {
+                self.handle_storage_failure(execution_id, failure, now);
+            }
         }
+        self.exclude_isolated_workers(now);
+    }
+
+    fn exclude_isolated_workers(&mut self, now: Duration) {
+        let mut isolated = self.connectivity.take_isolated_workers(now);
+        isolated.retain(|connection| self.membership.find_member(*connection).is_some());
+        for &connection in &isolated {
+            self.health.faults.record_isolation(self.membership[connection].get_id(), now);
+            self.health.record_link_success();
+        }
+        for connection in isolated {
+            let Peer { worker_id, exchange_address } = *self.membership.get_peer(connection);
+            let error = error!(ConnectionFailure, "worker {exchange_address} cannot reach other workers")
+                .with_failure(Resource::Peer(worker_id), Cause::Unresponsive);
+            tracing::warn!("{error}");
+            let interruption = Interruption::new(Symptom::Unreachable, error, now);
+            self.avoid_workers(&[[connection; 2]], &interruption, |run| run.metrics.len() > 1);
+        }
+    }
+
+    /// Interrupts an execution that is not shared. The errors of most workers at once exclude only the first.
+    fn handle_storage_failure(&mut self, execution_id: ExecutionId, held: StorageFailure, now: Duration) {
+        let StorageFailure { error, reporter, other_reporters, reported_at } = held;
+        let failure = error.get_failure().expect("a storage error has a failure");
+        if 2 * other_reporters.len() < self.membership.count_healthy_workers() {
+            for &other in &other_reporters {
+                self.record_storage_fault(execution_id, MemberSet::MAX, other, failure.resource, now);
+            }
+        }
+        let symptom = self.record_failure(execution_id, MemberSet::MAX, reporter, failure, now);
+        let other_reporter_ids =
+            other_reporters.iter().map(|other| self.membership[*other].get_id()).collect();
+        let interruption = Interruption {
+            other_reporter_ids,
+            ..Interruption::from_held_error(symptom, error, reported_at, now)
+        };
+        self.interrupt_members(execution_id, MemberSet::MAX, interruption);
     }
 
     pub(super) fn handle_outlier(&mut self, connection: ConnectionId, outlier: Outlier, now: Duration) {
         let (resource, age) = (RESOURCE_NAMES[outlier.resource_index], now - outlier.started_at);
         tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
         self.is_placement_stale = true;
+        // The idle disks may be as slow. Their samples arrive before an execution moves.
+        if outlier.is_nominal && outlier.resource_index == SPILL_DISK_INDEX {
+            let connections = self.membership.begin_disk_probes(now);
+            self.workload.effects.push(super::Effect::Send(connections, CoordinatorMessage::ProbeSpillDisk));
+        }
         let slowness = self.describe_worker_fault(
             connection,
             Symptom::Slowness,
@@ -206,15 +256,14 @@ impl Scheduler {
             "worker {} {description}",
             self.membership.get_peer(connection).exchange_address
         );
-        Interruption { age, ..Interruption::new(symptom, error, now) }
+        let unreachable_worker_id = Some(self.membership[connection].get_id());
+        Interruption { age, unreachable_worker_id, ..Interruption::new(symptom, error, now) }
     }
 
     fn handle_link_failure(&mut self, execution_id: ExecutionId, failure: LinkFailure, now: Duration) {
         let LinkFailure { links, mut error, reported_at } = failure;
-        let mut interruption = Interruption::new(Symptom::Unreachable, error.clone(), now);
-        if !interruption.age.is_zero() {
-            interruption.age += now - reported_at;
-        }
+        let interruption =
+            Interruption::from_held_error(Symptom::Unreachable, error.clone(), reported_at, now);
         self.interrupt_members(execution_id, MemberSet::MAX, interruption.clone());
         let (mut pairs, mut has_network_failed) = (Vec::new(), false);
         for (reporter, peer_id) in links {
@@ -227,6 +276,7 @@ impl Scheduler {
             pairs.push([reporter, peer]);
         }
         self.avoid_workers(&pairs, &interruption, |_| true);
+        self.workload.effects.extend(self.connectivity.start_check(&self.membership, &self.health, now));
         // Probes end attempts in quick succession, each of which may still rule out further links.
         if has_network_failed && !error.has_cause(Cause::Unresponsive) {
             error.message +=
@@ -313,11 +363,29 @@ impl Scheduler {
         mut error: Error,
         now: Duration,
     ) {
-        let Some(Execution { run: Some(run), unit, .. }) = self.workload.executions.get_mut(&execution_id)
+        let Some(Execution { run: Some(run), unit, requirements, .. }) =
+            self.workload.executions.get_mut(&execution_id)
         else {
             return;
         };
         if stage.is_some_and(|stage| run.driver.is_dropped(stage)) {
+            return;
+        }
+        let identify_failure =
+            |error: &Error| error.get_failure().map(|failure| (failure.resource, failure.cause));
+        if let Some(held) = &mut run.storage_failure {
+            let is_same = identify_failure(&held.error) == identify_failure(&error);
+            held.other_reporters.extend(reporter.filter(|reporter| is_same && *reporter != held.reporter));
+            return;
+        }
+        if let Some((reporter, failure)) = reporter.zip(error.get_failure())
+            && requirements.collects_storage_errors
+            && run.metrics.len() > 1
+            && (is_worker_specific(failure)
+                || failure.cause == Cause::Changed && failure.resource != Resource::Cache)
+        {
+            let other_reporters = BTreeSet::new();
+            run.storage_failure = Some(StorageFailure { error, reporter, other_reporters, reported_at: now });
             return;
         }
         let (mut owners, is_shared) =
@@ -395,21 +463,31 @@ impl Scheduler {
                     self.check_larger_worker(&execution.unit, insufficient),
                 );
             }
-            (Resource::Store | Resource::Location(_), _) => {
-                self.health.faults.record_report(
-                    member.get_id(),
-                    resource,
-                    execution.unit.select_members(owners),
-                    now,
-                );
-            }
-            _ => self.health.faults.record_fault(member.get_id(), Component::Resource(resource), now),
+            _ => {}
+        }
+        let (mut requirements, reporter_id) = (execution.requirements.clone(), member.get_id());
+        self.record_storage_fault(execution_id, owners, reporter, resource, now);
+        requirements.denied_worker_ids.extend((cause == Cause::Denied).then_some(reporter_id));
+        let is_avoidable = is_avoidable(&self.membership, &self.health, &requirements, &[reporter]);
+        Symptom::Storage { resource, cause, reporter_id: Some(reporter_id), is_avoidable }
+    }
+
+    fn record_storage_fault(
+        &mut self,
+        execution_id: ExecutionId,
+        owners: MemberSet,
+        reporter: ConnectionId,
+        resource: Resource,
+        now: Duration,
+    ) {
+        let reporter_id = self.membership[reporter].get_id();
+        if let Resource::Store | Resource::Location(_) = resource {
+            let query_ids = self.workload.executions[&execution_id].unit.select_members(owners);
+            self.health.faults.record_report(reporter_id, resource, query_ids, now);
+        } else {
+            self.health.faults.record_fault(reporter_id, Component::Resource(resource), now);
         }
         self.is_placement_stale = true;
-        let mut requirements = execution.requirements.clone();
-        requirements.denied_worker_ids.extend((cause == Cause::Denied).then(|| member.get_id()));
-        let is_avoidable = is_avoidable(&self.membership, &self.health, &requirements, &[reporter]);
-        Symptom::Storage { resource, cause, reporter_id: Some(member.get_id()), is_avoidable }
     }
 
     fn interrupt_members(
@@ -422,7 +500,11 @@ impl Scheduler {
         let query_ids = execution.unit.select_members(selection);
         let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
         let connections = execution.connections.as_slice().into();
-        self.interrupt_queries(query_ids, Interruption { attempt, connections, ..interruption });
+        let healthy_worker_count = self.membership.count_healthy_workers();
+        self.interrupt_queries(
+            query_ids,
+            Interruption { attempt, connections, healthy_worker_count, ..interruption },
+        );
     }
 
     /// Applies the retry policy to each query.

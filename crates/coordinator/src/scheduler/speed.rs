@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
-use plimsoll_protocol::speed::{DISK_INDEXES, RESOURCE_NAMES, Speeds};
+use plimsoll_protocol::speed::{DISK_INDEXES, RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
 
 use super::retry::{FAULT_TIMEOUT, MAX_DETECTION_DURATION};
 
@@ -28,6 +28,8 @@ pub type Rates = [f64; RESOURCE_NAMES.len()];
 pub struct Outlier {
     pub resource_index: usize,
     ratio: f64,
+    /// Whether the ratio is to [`NOMINAL_DISK_RATE`], since too few workers have a sample.
+    pub is_nominal: bool,
     /// The time of the first slow sample since the worker was last fast.
     pub started_at: Duration,
 }
@@ -53,6 +55,7 @@ pub struct SpeedMonitor {
     /// For each sample, the lowest ratio of a saturated resource to its median, and that resource's index.
     samples: VecDeque<(f64, usize)>,
     slowness_start_time: Option<Duration>,
+    disk_probe_time: Option<Duration>,
 }
 
 impl Default for SpeedMonitor {
@@ -62,11 +65,22 @@ impl Default for SpeedMonitor {
             rates: Default::default(),
             samples: VecDeque::new(),
             slowness_start_time: None,
+            disk_probe_time: None,
         }
     }
 }
 
 impl SpeedMonitor {
+    /// Returns whether the worker is to probe its spill disk, which has had neither a sample nor a probe in [`FAULT_TIMEOUT`].
+    pub fn begin_disk_probe(&mut self, now: Duration) -> bool {
+        let sample_time = self.rates[SPILL_DISK_INDEX].map(|(_, time)| time);
+        let is_due = sample_time.max(self.disk_probe_time).is_none_or(|time| now >= time + FAULT_TIMEOUT);
+        if is_due {
+            self.disk_probe_time = Some(now);
+        }
+        is_due
+    }
+
     /// Updates the weight. While the worker is an outlier, every few samples return that.
     pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<Outlier> {
         // A worker that was idle, for example while it was excluded, may have been fast meanwhile.
@@ -101,6 +115,7 @@ impl SpeedMonitor {
                 return self.slowness_start_time.map(|started_at| Outlier {
                     resource_index,
                     ratio,
+                    is_nominal: medians[resource_index] == NOMINAL_DISK_RATE,
                     started_at,
                 });
             }

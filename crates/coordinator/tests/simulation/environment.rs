@@ -37,6 +37,14 @@ pub enum Fault {
     CutPeers(usize, usize),
     /// Cuts a worker off from all others. Only it notices, when it sends its rows to one of them after computing.
     CutSender(usize),
+    /// A worker's established connections go silent, though new ones open. Only it notices, by an execution's first probe.
+    SilenceConnections(usize),
+    /// The worker's spill quota is too small for any query.
+    ShrinkSpillQuota(usize),
+    /// The files of tables are missing on the worker.
+    UnmountTables(usize),
+    /// A worker cannot write to the store, which only a query's first partition does, after computing.
+    MountStoreReadOnly(usize),
     /// Holds up what a worker sends to a coordinator.
     CutUpstream {
         worker: usize,

@@ -8,6 +8,7 @@ mod coordinator;
 mod crashes;
 mod environment;
 mod executor;
+mod faulty_workers;
 mod fills;
 mod noise;
 mod outages;

@@ -349,7 +349,7 @@ fn one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all() {
     }
 }
 
-fn count_excluded(world: &World) -> usize {
+pub fn count_excluded(world: &World) -> usize {
     let workers = world.coordinators[0].as_ref().unwrap().scheduler.list_workers();
     workers.iter().filter(|worker| worker.weight == 0.0).count()
 }

@@ -40,6 +40,8 @@ pub struct Worker {
     next_sample_time: Duration,
     /// Few executions run at a time, so they notice a cut one after another.
     next_cut_report_time: Duration,
+    /// Each has the time at which its last dial ends.
+    probe_answers: Vec<(Duration, ConnectionId, WorkerMessage)>,
 }
 
 impl Worker {
@@ -59,6 +61,7 @@ impl Worker {
             next_tick_time: environment.now,
             next_sample_time: Duration::ZERO,
             next_cut_report_time: Duration::ZERO,
+            probe_answers: Vec::new(),
         }
     }
 
@@ -104,6 +107,10 @@ impl Worker {
                 self.apply_effects(environment);
             }
         }
+        let now = environment.now;
+        for (_, connection, answer) in self.probe_answers.extract_if(.., |(time, ..)| now >= *time) {
+            environment.send_upstream(connection, answer);
+        }
         self.advance_executions(environment);
         let running_bytes: u64 = self.executions.values().map(|execution| execution.minimum_bytes).sum();
         assert!(
@@ -126,6 +133,11 @@ impl Worker {
             cache: plimsoll_protocol::cache::piece::CacheStatus { used_bytes: 0, capacity_bytes: 1 },
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
             reserved_bytes: self.executions.values().map(|execution| execution.minimum_bytes).sum(),
+            query_spill_quota_bytes: if environment.has_fault(Fault::ShrinkSpillQuota(self.index)) {
+                1
+            } else {
+                1 << 30
+            },
             outages: outages.collect(),
             ..WorkerStatus::default()
         }
@@ -160,7 +172,29 @@ impl Worker {
         for effect in self.state.take_effects() {
             match effect {
                 Effect::Send(id, message) => environment.send_upstream(id, message),
-                Effect::Cache(..) => {}
+                Effect::Cache(..) | Effect::ProbeSpillDisk => {}
+                Effect::ProbePeers { connection, probe_id, peers, timeout } => {
+                    let is_reached = |peer_id: &WorkerId| {
+                        let (own, other) = (self.index, environment.worker_indexes[peer_id]);
+                        let cuts = [
+                            Fault::CutSender(own),
+                            Fault::CutSender(other),
+                            Fault::CutPeers(own.min(other), own.max(other)),
+                            Fault::PauseWorker(other),
+                            Fault::PowerOffWorker(other),
+                            Fault::CrashWorker(other),
+                        ];
+                        own == other || !cuts.into_iter().any(|cut| environment.has_fault(cut))
+                    };
+                    let reached_ids =
+                        Vec::from_iter(peers.iter().map(|peer| peer.worker_id).filter(is_reached));
+                    let end_time = environment.now + timeout * u32::from(reached_ids.len() < peers.len());
+                    self.probe_answers.push((
+                        end_time,
+                        connection,
+                        WorkerMessage::PeersProbed { probe_id, reached_ids },
+                    ));
+                }
                 Effect::RenewNodeId(node_id) => panic!("only one live worker has node id {node_id}"),
                 Effect::Close(id) => {
                     let connection = environment.get_connection(id);
@@ -216,6 +250,8 @@ impl Worker {
             }
             _ => None,
         };
+        // Two workers' probes are further apart than an attempt waits for reports.
+        let probe_delay = CUT_DETECTION_DURATION * (1 + self.index as u32 % 3);
         let cuts: Vec<_> = environment.faults.keys().filter_map(find_cut).collect();
         for (execution_id, execution) in &mut self.executions {
             let statement = environment.statements[&execution.list_members()[0]];
@@ -239,6 +275,16 @@ impl Worker {
                         WorkerMessage::Event(*execution_id, StageEvent::Failed { error, stage: None });
                     environment.send_upstream(execution.connection, event);
                 }
+                continue;
+            }
+            if environment.has_fault(Fault::SilenceConnections(self.index))
+                && u128::from(execution.metrics.cpu_microseconds) >= probe_delay.as_micros()
+                && let Some(peer) = execution.start.peers.iter().find(|peer| peer.worker_id != self.worker_id)
+            {
+                let error = error!(ConnectionFailure, "no reply to a probe")
+                    .with_failure(Resource::Peer(peer.worker_id), Cause::Unresponsive);
+                let event = WorkerMessage::Event(*execution_id, StageEvent::Failed { error, stage: None });
+                environment.send_upstream(execution.connection, event);
                 continue;
             }
             if execution.partition == 0
@@ -276,6 +322,19 @@ impl Worker {
                 Vec::from_iter(is_noticed.then_some(failure))
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
                 vec![StageEvent::Failed { error: error!(DiskFull, "the disk is full"), stage: None }]
+            } else if environment.has_fault(Fault::ShrinkSpillQuota(self.index)) {
+                let error = error!(QuotaExceeded, "the spill quota is exceeded")
+                    .with_failure(Resource::SpillDisk, Cause::QuotaExceeded);
+                vec![StageEvent::Failed { error, stage: None }]
+            } else if environment.has_fault(Fault::UnmountTables(self.index)) {
+                let error = error!(SourceChanged, "the file was removed")
+                    .with_failure(Resource::Location(LocationId(0)), Cause::Changed);
+                vec![StageEvent::Failed { error, stage: None }]
+            } else if execution.partition == 0 && environment.has_fault(Fault::MountStoreReadOnly(self.index))
+            {
+                let error =
+                    error!(Io, "the file system is read-only").with_failure(Resource::Store, Cause::Failed);
+                vec![StageEvent::Failed { error, stage: None }]
             } else if environment.has_fault(Fault::FailStorage { worker: self.index, is_denied: true }) {
                 vec![StageEvent::Failed {
                     error: error!(PermissionDenied, "access is denied")

@@ -13,7 +13,7 @@ use plimsoll_protocol::control::{
     WorkerStatus,
 };
 use plimsoll_protocol::error;
-use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
+use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, Peer, StageCommand, StageEvent};
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_spill::DISK_OUTAGE_TIMEOUT;
 
@@ -33,6 +33,13 @@ pub enum Effect {
     Command(ExecutionId, StageCommand),
     /// Drop the execution, if it has started.
     Drop(ExecutionId),
+    ProbePeers {
+        connection: ConnectionId,
+        probe_id: u64,
+        peers: Vec<Peer>,
+        timeout: Duration,
+    },
+    ProbeSpillDisk,
 }
 
 /// The ticks since a connection's last input, and since its last heartbeat.
@@ -128,6 +135,10 @@ impl ControlState {
             }
             CoordinatorMessage::RenewNodeId(node_id) => self.effects.push(Effect::RenewNodeId(node_id)),
             CoordinatorMessage::Cache(command) => self.effects.push(Effect::Cache(connection, command)),
+            CoordinatorMessage::ProbePeers { probe_id, peers, timeout } => {
+                self.effects.push(Effect::ProbePeers { connection, probe_id, peers, timeout })
+            }
+            CoordinatorMessage::ProbeSpillDisk => self.effects.push(Effect::ProbeSpillDisk),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),

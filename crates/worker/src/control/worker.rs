@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -280,6 +280,19 @@ impl Worker {
         connection
     }
 
+    /// Returns those of `peers` to which a new connection opens within `timeout`.
+    async fn list_reachable_peers(&self, peers: Vec<Peer>, timeout: Duration) -> Vec<WorkerId> {
+        let link = self.link.clone().with_handshake_timeout(timeout);
+        let dial = |peer: Peer| {
+            let link = &link;
+            async move {
+                let is_own = peer.worker_id == self.peer.worker_id;
+                (is_own || link.connect(peer.exchange_address).await.is_ok()).then_some(peer.worker_id)
+            }
+        };
+        futures::future::join_all(peers.into_iter().map(dial)).await.into_iter().flatten().collect()
+    }
+
     pub fn update_peer_timeout(&self) {
         self.transport.set_min_peer_timeout(self.control.lock().state.get_silence_timeout());
     }
@@ -323,6 +336,20 @@ impl Worker {
                     }
                 }
                 Effect::Drop(execution_id) => _ = executions.remove(&execution_id),
+                Effect::ProbePeers { connection, probe_id, peers, timeout } => {
+                    let (worker, frames) = (self.clone(), connections[&connection].frames.clone());
+                    let probe = async move {
+                        let reached_ids = worker.list_reachable_peers(peers, timeout).await;
+                        _ = frames
+                            .send(encode_message(&WorkerMessage::PeersProbed { probe_id, reached_ids }));
+                    };
+                    tokio::spawn(probe.boxed());
+                }
+                Effect::ProbeSpillDisk => {
+                    let directory = self.spill_directory.clone();
+                    // A disk that fails has no speed, and the first query that spills reports it.
+                    tokio::task::spawn_blocking(move || _ = directory.write_probe());
+                }
             }
         }
         if state.is_idle() && self.draining.is_cancelled() {

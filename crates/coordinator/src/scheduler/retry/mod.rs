@@ -19,10 +19,10 @@ pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
 
 use super::placement::{Capacity, Requirements};
 
-/// The crashes, or the storage and spill errors, at which a query fails. It also bounds the attempts for slow workers.
+/// The crashes, or the [counted](History::list_counted_errors) storage and spill errors, at which a query fails. It also bounds the attempts for slow workers.
 pub const MAX_FAILURE_COUNT: usize = 4;
 /// The faults of any kind at which a query fails.
-const MAX_FAULT_COUNT: usize = 16;
+pub const MAX_FAULT_COUNT: usize = 16;
 /// The [futile](Interruption::is_futile) interruptions at which a query fails.
 const MAX_FUTILE_COUNT: usize = 64;
 /// The most retries on a new snapshot, and the most with more scratch.
@@ -107,6 +107,17 @@ impl Symptom {
     }
 }
 
+/// Whether `failure` is a storage error that another worker need not have, and that later attempts may meet on further ones.
+/// All workers whose reads or spill disks hang report their outages together.
+pub fn is_worker_specific(Failure { resource, cause, .. }: Failure) -> bool {
+    match resource {
+        Resource::SpillDisk => !matches!(cause, Cause::Unresponsive | Cause::QuotaExceeded),
+        Resource::Location(_) => matches!(cause, Cause::Denied | Cause::Failed),
+        Resource::Store => matches!(cause, Cause::Denied | Cause::Failed | Cause::Unresponsive),
+        _ => false,
+    }
+}
+
 /// The execution that was interrupted. The default stands for a query that had none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Attempt {
@@ -130,6 +141,12 @@ pub struct Interruption {
     pub attempt: Attempt,
     /// The workers of that attempt.
     pub connections: Arc<[ConnectionId]>,
+    /// The worker that was lost or silent.
+    pub unreachable_worker_id: Option<WorkerId>,
+    /// The workers that had the same storage error in that attempt, after its reporter.
+    pub other_reporter_ids: Vec<WorkerId>,
+    /// That of the cluster, or 0 without an attempt.
+    pub healthy_worker_count: usize,
 }
 
 impl Interruption {
@@ -142,7 +159,19 @@ impl Interruption {
             age,
             attempt: Attempt::default(),
             connections: Arc::default(),
+            unreachable_worker_id: None,
+            other_reporter_ids: Vec::new(),
+            healthy_worker_count: 0,
         }
+    }
+
+    /// Like [`Self::new`], for an error that has waited for further reports since `reported_at`.
+    pub fn from_held_error(symptom: Symptom, error: Error, reported_at: Duration, now: Duration) -> Self {
+        let mut interruption = Self::new(symptom, error, now);
+        if !interruption.age.is_zero() {
+            interruption.age += now - reported_at;
+        }
+        interruption
     }
 
     /// Whether this is a further report of the outage that caused `previous`: it has blocked the attempt from its start.
@@ -170,9 +199,30 @@ impl Interruption {
         reporter_id.filter(|_| self.is_storage_error())
     }
 
+    fn iterate_storage_reporters(&self) -> impl Iterator<Item = WorkerId> {
+        self.get_storage_reporter().into_iter().chain(self.other_reporter_ids.iter().copied())
+    }
+
+    /// Whether one such storage error rules out its worker. Any other takes two.
+    fn is_own_error(&self) -> bool {
+        self.symptom.get_resource() == Some(Resource::SpillDisk) || self.error.has_cause(Cause::Denied)
+    }
+
     /// Returns the time since the fault began to affect the query.
     fn compute_query_age(&self, now: Duration) -> Duration {
         self.age.min(self.attempt.duration) + (now - self.noticed_at)
+    }
+
+    fn find_unstable_worker(&self) -> Option<WorkerId> {
+        match self.symptom {
+            Symptom::Storage {
+                reporter_id,
+                resource: Resource::SpillDisk,
+                cause: Cause::Unresponsive,
+                ..
+            } => reporter_id,
+            symptom => self.unreachable_worker_id.filter(|_| symptom.is_fault()),
+        }
     }
 
     fn is_crash(&self) -> bool {
@@ -195,9 +245,14 @@ impl Interruption {
     }
 
     /// Whether the query lacked memory or spill quota on a part of the usable workers.
-    fn needs_all_workers(&self) -> bool {
+    fn is_narrowed_shortage(&self) -> bool {
         matches!(self.symptom, Symptom::Shortage(scratch, _) if scratch == ScratchDemand::default())
             && self.attempt.is_narrowed
+    }
+
+    /// Whether it did so, and no small worker explains that.
+    fn needs_all_workers(&self) -> bool {
+        self.is_narrowed_shortage() && matches!(self.symptom, Symptom::Shortage(_, None))
     }
 }
 
@@ -255,11 +310,12 @@ impl History {
             _ if last.separates_members() => Decision::Requeue { is_demoted: true },
             Symptom::Storage { is_avoidable, .. } if last.symptom.is_file_error() => {
                 // An earlier outage says nothing about the file, and its reports count once.
-                let file_errors = self.iterate_storage_errors().filter(|entry| entry.symptom.is_file_error());
+                let file_errors =
+                    self.list_counted_errors().into_iter().filter(|entry| entry.symptom.is_file_error());
                 let is_final = !is_avoidable
                     || self.count_storage_reporters(Symptom::is_file_error) > 1
                     || file_errors.count() >= MAX_FAILURE_COUNT;
-                let reached_count = find_reached_limit(self.iterate_storage_errors(), MAX_FAILURE_COUNT);
+                let reached_count = self.find_reached_error_limit();
                 if !is_final && reached_count.is_none() {
                     return restart_after(Duration::ZERO);
                 }
@@ -271,13 +327,17 @@ impl History {
                 }
             }
             Symptom::Storage { resource, cause, .. } => {
-                if let Some(count) = find_reached_limit(self.iterate_storage_errors(), MAX_FAILURE_COUNT) {
+                if let Some(count) = self.find_reached_error_limit() {
                     return fail_after(count);
                 }
-                let earlier_count = self.iterate_storage_errors().count().min(MAX_FAILURE_COUNT - 1) - 1;
+                let error_count = self.iterate_storage_errors().count();
+                let earlier_count = error_count.min(MAX_FAILURE_COUNT - 1) - 1;
                 let is_shared_storage = resource != Resource::SpillDisk;
+                let is_counted =
+                    self.list_counted_errors().last().is_some_and(|entry| std::ptr::eq(*entry, last));
                 // A first timeout has been a delay already, and a first spill error is probably that of one disk.
-                let is_delayed = earlier_count > 0 || is_shared_storage && cause != Cause::Unresponsive;
+                let is_delayed = (earlier_count > 0 || is_shared_storage && cause != Cause::Unresponsive)
+                    && (is_counted || error_count < MAX_FAILURE_COUNT);
                 let delay = RETRY_DELAY * (u32::from(is_delayed) << earlier_count);
                 // In an outage, the query would otherwise use all its attempts before any later one had a turn.
                 Decision::Restart { delay, is_demoted: is_shared_storage }
@@ -309,14 +369,45 @@ impl History {
         }
     }
 
+    /// Returns the storage errors on this snapshot, less those that help to rule out a faulty worker. All count once
+    /// every worker has had one, an outage has reached its deadline, or there are [`MAX_FAULT_COUNT`].
+    fn list_counted_errors(&self) -> Vec<&Interruption> {
+        let mut errors = Vec::from_iter(self.iterate_storage_errors());
+        let mut report_counts = BTreeMap::new();
+        let is_counted = |entry: &&Interruption| {
+            let reporter_count = entry.get_storage_reporter().and_then(|id| report_counts.get(&id).copied());
+            entry.iterate_storage_reporters().for_each(|id| *report_counts.entry(id).or_insert(0) += 1);
+            entry.get_storage_reporter().is_none()
+                || !entry.error.get_failure().is_some_and(is_worker_specific)
+                || reporter_count.unwrap_or(0) > usize::from(!entry.is_own_error())
+        };
+        let counted = Vec::from_iter(errors.iter().copied().filter(is_counted));
+        let may_rule_out_workers = errors.last().is_some_and(|last| {
+            report_counts.len() < last.healthy_worker_count
+                && self.find_shared_outage_age(last.noticed_at).is_none_or(|age| age < FAULT_TIMEOUT)
+        });
+        if may_rule_out_workers && errors.len() < MAX_FAULT_COUNT {
+            errors = counted;
+        }
+        errors
+    }
+
+    /// Returns the number of all storage errors on this snapshot, if the counted ones fail the query.
+    fn find_reached_error_limit(&self) -> Option<usize> {
+        find_reached_limit(self.list_counted_errors().into_iter(), MAX_FAILURE_COUNT)
+            .map(|_| self.iterate_storage_errors().count())
+    }
+
     pub fn derive_requirements(&self) -> Requirements {
         let mut requirements = Requirements::default();
         let (mut restart_count, mut scratch_count) = (0, 0);
-        for entry in &self.interruptions {
+        let narrowing_offset = self.find_narrowing_offset();
+        for (index, entry) in self.interruptions.iter().enumerate() {
             restart_count += usize::from(entry.symptom.causes_restart());
             let mut max_member_count = 1;
             match entry.symptom {
                 _ if entry.separates_members() || entry.needs_all_workers() => {}
+                _ if entry.is_narrowed_shortage() && index < narrowing_offset => {}
                 Symptom::Shortage(scratch, _) if is_scratch_retried(scratch, scratch_count + 1) => {
                     scratch_count += usize::from(!scratch.is_contended);
                     requirements.scratch = requirements.scratch.compute_union(scratch);
@@ -337,13 +428,20 @@ impl History {
         }
         requirements.resources =
             self.interruptions.iter().filter_map(|entry| entry.symptom.get_resource()).collect();
+        requirements.collects_storage_errors =
+            self.count_entries(Interruption::is_storage_error) >= MAX_FAILURE_COUNT / 2;
         requirements.failed_worker_ids = self.list_failed_workers();
-        requirements.link_failure_time = self.interruptions[self.find_narrowing_offset()..]
+        requirements.link_failure_time = self.interruptions[narrowing_offset..]
             .iter()
             .find(|entry| entry.is_link_failure())
             .map(|entry| entry.noticed_at);
+        let unstable_ids =
+            self.interruptions[narrowing_offset..].iter().filter_map(Interruption::find_unstable_worker);
+        if unstable_ids.clone().count() + 1 >= MAX_FAILURE_COUNT {
+            requirements.unstable_worker_ids = unstable_ids.collect();
+        }
         let denials = self.iterate_storage_errors().filter(|entry| entry.error.has_cause(Cause::Denied));
-        requirements.denied_worker_ids = denials.filter_map(Interruption::get_storage_reporter).collect();
+        requirements.denied_worker_ids = denials.flat_map(Interruption::iterate_storage_reporters).collect();
         requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
         if !self.interruptions.iter().any(Interruption::needs_all_workers) {
             let loss_count = self
@@ -355,22 +453,31 @@ impl History {
     }
 
     /// Returns the workers with a denial, an error of their own spill disk, two errors of shared storage on this snapshot, or
-    /// [`MAX_CHANGE_REPORT_COUNT`] reports of a changed file. The errors before a shortage on the other workers do not count.
+    /// [`MAX_CHANGE_REPORT_COUNT`] reports of a changed file. From the third error on, one failed access of shared storage
+    /// suffices too. The errors before a shortage on the other workers do not count.
     fn list_failed_workers(&self) -> BTreeSet<WorkerId> {
         let snapshot_offset = self.snapshot_offsets.last().copied().unwrap_or(0);
         let first_index = self.find_narrowing_offset();
+        let has_several_errors = self.iterate_storage_errors().count() + 1 >= MAX_FAILURE_COUNT;
         let (mut failed_ids, mut seen_ids, mut change_counts) =
             (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for (index, entry) in self.interruptions.iter().enumerate().skip(first_index) {
-            let Some(worker_id) = entry.get_storage_reporter() else { continue };
-            let change_count = change_counts.entry(worker_id).or_insert(0);
-            *change_count += usize::from(entry.error.has_cause(Cause::Changed));
-            let is_own_error = entry.symptom.get_resource() == Some(Resource::SpillDisk)
-                || entry.error.has_cause(Cause::Denied);
-            if index >= snapshot_offset && (!seen_ids.insert(worker_id) || is_own_error)
-                || *change_count >= MAX_CHANGE_REPORT_COUNT
+            // An error that most workers have at once is probably that of the storage.
+            let is_widespread =
+                !entry.is_own_error() && 2 * entry.other_reporter_ids.len() >= entry.healthy_worker_count;
+            for worker_id in
+                entry.iterate_storage_reporters().take(if is_widespread { 1 } else { usize::MAX })
             {
-                failed_ids.insert(worker_id);
+                let change_count = change_counts.entry(worker_id).or_insert(0);
+                *change_count += usize::from(entry.error.has_cause(Cause::Changed));
+                if index >= snapshot_offset
+                    && (!seen_ids.insert(worker_id)
+                        || entry.is_own_error()
+                        || has_several_errors && entry.error.has_cause(Cause::Failed))
+                    || *change_count >= MAX_CHANGE_REPORT_COUNT
+                {
+                    failed_ids.insert(worker_id);
+                }
             }
         }
         failed_ids
@@ -434,6 +541,11 @@ impl History {
 
     pub fn has_fault(&self) -> bool {
         self.interruptions.iter().any(|entry| entry.symptom.is_fault())
+    }
+
+    /// Whether an attempt of `duration` has run well past the time at which each earlier one had its storage error.
+    pub fn outlasts_storage_errors(&self, duration: Duration) -> bool {
+        self.iterate_storage_errors().all(|entry| duration > 2 * entry.attempt.duration + RETRY_DELAY)
     }
 
     /// Whether several workers have had errors of shared storage that their own credentials do not explain.
