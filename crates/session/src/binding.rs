@@ -456,6 +456,8 @@ impl<'a> Binder<'a> {
         let elements = parameter.list_elements()?;
         let elements = elements.unwrap_or_else(|| Parameter::build_nulls(&[Type::UNKNOWN]));
         let elements = elements.into_iter().map(|Parameter { value_type, text }| {
+            // A NULL of type `varchar` would make all elements `text`.
+            let value_type = if value_type == Type::VARCHAR { Type::UNKNOWN } else { value_type };
             let value_type = direct_type.clone().unwrap_or(value_type);
             self.build_literal(&Parameter { value_type, text }).map(cast_element)
         });

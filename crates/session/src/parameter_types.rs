@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableFactor, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_expr::{IdType, SqlType};
-use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
+use plimsoll_pgformat::{Kind, Parameter, Type, get_postgres_type};
 use plimsoll_planner::{infer_parameter_types, run_planning_task};
 use plimsoll_protocol::{ErrorKind, Result};
 
@@ -181,7 +181,10 @@ async fn infer_bound_types(
         let find_type = |placeholder: String| inferred.as_ref()?.get(&placeholder);
         let data_type = match (find_type(format!("${number}")), untyped_arrays.get(&number)) {
             (data_type, None) => data_type,
-            (Some(DataType::List(element)), Some(true)) => Some(element.data_type()),
+            (Some(array), Some(true)) if matches!(get_postgres_type(array).kind(), Kind::Array(_)) => {
+                *value_type = get_postgres_type(array);
+                continue;
+            }
             _ => find_type(format_element_placeholder(number)),
         };
         let data_type = data_type.cloned().unwrap_or(DataType::Utf8View);
