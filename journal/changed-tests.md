@@ -210,14 +210,32 @@ Six testers (models) who wrote neither the tests nor the changes read them at 37
 | Known bugs that became tests of a documented refusal | `GROUP BY DISTINCT`, an alias after `USING`, `AND CHAIN`, relative dates, rare zones, a number as `"char"`, channel binding | **Weaker**: the features stay absent |
 | The replacement for `operator/copy_over_used_destination` | With 0.5.0's procedure, a refusal and its remedy pass | Weaker in that respect, and acceptable. Serving the later commits still fails it |
 
-**Nobody but their authors has checked these:**
+## The last changes of the second fixes, and earlier ones without a verdict
 
-- More known bugs that became tests of a refusal: `maximum_date`, `matrix_literal`, `surrogate_pair`, `with_a_length`, `recursive_query` and a stored `row()`.
-- `test_short_text_that_expands...[series]` uses `numeric` series, since integer ones no longer expand. `stalled_delivery`, `stale_figures` and `long_delivery` wait for conditions instead of times.
-- `differences/semantics.slt` lost its refusal of `FF2`, which now rounds as in PostgreSQL. `test_deployment.py` gives its chroot a state directory.
-- The new `scripts/check-faults --compound` first allowed a healthy worker's exclusion 15 s, failed at 16 to 22 s, and **now allows 45 s**. It also permits the fourth error with four faulty workers.
-- The fault check's monitor reads the NULL sizes of a lost coordinator's queries as 0. It had raised an error on them.
-- Two tests that were added after c218ada8 were deleted again. `test_outage_fails_no_statement_that_needs_no_namespace` went with [its fix](bugs/iceberg-names.md). A run of the fault check with a limit of 2 s for cancellations
-  failed at a load of 150, because every query had finished before its cancellation. `test_cancellation_time.py` checks the 2 s at the client instead, and the fault check in CI still allows 30 s.
+The server fixer (a model) wrote none of these, and read each diff.
 
-**Restored.** `.ci/run` builds edab888 for the tests of its running coordinator. 13 of the 21 modules without the partition cache also run with it; the other eight, mostly of scheduling, passed once with it.
+| Test | Change | Verdict |
+|---|---|---|
+| `maximum_date`, `matrix_literal`, `surrogate_pair`, `with_a_length`, `recursive_query`, a stored `row()` | Expected failures of an answer became tests of a refusal | **Weaker**: these are absent features, not fixes. Each refusal names its feature. The test of `date.max` checks the message, not the SQLSTATE |
+| `test_short_text_that_expands...[series]` | `numeric` series for integer ones | As strict, but nothing checked that integer ones stay within the budget. A test beside it now does |
+| `stalled_delivery` | It waits up to 60 s for the end | Weaker: it lost the bound of 5 s beyond the timeout. Restored. The error and the session are checked more strictly |
+| `stale_figures` | It no longer waits for 2 s of CPU time | Stricter: the figures must be NULL |
+| `long_delivery` | Syntax errors fill the history | Stricter: it also checks the history's size |
+| `differences/semantics.slt`, `FF2` | The refusal is deleted | Justified, but its statement was in no test. It is now compared with PostgreSQL |
+| `test_deployment.py` | A state directory, and the image's variable for it | Stricter: the record must exist. It also made the directories of secrets writable, which is undone |
+| `check-faults --compound`, four faulty workers | It permits the fourth error | As the documented limit, and only if all four faults are charged. It is the known issue `four_faulty` |
+| The same, a healthy worker's exclusion | 15 s became 45 s after a failure | **No verdict here** |
+| The fault check's monitor | NULL sizes are 0 | As strict: it keeps the maximum of all samples |
+| `test_outage_fails_no_statement_that_needs_no_namespace` | Deleted with [its fix](bugs/iceberg-names.md) | **Weaker**: what worked in 0.5.0 fails, with no expected failure |
+| `test_outage_skips_no_name_that_may_be_a_namespace`, b23cc431 | `search_path = public, later` became a qualified name | **Weaker**, and not listed: the old assertion fails on 6c920124, so it hid a false error, although the search has a match before the unknown name |
+| `allocations_stay_within_scratch` | The smaller retention of two scanners | As strict for a scanner: each is new, and both check every peak. It would miss a process-wide allocation of a first scan |
+| `test_a_query_returns_to_a_restarted_larger_worker`, f8d58453 | No end within 25 s, for a retry on the small worker | As strict. The query now waits for the larger worker, and must still give its answer |
+| `test_table_with_changed_files_fails_until_they_are_restored`, 6fe36bc4 | An added file is ignored, and `count(*)` became `count(value / 2)` | The first follows the catalog's list of files, and checks the answer. The second hid a bug, which is fixed and has `test_lost_file_fails_a_repeated_count` |
+| L4, L5 and the damage before checksums | Deleted | Restored as expected failures, in `test_operation_issues.py` |
+| The running coordinator of edab888 | Skipped in CI | Restored: `.ci/run` builds it |
+
+**Restored by the same fixer.** Nobody else has checked these.
+
+- The eight modules that ran only without the partition cache now run with it, which is the default. Their assertions are the same. The other 13 run both ways.
+- The fault check allows a cancellation 2 s again in CI, not 30 s. It and `test_cancellation_time.py` subtract the time in which the kernel shows a thread of the client or of a coordinator waiting for a CPU, or the client waits for Python's lock.
+  A sleep or a wait for a worker is not subtracted, and 30 s remain the limit in all. At a load of 150, the longest of 35 cancellations took 0.6 s, and a coordinator that was paused for 3 s failed the test. An earlier attempt failed at a load of 150, because it required cancelled queries and all had finished first; `test_cancellation_time.py` cancels an endless one.

@@ -282,7 +282,7 @@ def test_stalled_delivery_ends_at_its_statement_timeout(cluster):
     def has_ended():
         url = f"http://127.0.0.1:{cluster.coordinators[0].http_port}/api/queries/{query_id}"
         first, second = (json.load(urlopen(url)) for _ in range(2))
-        return first["state"] == "cancelled" and first == second
+        return first["state"] == "cancelled" and first == second and first
 
     with closing(RawSession(cluster.port)) as session:
         # On a loaded machine, a short timeout ends the query before its delivery.
@@ -294,7 +294,7 @@ def test_stalled_delivery_ends_at_its_statement_timeout(cluster):
         query_id = cluster.fetch_value(
             f"SELECT query_id FROM system.queries WHERE sql LIKE '%stalled_{seconds}'"
         )
-        wait_until(has_ended, "the query has ended", 60)
+        assert wait_until(has_ended, "the query has ended", 60)["total_ms"] <= (seconds + 5) * 1000
         with raises_sqlstate("42704", "already ended"):
             cluster.execute(f"CANCEL QUERY '{query_id}'")
         assert session.exchange_messages(b"") == ["57014"]

@@ -67,6 +67,7 @@ def run_chart(directory):
     pods = [each["spec"]["template"]["spec"] for each in manifests if each["kind"] == "StatefulSet"]
     for name in ("secrets", "tls", "state", "coordinator-state"):
         (directory / name).mkdir()
+    for name in ("state", "coordinator-state"):
         (directory / name).chmod(0o777)
     (directory / "secrets/cluster-secret").write_text("0" * 64)
     (directory / "secrets/admin-password").write_text(PASSWORD)

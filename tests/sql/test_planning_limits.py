@@ -164,3 +164,9 @@ def test_short_text_that_expands_is_refused_within_the_budget(cluster, connectio
         connection.execute(sql)
     assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 1 << 30
     assert connection.execute("SELECT sum(c1) FROM wide").fetchall() == [(45,)]
+
+
+def test_long_integer_series_are_planned_within_the_budget(cluster, connection):
+    resource.prlimit(cluster.coordinators[0].pid, resource.RLIMIT_DATA, (6 << 30, 6 << 30))
+    connection.execute(f"EXPLAIN SELECT 1 FROM {repeat_term('generate_series(1, 1000000) s#', 30)}")
+    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 1 << 30

@@ -114,6 +114,7 @@ SELECT to_timestamp('2026 01.123456', 'YYYY SS.FF3'), to_timestamp('2026 59.9996
 SELECT to_timestamp('1990 01.15', 'YYYY SS.FF1'), to_timestamp('2026 01.15', 'YYYY SS.FF1')
 SELECT to_date('2026-01-01 23:59:59.99', 'YYYY-MM-DD HH24:MI:SS.FF1')
 SELECT to_timestamp('01.1234567', 'SS.FF3')
+SELECT to_timestamp('2026 10.129', 'YYYY SS.FF2')
 """,
     "time_compared_with_interval": """
 SELECT time '01:00' < interval '2 hours', interval '1 day' = time '24:00'

@@ -45,7 +45,7 @@ def parse_options() -> argparse.Namespace:
         "--cancellation-seconds",
         type=float,
         default=2,
-        help="the limit for a cancellation, which needs idle cores (default: 2)",
+        help="the limit for a cancellation, apart from waits for a CPU (default: 2)",
     )
     add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
     add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
