@@ -16,7 +16,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 - With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
-- Delta's and Iceberg's file lists take up to 3.25 GiB outside `--memory-budget`. A queued split's deletion bitmap, under 100 KiB, is unreserved on a worker.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
@@ -30,6 +29,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Intended
 
+- The cache of Delta's and Iceberg's latest file lists takes up to 3 GiB [outside `--memory-budget`](bugs/earlier-file-lists-unbounded.md).
 - An empty `x.parquet` that is touched again fails its table. A file that is read and then truncated within one clock tick has the same times.
 - An interrupted query that the remaining workers cannot hold starts, is preempted, and then waits until earlier queries end. The only alternative is to fail it.
   Test: `one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all`.

@@ -14,6 +14,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.avro.codecs import KNOWN_CODECS
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.process import read_peak_rss_bytes
 from harness.session import raises_sqlstate
 
@@ -193,3 +194,44 @@ def test_long_dictionary_value_of_a_checkpoint_is_not_copied_for_each_row(table)
     pq.write_table(actions, path, store_schema=False, dictionary_pagesize_limit=4 << 20)
     (table.directory / "_delta_log/_last_checkpoint").unlink()
     check_failure(table, "54000", "the strings of 1000 of its rows")
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_file_lists_of_earlier_versions_are_limited_by_the_budget(table, log, data, tmp_path):
+    def build_union(version_count):
+        parts = (f"SELECT id FROM {table.name} VERSION AS OF {index + 1}" for index in range(version_count))
+        return " UNION ALL ".join(f"{part} WHERE day = 1" for part in parts)
+
+    log.commit_schema({"id": "long", "day": "long"}, ["day"])
+    action = log.write_file("selected", {"id": [1]}, partitionValues={"day": "1"})
+    skipped = action["add"] | {"partitionValues": {"day": "2"}}
+    log.commit_actions(action, *({"add": skipped | {"path": str(index)}} for index in range(50_000)))
+    for _ in range(100):
+        log.commit_actions({"commitInfo": {}})
+    config = ClusterConfig(data=data.url, worker_count=1, coordinator_arguments=["--memory-budget=640MiB"])
+    with Cluster(config, tmp_path / "state") as cluster:
+        with raises_sqlstate("53200", "file lists"):
+            cluster.execute(build_union(100))
+        assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 1280 << 20
+        assert cluster.fetch_rows(build_union(2)) == [(1,), (1,)]
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
+@pytest.mark.parametrize("damage", ["value count", "path"])
+def test_damaged_checkpoint_page_is_reported_as_corruption(table, damage):
+    write_deltalake(table.directory, pa.table({"id": [1, 2, 3], "part": [1, 2, 3]}), partition_by="part")
+    DeltaTable(table.directory).create_checkpoint()
+    [path] = table.directory.glob("_delta_log/*.checkpoint.parquet")
+    pq.write_table(pq.read_table(path), path, compression="none")
+    content, group = bytearray(path.read_bytes()), pq.read_metadata(path).row_group(0)
+    [chunk] = (
+        each for each in map(group.column, range(group.num_columns)) if each.path_in_schema == "add.path"
+    )
+    start = chunk.dictionary_page_offset
+    if damage == "value count":
+        content[content.index(b"\x4c\x15\x06", start) + 2] = 0x7E
+    else:
+        content[content.index(b"part-", start)] = 0
+    path.write_bytes(content)
+    (table.directory / "_delta_log/_last_checkpoint").unlink()
+    check_failure(table, "XX001")

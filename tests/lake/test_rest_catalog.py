@@ -16,6 +16,7 @@ from pyiceberg.types import IntegerType
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import commit_delete_file
+from harness.process import wait_until
 from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
@@ -326,6 +327,11 @@ def test_outage_skips_no_name_that_may_be_a_namespace(cluster, connection, catal
             with raises_sqlstate("58030"):
                 connection.execute(f"SET search_path = {name}, public; {statement}")
     assert cluster.fetch_rows("TABLE public.orders") == [(100,)]
+    connection.execute("SET search_path = public, later")
+    assert connection.execute("TABLE orders").fetchall() == [(100,)]
+    for statement in ["TABLE absent", "SELECT current_schemas(false)"]:
+        with raises_sqlstate("58030"):
+            connection.execute(statement)
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     cluster.wait_until_whole()
@@ -456,3 +462,25 @@ def test_connections_to_a_failed_server_are_not_reused(cluster, server, monkeypa
         (503, {}) if threading.current_thread() in old_threads else response
     )
     assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+
+
+def test_slow_listing_of_namespaces_is_reported_and_completed(connection, server):
+    has_returned = threading.Event()
+
+    def delay_listing(path, *response):
+        if path.endswith("/namespaces"):
+            has_returned.wait(60)
+            # Later statements wait 3 s for their own listing.
+            time.sleep(3.5)
+        return response
+
+    def has_namespace():
+        return connection.execute("SELECT 1 FROM pg_namespace WHERE nspname = 'sales'").fetchall()
+
+    warnings = []
+    connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+    server.edit_response = delay_listing
+    assert not has_namespace()
+    has_returned.set()
+    assert any("may be omitted" in warning for warning in warnings)
+    wait_until(has_namespace, "the slow listing has ended", 60)

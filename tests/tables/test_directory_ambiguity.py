@@ -182,6 +182,7 @@ def truncate_file(path):
         ("east", "west", False),
         ("east.dat", "west.dat", False),
         ("part.0", "part.1", False),
+        ("log-00001", "log-00002", False),
         ("day=1/data", "day=2/data", False),
         ("east.parquet", "west", True),
         ("east", "done", True),

@@ -140,7 +140,7 @@ impl Session {
         let needs_fresh_catalog = matches!(mode, BindingMode::Query | BindingMode::Description);
         if needs_fresh_catalog && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
-            self.refresh_search_path().await?;
+            self.refresh_search_path(sql).await?;
         }
         // The name of a schema is checked against the cached catalog.
         if needs_fresh_catalog && sql.to_ascii_lowercase().contains("regnamespace") {

@@ -67,9 +67,16 @@ impl IcebergSchemas {
         Ok(())
     }
 
-    /// Keeps the cached names if the catalog fails or is slow.
-    pub async fn refresh_names_briefly(&self) {
-        _ = tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, self.refresh_names()).await;
+    /// Returns false if the catalog fails or is slow. A slow listing continues, so that later statements have its names.
+    async fn refresh_names_briefly(self: Arc<Self>) -> bool {
+        if self.catalog.is_none() {
+            return true;
+        }
+        let refresh = tokio::spawn(async move { self.refresh_names().await });
+        match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, refresh).await {
+            Ok(Ok(outcome)) => outcome.err().is_none_or(|error| error.kind == ErrorKind::PermissionDenied),
+            _ => false,
+        }
     }
 
     pub fn get_redacted_url(&self) -> &str {
@@ -189,6 +196,17 @@ impl Service {
 }
 
 impl Session {
+    /// Returns the namespaces that no schema of `store_catalog` hides.
+    pub(crate) async fn list_iceberg_schemas(&self, store_catalog: &Catalog) -> Vec<String> {
+        let schemas = &self.service.iceberg_schemas;
+        if !schemas.clone().refresh_names_briefly().await && self.get_settings().are_warnings_enabled() {
+            self.send_notice(Notice::Warning(
+                "new namespaces of --iceberg-catalog may be omitted, because listing them failed or is slow",
+            ));
+        }
+        schemas.list_cached_names(store_catalog)
+    }
+
     /// Returns the schema and the name of each table. An outage must not fail the listing of other relations.
     pub(crate) async fn list_iceberg_tables(&self, store_catalog: &Catalog) -> Vec<(String, String)> {
         let (tables, warning) = match self.service.iceberg_schemas.list_tables(store_catalog).await {

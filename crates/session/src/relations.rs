@@ -110,8 +110,7 @@ impl Session {
     /// Returns the name and the owner of each schema in which users can define relations.
     pub async fn list_schemas(&self) -> Result<Vec<(String, String)>> {
         let catalog = self.read_namespace().await?.catalog;
-        self.service.iceberg_schemas.refresh_names_briefly().await;
-        let iceberg_names = self.service.iceberg_schemas.list_cached_names(&catalog);
+        let iceberg_names = self.list_iceberg_schemas(&catalog).await;
         Ok(catalog
             .schemas
             .iter()

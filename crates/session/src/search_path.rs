@@ -42,12 +42,16 @@ impl Session {
         VisibleSchemas { search_path, all }
     }
 
-    /// Asks `--iceberg-catalog` for each name in `search_path` that is not known as a schema.
-    pub(crate) async fn refresh_search_path(&self) -> Result<()> {
+    /// Asks `--iceberg-catalog` for the names in `search_path` that are not known as schemas, and that precede the current
+    /// schema. Only `current_schemas` in `sql` depends on the later ones, since relations are resolved without this.
+    pub(crate) async fn refresh_search_path(&self, sql: &str) -> Result<()> {
         let known_names = self.list_visible_schemas(&self.get_cached_catalog()).search_path;
+        let needs_all_names = sql.to_ascii_lowercase().contains("current_schemas");
         for name in self.list_search_path() {
-            if !known_names.contains(&name) && name != self.identity.user_name {
-                self.service.iceberg_schemas.has_schema(&name).await?;
+            let exists = known_names.contains(&name)
+                || name != self.identity.user_name && self.service.iceberg_schemas.has_schema(&name).await?;
+            if exists && !needs_all_names {
+                break;
             }
         }
         Ok(())

@@ -147,6 +147,7 @@ impl Service {
         let memory = MemoryPools::new(config.memory_budget)?;
         let storage = MetadataStorage::new(storage)
             .with_memory_pool(memory.statements.clone())
+            .with_file_list_limit((config.memory_budget.as_u64() as usize).saturating_mul(2))
             .with_iceberg_version_guess(config.allow_iceberg_version_guess)
             .with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)))
             .with_location_check(move |url| Box::pin(log_locations.clone().check_readable(url)));

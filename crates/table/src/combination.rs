@@ -42,7 +42,7 @@ impl Table {
     }
 
     pub async fn list_scan_files(self: &Arc<Self>, spec: &ScanSpec) -> Result<ScanFiles> {
-        let (selector, snapshot) = self.prepare_scan(spec, None).await?;
+        let (selector, snapshot) = self.select_partitions(spec, None).await?;
         Ok(ScanFiles { table: self.clone(), selector, snapshot })
     }
 }

@@ -298,13 +298,23 @@ impl Table {
         spec: &ScanSpec,
         runtime_predicate: Option<Expr>,
     ) -> Result<(Selector, TableSnapshot)> {
+        let (selector, snapshot) = self.select_partitions(spec, runtime_predicate).await?;
+        let snapshot = prune_files(self.source.get_storage(), &selector, snapshot).await?;
+        Ok((selector, snapshot))
+    }
+
+    /// Like [`Self::prepare_scan`], but keeps whole groups of files, which scans with other filters then have in common.
+    pub(crate) async fn select_partitions(
+        &self,
+        spec: &ScanSpec,
+        runtime_predicate: Option<Expr>,
+    ) -> Result<(Selector, TableSnapshot)> {
         let selector = self.create_selector(spec, runtime_predicate)?;
         let snapshot = match self.frozen.get() {
             Some(frozen) => &frozen.snapshot,
             None => self.freeze(std::slice::from_ref(spec), None).await?,
         };
         let selected = snapshot.select_partitions(&|partition| selector.select_partition(partition));
-        let selected = prune_files(self.source.get_storage(), &selector, selected).await?;
         Ok((selector, selected))
     }
 

@@ -62,14 +62,24 @@ fn is_truncated(evidence: Evidence, metadata: &Metadata) -> bool {
     }
 }
 
-/// Returns the extension of `name` unless that is a number, and whether `name` has a digit.
-fn get_name_pattern(name: &str) -> (Option<&str>, bool) {
-    let extension = name.rsplit_once('.').map(|(_, extension)| extension).filter(|text| !is_number(text));
-    (extension, name.bytes().any(|byte| byte.is_ascii_digit()))
+/// What the names of a table's files tend to have in common.
+#[derive(PartialEq, Eq, Hash)]
+struct NamePattern<'a> {
+    /// A number is no extension.
+    extension: Option<&'a str>,
+    has_digit: bool,
+    has_marker_word: bool,
 }
 
-fn is_marker_name(name: &str) -> bool {
-    name.split(|character: char| !character.is_ascii_alphabetic()).any(|word| is_listed(word, MARKER_WORDS))
+impl<'a> NamePattern<'a> {
+    fn from_name(name: &'a str) -> Self {
+        let mut words = name.split(|character: char| !character.is_ascii_alphabetic());
+        Self {
+            extension: name.rsplit_once('.').map(|(_, extension)| extension).filter(|text| !is_number(text)),
+            has_digit: name.bytes().any(|byte| byte.is_ascii_digit()),
+            has_marker_word: words.any(|word| is_listed(word, MARKER_WORDS)),
+        }
+    }
 }
 
 /// Removes the empty `files` of the directory `url`, but for the truncated data files, which fail their scans.
@@ -85,17 +95,18 @@ pub async fn remove_empty_files(
         return Ok(());
     }
     let names = files.iter().filter(|file| file.bytes > 0).map(|file| &*file.name);
-    let patterns = HashSet::<_>::from_iter(names.clone().map(get_name_pattern));
+    let patterns = HashSet::<_>::from_iter(names.clone().map(NamePattern::from_name));
     let has_extensions = names.clone().any(is_parquet_name);
     let find_evidence = |name: &str| {
         if is_parquet_name(name) || storage.caches.footers.was_parquet_file(&format!("{url}/{name}")) {
             return Some(Evidence::Certain);
         }
-        let pattern = get_name_pattern(name);
+        let pattern = NamePattern::from_name(name);
         // Hive and Trino number their files, and give them no extension.
-        let is_numbered = !has_extensions && pattern == (None, true);
-        let is_similar = is_numbered || patterns.contains(&pattern) || is_leaf && patterns.is_empty();
-        (is_similar && !is_marker_name(name)).then_some(Evidence::SimilarName)
+        let is_numbered = !has_extensions && pattern.extension.is_none() && pattern.has_digit;
+        let is_alone = is_leaf && patterns.is_empty();
+        (patterns.contains(&pattern) || (is_numbered || is_alone) && !pattern.has_marker_word)
+            .then_some(Evidence::SimilarName)
     };
     let empty_names = files.iter().filter(|file| file.bytes == 0).map(|file| &file.name);
     let mut suspects =

@@ -172,6 +172,9 @@ impl<'a> ActionReader<'a> {
         let Ok(decoded) = percent_decode_str(path).decode_utf8() else {
             bail!(InvalidEncoding, "the path \"{path}\" in Delta table {} is not valid UTF-8", self.table_url)
         };
+        if decoded.contains('\0') {
+            return Err(self.build_error("its path has a zero byte"));
+        }
         let has_scheme = path.split_once(":/").is_some_and(|(scheme, _)| !scheme.contains(['/', '=']));
         if has_scheme || path.starts_with('/') {
             return convert_absolute_path(&decoded);

@@ -27,7 +27,7 @@ use self::file_index::FileIndex;
 use self::log_store::list_log;
 use self::schema::DeltaSchema;
 use super::files::VersionFiles;
-use super::{Revision, TableVersion, run_blocking};
+use super::{Revision, TableVersion};
 use crate::{MetadataStorage, TableColumn};
 
 pub const LOG_DIRECTORY: &str = "_delta_log";
@@ -107,7 +107,7 @@ impl DeltaVersion {
         revision: Revision,
     ) -> Result<Arc<Self>> {
         let engine = LogEngine::new(storage, url);
-        run_blocking(move || {
+        run_kernel(url, move || {
             let version = match Self::read(&engine, base, revision) {
                 // The hint may name a checkpoint that is gone, while the commits or another checkpoint remain.
                 Err(error)
@@ -225,6 +225,16 @@ impl DeltaVersion {
     }
 }
 
+/// The kernel's Parquet decoder panics at some damaged pages.
+async fn run_kernel<T: Send + 'static>(
+    url: &str,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome
+        .map_err(|source| error!(DataCorrupted, "the log of Delta table {url} cannot be decoded: {source}"))?
+}
+
 /// Returns whether the log has a file of `version` or of a later one.
 fn has_log_file_from(engine: &LogEngine, version: i64) -> KernelResult<bool> {
     let start_url = format!("{TABLE_ROOT}_delta_log/{version:020}").parse()?;
@@ -282,7 +292,7 @@ impl TableVersion for DeltaVersion {
         caches.failures.check_failure(&self.url, wait_start)?;
         // The thread holds the lock, so that later statements use the result even if this one is cancelled.
         let (version, engine) = (self.clone(), LogEngine::new(storage, &self.url));
-        run_blocking(move || {
+        run_kernel(&self.url, move || {
             let later = version.read_files(&engine, loaded.take());
             let later = later.inspect_err(|error| caches.failures.record_failure(&version.url, error))?;
             Ok(loaded.insert(later).files.clone())

@@ -2,8 +2,7 @@
 //!
 //! The commit that sets the property is already written to the new directory, so `metadata/` seldom has a trace of it.
 
-use std::collections::VecDeque;
-
+use futures::future::try_join_all;
 use plimsoll_protocol::{ErrorKind, Result};
 
 use super::METADATA_DIRECTORY;
@@ -23,30 +22,40 @@ pub async fn list_moved_files(
     current_number: u64,
 ) -> Result<Vec<(String, String)>> {
     let (metadata_url, data_url) =
-        (format!("{table_url}/{METADATA_DIRECTORY}"), format!("{table_url}/{DATA_DIRECTORY}"));
-    let (mut pending, mut files) = (VecDeque::from_iter(stated_url), Vec::new());
-    pending.push_back(table_url.into());
-    for _ in 0..MAX_DIRECTORY_COUNT {
-        let Some(url) = pending.pop_front() else { break };
+        (&format!("{table_url}/{METADATA_DIRECTORY}"), format!("{table_url}/{DATA_DIRECTORY}"));
+    let search_directory = |url: String| async move {
         let preview = match storage.preview_directory(&url).await {
             Err(error) if error.kind != ErrorKind::Io => None,
             preview => preview?,
         };
-        let Some(mut names) = preview.map(|preview| preview.names) else { continue };
-        if url != metadata_url && names.iter().any(|name| name.ends_with(".avro") || name.contains(".json")) {
+        let (mut names, mut file) = (preview.unwrap_or_default().names, None);
+        if url != *metadata_url && names.iter().any(|name| name.ends_with(".avro") || name.contains(".json"))
+        {
             // The preview may be incomplete.
             let listing = storage.list_file_range(&url, "0".into().."w".into()).await?;
             let numbered = listing.into_iter().filter(|(file, _)| file.bytes > 0).filter_map(|(file, _)| {
                 Some((parse_file_number(&file.name).filter(|&number| number > current_number)?, file.name))
             });
-            files.extend(numbered.max().map(|(_, name)| (url.clone(), name.into())));
+            file = numbered.max().map(|(_, name)| (url.clone(), name.into()));
         }
         names.retain(|name| {
             !name.contains('=')
                 && name.rsplit_once('.').is_none_or(|(_, extension)| !FILE_EXTENSIONS.contains(&extension))
         });
         names.sort();
-        pending.extend(names.iter().map(|name| format!("{url}/{name}")).filter(|url| *url != data_url));
+        Result::<_>::Ok((file, Vec::from_iter(names.iter().map(|name| format!("{url}/{name}")))))
+    };
+    let mut level = Vec::from_iter(stated_url.into_iter().chain([table_url.into()]));
+    let (mut files, mut remaining_count) = (Vec::new(), MAX_DIRECTORY_COUNT);
+    while !level.is_empty() {
+        remaining_count -= level.len();
+        for (file, child_urls) in
+            try_join_all(std::mem::take(&mut level).into_iter().map(search_directory)).await?
+        {
+            files.extend(file);
+            level.extend(child_urls.into_iter().filter(|url| *url != data_url));
+        }
+        level.truncate(remaining_count);
     }
     Ok(files)
 }
