@@ -128,6 +128,20 @@ fn rows_near_the_limit_pass_through_nested_calls() {
 }
 
 #[test]
+fn json_strings_are_unescaped_without_a_copy() {
+    const LENGTH: usize = 4 << 20;
+    let string = format!(r#""\n{}""#, "x".repeat(LENGTH));
+    for (document, result_bytes) in
+        [(format!(r#"{{"x": {string}}}"#), LENGTH), (format!("{{{string}: 1}}"), 0)]
+    {
+        let expr = call("->>", [build_text(&document), build_repetition()]);
+        let (result, peak_bytes) = measure_projection(&[expr], vec![1], |_| {});
+        assert_eq!(result, Ok(()));
+        assert!(peak_bytes < result_bytes + (1 << 20), "held {peak_bytes} bytes");
+    }
+}
+
+#[test]
 fn a_row_past_the_limit_is_refused() {
     let (result, _) = measure_projection(&[build_repetition(), build_repetition()], vec![5_000_000], |_| {});
     assert!(result.unwrap_err().message.contains(&MAX_ROW_BYTES.to_string()));

@@ -173,12 +173,23 @@ impl<'a> ValueWriter<'a> {
     }
 
     pub(super) fn write_string(&mut self, marker: u8, bytes: &[u8]) -> Result<()> {
+        self.push_bytes(&[marker])?;
+        self.append_bytes(bytes)?;
+        self.end_bytes()
+    }
+
+    /// Starts a value like that of [`Self::write_bytes`], whose content [`Self::append_bytes`] then writes in parts.
+    pub(crate) fn start_bytes(&mut self) -> Result<()> {
+        self.push_bytes(&[BYTES])
+    }
+
+    pub(crate) fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let escape_count = match bytes.iter().fold(u8::MAX, |min, &byte| min.min(byte)) {
             ..=ESCAPE => bytes.iter().filter(|&&byte| byte <= ESCAPE).count(),
             _ => 0,
         };
-        self.reserve_data(bytes.len() + escape_count + 2)?;
-        self.data.push(marker);
+        // Without room for the end marker, that byte could double the buffer.
+        self.reserve_data(bytes.len() + escape_count + 1)?;
         match escape_count {
             0 => self.data.extend_from_slice(bytes),
             _ => bytes.iter().for_each(|&byte| match byte {
@@ -186,8 +197,11 @@ impl<'a> ValueWriter<'a> {
                 _ => self.data.push(byte),
             }),
         }
-        self.data.push(END);
         Ok(())
+    }
+
+    pub(crate) fn end_bytes(&mut self) -> Result<()> {
+        self.push_bytes(&[END])
     }
 
     pub(super) fn write_detail(&mut self, detail: &[u8]) -> Result<()> {

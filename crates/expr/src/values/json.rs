@@ -1,15 +1,11 @@
 //! Reads JSON text without building a tree. A *document* is the text of one value.
 
-use std::borrow::Cow;
-
-use jiter::Jiter;
+use plimsoll_protocol::Result;
 use plimsoll_protocol::preemption::report_steps;
-use plimsoll_protocol::{Result, bail};
 
 pub(crate) use super::json_scanner::visit_entries;
+use super::json_string::JsonString;
 use super::numeric::Numeric;
-use super::text::build_syntax_error;
-use crate::text_writer::TextWriter;
 
 /// In the order of `jsonb`.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -52,52 +48,24 @@ pub(crate) fn count_entries(document: &str) -> Result<usize> {
     Ok(entry_count)
 }
 
-/// Returns the content of a valid string.
-#[inline]
-pub(crate) fn decode_string(quoted: &str) -> Result<Cow<'_, str>> {
-    match quoted.bytes().any(|byte| byte == b'\\') {
-        true => decode_escapes(quoted).map(Cow::Owned),
-        false => Ok(quoted[1..quoted.len() - 1].into()),
-    }
-}
-
-fn decode_escapes(quoted: &str) -> Result<String> {
-    let mut parser = Jiter::new(quoted);
-    let text = parser.next_str().map_err(|_| build_syntax_error("json", quoted))?;
-    if text.contains('\0') {
-        bail!(
-            UntranslatableCharacter,
-            "unsupported Unicode escape sequence: \\u0000 cannot be converted to text"
-        );
-    }
-    Ok(text.into())
-}
-
-pub(crate) fn write_string(text: &str, output: &mut TextWriter) -> Result<()> {
-    output.push_char('"')?;
-    let mut rest = text;
-    while let Some(index) = rest.bytes().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
-        output.push_str(&rest[..index])?;
-        output.push_formatted(|bytes| crate::nested::write_json_escape(rest.as_bytes()[index], bytes))?;
-        rest = &rest[index + 1..];
-    }
-    output.push_str(rest)?;
-    output.push_char('"')
-}
-
 /// Returns whether the valid string `quoted` stands for `text`.
 #[inline]
 pub(crate) fn has_content(quoted: &str, text: &str) -> Result<bool> {
     let Some(&first_byte) = quoted.as_bytes().get(1) else { return Ok(false) };
     Ok((first_byte == b'\\' || first_byte == text.bytes().next().unwrap_or(b'"'))
-        && decode_string(quoted)? == text)
+        && JsonString::parse(quoted)?.equals_bytes(text.as_bytes()))
 }
 
 /// Returns the last member that has `name`.
 pub(crate) fn find_member<'a>(document: &'a str, name: &str) -> Result<Option<&'a str>> {
+    find_last_member(document, |quoted| has_content(quoted, name))
+}
+
+/// `is_match` gets the quoted name of each entry.
+fn find_last_member(document: &str, is_match: impl Fn(&str) -> Result<bool>) -> Result<Option<&str>> {
     let mut found = None;
     visit_entries(document, &mut |quoted, value| {
-        if has_content(quoted, name)? {
+        if is_match(quoted)? {
             found = Some(value);
         }
         Ok(())
@@ -153,13 +121,16 @@ fn contains_value(container: &str, pattern: &str) -> Result<bool> {
         _ if container == pattern => true,
         kind if kind != Kind::from_document(container) => false,
         Kind::Null | Kind::Boolean => false,
-        Kind::String => decode_string(container)? == decode_string(pattern)?,
+        Kind::String => JsonString::parse(container)? == JsonString::parse(pattern)?,
         Kind::Number => Numeric::parse(container)? == Numeric::parse(pattern)?,
         Kind::Array | Kind::Object => {
             let has_entry = |name, value| match name {
                 "" => contains_element(container, value),
-                _ => find_member(container, &decode_string(name)?)?
-                    .map_or(Ok(false), |member| contains_value(member, value)),
+                _ => {
+                    let name = JsonString::parse(name)?;
+                    find_last_member(container, |quoted| Ok(JsonString::parse(quoted)? == name))?
+                        .map_or(Ok(false), |member| contains_value(member, value))
+                }
             };
             let mut has_all = true;
             visit_entries(pattern, &mut |name, value| {

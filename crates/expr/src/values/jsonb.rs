@@ -13,7 +13,8 @@ use plimsoll_page::{
 };
 use plimsoll_protocol::Result;
 
-use super::json::{Kind, count_entries, decode_string, visit_entries, write_string};
+use super::json::{Kind, count_entries, visit_entries};
+use super::json_string::{JsonString, write_string};
 use super::numeric::Numeric;
 use crate::text_writer::TextWriter;
 
@@ -55,7 +56,9 @@ fn write_key(document: &str, output: &mut TextWriter) -> Result<()> {
     match kind {
         Kind::Null => Ok(()),
         Kind::Boolean => output.push_bytes(&[(document == "true").into()]),
-        Kind::String => write_name(&decode_string(document)?, output),
+        Kind::String => {
+            JsonString::parse(document)?.write_content(output).and_then(|()| output.push_bytes(&[0]))
+        }
         Kind::Number => {
             let mut bytes = Vec::new();
             Numeric::parse(document)?.encode(&mut bytes)?;
@@ -78,7 +81,7 @@ fn write_key(document: &str, output: &mut TextWriter) -> Result<()> {
 /// Writes the text that a valid `document` with no surrounding whitespace has as a `jsonb`.
 pub(crate) fn write_normalized(document: &str, output: &mut TextWriter) -> Result<()> {
     match Kind::from_document(document) {
-        Kind::String if document.contains('\\') => write_string(&decode_string(document)?, output),
+        Kind::String if document.contains('\\') => JsonString::parse(document)?.write_normalized(output),
         Kind::Number if document.starts_with("-0") || document.contains(['e', 'E']) => {
             write!(output, "{}", Numeric::parse(document)?)
         }
@@ -121,7 +124,7 @@ fn write_members(
     output.reserve_temporary(member_count * size_of::<Member>() + name_bytes, &mut |output| {
         let mut members: Vec<Member> = Vec::with_capacity(member_count);
         visit_entries(object, &mut |name, value| {
-            decode_string(name).map(|name| members.push((name, value)))
+            JsonString::parse(name).map(|name| members.push((name.decode_content(), value)))
         })?;
         members.sort_unstable_by(|left, right| {
             (left.0.len(), &left.0, right.1.as_ptr()).cmp(&(right.0.len(), &right.0, left.1.as_ptr()))

@@ -9,6 +9,7 @@ pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod json;
 pub(crate) mod json_scanner;
+pub(crate) mod json_string;
 pub(crate) mod jsonb;
 pub(crate) mod numeric;
 pub(crate) mod text;

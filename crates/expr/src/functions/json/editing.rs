@@ -8,7 +8,8 @@ use crate::functions::Type::{Boolean, Integer, Text};
 use crate::functions::{Overload, define_text};
 use crate::row::Row;
 use crate::text_writer::TextWriter;
-use crate::values::json::{Kind, decode_string, find_element, find_entry, visit_entries, write_string};
+use crate::values::json::{Kind, find_element, find_entry, visit_entries};
+use crate::values::json_string::{JsonString, write_string};
 use crate::values::jsonb::{write_jsonb, write_normalized};
 use crate::values::text::quote_input;
 
@@ -30,7 +31,7 @@ pub(crate) const OVERLOADS: &[Overload] = &[
     .mark_overflowing(),
     define_edit!("-", &[JSONB, Text], |row, output| remove_strings(
         row,
-        &|text| Ok(text == row.get_bytes(1)),
+        &|text| Ok(text.equals_bytes(row.get_bytes(1))),
         output
     ))
     .mark_partial(),
@@ -40,7 +41,7 @@ pub(crate) const OVERLOADS: &[Overload] = &[
             row,
             &|text| {
                 report_steps(row.get_bytes(1).len())
-                    .map(|()| strings.clone().any(|string| string.get_bytes() == text))
+                    .map(|()| strings.clone().any(|string| text.equals_bytes(&string.get_bytes())))
             },
             output,
         )
@@ -119,7 +120,7 @@ fn map_entries(
 /// Removes members by their names, or elements that are strings.
 fn remove_strings(
     row: &Row,
-    is_removed: &dyn Fn(&[u8]) -> Result<bool>,
+    is_removed: &dyn Fn(JsonString) -> Result<bool>,
     output: &mut TextWriter,
 ) -> Result<()> {
     map_entries(get_container(row)?, output, &|name, value, output| match if name.is_empty() {
@@ -127,7 +128,7 @@ fn remove_strings(
     } else {
         name
     } {
-        text if text.starts_with('"') && is_removed(decode_string(text)?.as_bytes())? => Ok(()),
+        text if text.starts_with('"') && is_removed(JsonString::parse(text)?)? => Ok(()),
         _ => write_entry(name, value, output),
     })
 }
@@ -143,6 +144,11 @@ fn remove_entry(container: &str, removed: Option<&str>, output: &mut TextWriter)
 /// Sets the entry at the path in the second argument to `replacement` or, with `None`, removes it.
 fn edit_path(row: &Row, replacement: Option<&str>, output: &mut TextWriter) -> Result<()> {
     let document = get_container(row)?;
+    let creates_entry = replacement.is_some() && row.get_or(3, Row::get_boolean, true);
+    // PostgreSQL does not read the path then.
+    if matches!(document, "[]" | "{}") && !creates_entry {
+        return output.push_str(document);
+    }
     let (mut container, mut steps) = (document, row.get_nested(1).iterate_parts().peekable());
     while let Some(step) = steps.next() {
         if step.is_null() {
@@ -150,10 +156,7 @@ fn edit_path(row: &Row, replacement: Option<&str>, output: &mut TextWriter) -> R
         }
         let (step, kind) = (step.get_bytes(), Kind::from_document(container));
         let step = convert_to_text(&step)?;
-        if kind == Kind::Array
-            && step.trim_ascii_start().parse::<i32>().is_err()
-            && (document != "[]" || replacement.is_some() && row.get_or(3, Row::get_boolean, true))
-        {
+        if kind == Kind::Array && step.trim_ascii_start().parse::<i32>().is_err() {
             bail!(InvalidText, "path element {} is not an integer", quote_input(step));
         }
         let entry = find_entry(container, step)?;

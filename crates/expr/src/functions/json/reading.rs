@@ -13,9 +13,9 @@ use crate::nested::{Parts, ValueWriter};
 use crate::row::Row;
 use crate::text_writer::{TextBudget, TextWriter};
 use crate::values::json::{
-    Kind, contains_document, count_entries, decode_string, find_element, find_entry, find_member,
-    has_content, visit_entries,
+    Kind, contains_document, count_entries, find_element, find_entry, find_member, has_content, visit_entries,
 };
+use crate::values::json_string::JsonString;
 use crate::values::jsonb::{write_jsonb, write_normalized};
 use crate::values::text::quote_input;
 
@@ -160,14 +160,15 @@ fn extract_text(row: &Row, normalizes: bool, output: &mut TextWriter) -> Result<
 fn write_text(row: &Row, document: &str, output: &mut TextWriter) -> Result<()> {
     match Kind::from_document(document) {
         Kind::Null => row.return_null(),
-        Kind::String => output.push_str(&decode_string(document.trim_ascii_start())?),
+        Kind::String => JsonString::parse(document.trim_ascii_start())?.write_content(output),
         _ => output.push_str(document),
     }
 }
 
 /// Returns whether `expected` is a member's name, an element, or `document` itself.
 fn has_string(document: &str, expected: &[u8]) -> Result<bool> {
-    let is_expected = |text: &str| Ok(text.starts_with('"') && decode_string(text)?.as_bytes() == expected);
+    let is_expected =
+        |text: &str| Ok(text.starts_with('"') && JsonString::parse(text)?.equals_bytes(expected));
     let mut is_found = false;
     visit_entries(document, &mut |name, value| {
         is_expected(if name.is_empty() { value } else { name }).map(|is_equal| is_found |= is_equal)
@@ -196,7 +197,7 @@ fn count_elements(row: &Row) -> Result<i64> {
 fn list_names(row: &Row, output: &mut ValueWriter) -> Result<()> {
     let object = require_kind(row, Kind::Object, "list the keys of")?;
     output.start_list()?;
-    visit_entries(object, &mut |name, _| output.write_bytes(decode_string(name)?.as_bytes()))?;
+    visit_entries(object, &mut |name, _| JsonString::parse(name)?.write_value(output))?;
     output.end_list()
 }
 
@@ -209,7 +210,7 @@ fn list_entries(row: &Row, kind: Kind, is_text: bool, output: &mut ValueWriter) 
     )?;
     let write_value = |value: &str, output: &mut ValueWriter| match Kind::from_document(value) {
         Kind::Null if is_text => output.write_null(),
-        Kind::String if is_text => output.write_bytes(decode_string(value)?.as_bytes()),
+        Kind::String if is_text => JsonString::parse(value)?.write_value(output),
         _ if !is_text && is_jsonb(row.get_argument_type(0)) => {
             write_jsonb_part(value, row.get_bytes(0).len(), output)
         }
@@ -221,7 +222,7 @@ fn list_entries(row: &Row, kind: Kind, is_text: bool, output: &mut ValueWriter) 
             return write_value(value, output);
         }
         output.start_list()?;
-        output.write_bytes(decode_string(name)?.as_bytes())?;
+        JsonString::parse(name)?.write_value(output)?;
         write_value(value, output)?;
         output.end_list()
     })?;
