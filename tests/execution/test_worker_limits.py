@@ -115,6 +115,38 @@ def test_long_string_of_a_few_expanded_rows_spills_no_others(tmp_path, expansion
         assert cluster.fetch_rows(sql) == [(120_000, 816_666)]
 
 
+@pytest.mark.parametrize(
+    "expansion",
+    [
+        ", unnest(split(body, ',')) WITH ORDINALITY u(word, id)",
+        "JOIN generate_series(1, 30000) id ON id * 0 = key",
+    ],
+)
+def test_deferred_rows_spill_no_copies_of_a_shared_value_from_a_full_pool(tmp_path, expansion):
+    arguments = ["--spill-quota=100MB", "--refusal-probability=1", AUDIT_ARGUMENT]
+    with Cluster(ClusterConfig(worker_count=1, worker_arguments=arguments), tmp_path) as cluster:
+        cluster.execute(
+            """CREATE TABLE manifests AS SELECT 0 AS key, string_agg('key' || id, ',') AS body
+            FROM generate_series(1, 30000) id"""
+        )
+        length = "max(CASE WHEN id < 4 THEN length(body || body || body || body) END)"
+        sql = f"SELECT count(*), {length}, sum(octet_length(body) + id) FROM manifests {expansion}"
+        assert cluster.fetch_rows(sql) == [(30_000, 4 * 258_893, 30_000 * 258_893 + sum(range(30_001)))]
+
+
+def test_deferred_rows_keep_their_own_strings(tmp_path):
+    arguments = ["--refusal-probability=1", AUDIT_ARGUMENT]
+    with Cluster(ClusterConfig(worker_count=1, worker_arguments=arguments), tmp_path) as cluster:
+        cluster.execute(
+            """CREATE TABLE notes AS SELECT id, nullif(repeat(md5(id::text), id % 7 * 3), '') AS note,
+                CASE WHEN id % 3 > 0 THEN ARRAY[repeat('x', id), NULL] END AS tags
+            FROM generate_series(1, 500) id"""
+        )
+        sql = """SELECT id, n, left(repeat('x', CASE WHEN id + n = 2 THEN {} ELSE 1 END), 1)
+                || md5(concat(note, n, tags)) FROM notes, generate_series(1, id % 5 * 60 + 1) n"""
+        assert sorted(cluster.fetch_rows(sql.format(3_000_000))) == sorted(cluster.fetch_rows(sql.format(1)))
+
+
 def test_join_on_1600_keys(tmp_path):
     columns = ", ".join(f"id * {index} AS c{index}" for index in range(1600))
     data = write_table(tmp_path / "tables", "wide", f"SELECT {columns} FROM range(3) t(id)")

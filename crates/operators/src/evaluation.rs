@@ -18,8 +18,8 @@ use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::{Result, bail};
 
 use crate::Context;
-use crate::partitioner::PartitionedPages;
-use crate::pipeline::{Operator, Output, Source, Step};
+use crate::deferred_rows::DeferredRows;
+use crate::pipeline::{Operator, Output, Source};
 
 enum Expressions {
     /// With the input columns to emit.
@@ -59,7 +59,7 @@ impl RowScratch {
 struct Lane {
     /// What the lane's current task is known to have.
     granted: RowScratch,
-    deferred: Option<Arc<PartitionedPages>>,
+    deferred: Option<DeferredRows>,
 }
 
 /// A filter or a projection.
@@ -171,13 +171,13 @@ impl Operator for Evaluation {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         // No other lane takes this lock.
         let lane = &mut *self.lanes[output.get_lane()].lock();
-        if let Some(pages) = &lane.deferred {
-            return pages.append_batch(0, &batch);
+        if let Some(rows) = &mut lane.deferred {
+            return rows.append_batch(&batch);
         }
         let Some(row) = self.evaluate_rows(&batch, lane.granted, output)? else { return Ok(()) };
         lane.deferred
-            .insert(PartitionedPages::new(&self.context, 1))
-            .append_batch(0, &batch.slice(row..batch.row_count))
+            .insert(DeferredRows::new(&self.context, &self.input_types))
+            .append_batch(&batch.slice(row..batch.row_count))
     }
 
     /// The row that grows most need not be the largest input row.
@@ -197,25 +197,7 @@ impl Operator for Evaluation {
     }
 
     fn take_deferred_rows(self: Arc<Self>, lane: usize) -> Option<Arc<dyn Source>> {
-        let pages = self.lanes[lane].lock().deferred.take()?;
-        Some(Arc::new(DeferredRows { evaluation: self, pages }))
-    }
-}
-
-/// The deferred input of one lane, in order.
-struct DeferredRows {
-    evaluation: Arc<Evaluation>,
-    pages: Arc<PartitionedPages>,
-}
-
-impl Source for DeferredRows {
-    fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let Some(chunk) = self.pages.pop_chunk(0)? else { return Ok(Step::Finished) };
-        chunk.decode(&self.evaluation.input_types, |batch| output.emit(batch)).map(|()| Step::Continue)
-    }
-
-    fn get_max_row_bytes(&self) -> usize {
-        self.pages.get_max_row_bytes()
+        Some(Arc::new(self.lanes[lane].lock().deferred.take()?))
     }
 }
 

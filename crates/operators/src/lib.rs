@@ -3,6 +3,7 @@
 pub mod aggregate;
 pub mod buckets;
 mod context;
+mod deferred_rows;
 pub mod evaluation;
 pub mod hot_keys;
 pub mod join;
