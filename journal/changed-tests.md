@@ -149,7 +149,7 @@ One projection makes a row of 3.69 MB, which was rounded up to 256 KiB and then 
 ## Tests that changed with the partition cache
 
 - `tests/execution/conftest.py` turns the cache off in 21 modules that measure shuffles and spills. Their limits are unchanged, and `tests/faults` runs with it on.
-- `allocations_stay_within_scratch` once found 4,344 retained bytes, and passed five repetitions. The probable cause is a process-wide table that the calling thread reallocated. It now takes the smaller figure of two new scanners. Nobody else reviewed that.
+- `allocations_stay_within_scratch` once found 4,344 retained bytes. It [again checks every call of one scanner](bugs/scanner-test-counted-a-global-table.md).
 - `test_cpu_times_add_up` waited for a sum of rounded-down figures to reach a rounded-down sum, which it need not. A reviewer found its replacement as strict.
 
 ## Tests with races of their own

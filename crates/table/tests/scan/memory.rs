@@ -3,9 +3,11 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::DataType;
+use parking_lot::{Condvar, Mutex};
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
@@ -47,19 +49,19 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 /// Scans with scratch that grows in small steps, asserts that no call allocates more, and returns the largest.
 fn measure_scratch(fixture: &Fixture, spec: &ScanSpec, context: &str) -> usize {
-    // Process-wide tables, of mounts and of parked threads, are reallocated by whichever thread finds them outdated.
-    // What a scanner retains shows in both runs.
-    let [(scratch_bytes, first_bytes), (_, second_bytes)] = [(); 2].map(|()| {
-        measure_scanner(fixture, &Scanner::new(spec, (*fixture.storage).clone()).unwrap(), spec, context)
-    });
-    let retained_bytes = first_bytes.min(second_bytes);
-    assert!(retained_bytes < 4096, "{retained_bytes} bytes are retained: {context}");
-    scratch_bytes
+    measure_scanner(fixture, &Scanner::new(spec, (*fixture.storage).clone()).unwrap(), spec, 4096, context)
 }
 
-/// Returns the largest scratch, and the most bytes that one call retained.
-fn measure_scanner(fixture: &Fixture, scanner: &Scanner, spec: &ScanSpec, context: &str) -> (usize, isize) {
-    let (mut scratch_bytes, mut max_retained_bytes) = (100_000, 0);
+fn measure_scanner(
+    fixture: &Fixture,
+    scanner: &Scanner,
+    spec: &ScanSpec,
+    max_retained_bytes: isize,
+    context: &str,
+) -> usize {
+    // When a thread first parks, parking_lot may grow its process-wide table of threads, and never frees the old one.
+    Condvar::new().wait_for(&mut Mutex::new(()).lock(), Duration::ZERO);
+    let mut scratch_bytes = 100_000;
     for split in fixture.list_splits(&fixture.open_table().unwrap(), spec).unwrap() {
         let mut progress = SplitProgress::default();
         loop {
@@ -67,14 +69,14 @@ fn measure_scanner(fixture: &Fixture, scanner: &Scanner, spec: &ScanSpec, contex
             let outcome = scanner.read_split(&split, &mut progress, scratch_bytes, &mut |_| Ok(())).unwrap();
             let (retained_bytes, peak_bytes) = ALLOCATED.get();
             assert!(peak_bytes as usize <= scratch_bytes, "{peak_bytes} exceeds {scratch_bytes}: {context}");
-            max_retained_bytes = max_retained_bytes.max(retained_bytes);
+            assert!(retained_bytes < max_retained_bytes, "{retained_bytes} bytes are retained: {context}");
             if outcome == ScanOutcome::Finished {
                 break;
             }
             scratch_bytes += scratch_bytes / 16;
         }
     }
-    (scratch_bytes, max_retained_bytes)
+    scratch_bytes
 }
 
 #[test]
@@ -143,9 +145,8 @@ fn columns_of_40_mb_are_spilled_within_little_scratch() {
     let fixture = Fixture::new();
     fixture.write_bytes("file", &encode_file(&rows, WriterProperties::default()));
     let spec = select_all(&fixture.open_table().unwrap());
-    let (scratch_bytes, retained_bytes) =
-        measure_scanner(&fixture, &fixture.create_spilling_scanner(&spec), &spec, "");
     // The disk's threads free the write requests that this thread allocates.
-    assert!(retained_bytes < 256 << 10, "{retained_bytes} bytes are retained");
+    let scratch_bytes =
+        measure_scanner(&fixture, &fixture.create_spilling_scanner(&spec), &spec, 256 << 10, "");
     assert!(scratch_bytes < 12 << 20, "the scan needs {scratch_bytes} bytes");
 }
