@@ -213,6 +213,23 @@ def test_store_that_has_lost_a_version_after_its_checkpoint_is_not_migrated(stor
 
 
 @pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
+def test_saved_result_of_format_1_keeps_the_scale_of_each_value(start_cluster):
+    sql = "SELECT t::numeric AS n, t::int / 8.0 AS q, interval '1 day' FROM texts"
+    old_directory = os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]
+    with start_cluster(worker_count=1, binary_directory=old_directory) as old:
+        old.execute("CREATE TABLE texts (t) AS VALUES ('5'), ('70')")
+        old.execute(sql)
+        history_sql = "SELECT query_id FROM system.queries WHERE sql LIKE 'SELECT t::%'"
+        wait_until(lambda: old.fetch_rows(history_sql), "the history has the query", 30)
+        query_id = old.fetch_value(history_sql)
+    with start_cluster(worker_count=1) as new, new.connect() as session:
+        sql = f"SELECT n::text, q::text, n FROM query_result('{query_id}') ORDER BY 3"
+        expected = [("5", "0.62500000000000000000", 5), ("70", "8.7500000000000000", 70)]
+        for is_prepared in [False, True]:
+            assert session.execute(sql, prepare=is_prepared).fetchall() == expected
+
+
+@pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
 def test_running_coordinator_of_format_1_damages_nothing(start_cluster, store):
     # Its collector would soon delete every result, and every table that its catalog lacks.
     old_directory = os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]

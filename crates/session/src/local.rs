@@ -110,6 +110,7 @@ impl LocalExecutor {
             user_created_at: None,
             target: ResultTarget::Memory,
             schema,
+            variable_scales: Default::default(),
             parts,
         };
         RowStream::from_inline_result(&manifest).map(Some)

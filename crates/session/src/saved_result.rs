@@ -3,7 +3,7 @@
 //! `SELECT *` of it streams from the store, in order, and needs no worker. Any other query reads it as a
 //! table: from memory if it is small, and otherwise from a temporary Parquet copy.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use plimsoll_planner::convert_error;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::{Manifest, Outcome};
+use plimsoll_store::{DataFiles, Manifest, Outcome};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
@@ -130,15 +130,24 @@ impl Session {
             make_names_unique(&manifest.schema).fields().iter().map(|field| convert_field(field)),
         );
         let schema = Arc::new(Schema::new(fields));
-        let Some(reader) = reader else { return build_memory_table(schema, Vec::new()) };
-        let is_small = manifest.get_byte_count() <= MAX_MEMORY_TABLE_BYTES
+        // Only a Parquet table restores the scales of format 1.
+        let scales = manifest.variable_scales.clone();
+        let Some(reader) = reader else {
+            return match scales.is_empty() {
+                true => build_memory_table(schema, Vec::new()),
+                false => self.open_temporary_files(&schema, &scales, Default::default()).await,
+            };
+        };
+        let is_small = scales.is_empty()
+            && manifest.get_byte_count() <= MAX_MEMORY_TABLE_BYTES
             && manifest.get_row_count() * schema.fields().len() as u64 <= MAX_MEMORY_TABLE_VALUES;
         let mut rows = RowStream::read_result(service, manifest).await?;
         rows.schema = schema.clone();
         if is_small {
             return build_memory_table(schema, rows.into_batches().try_collect().await?);
         }
-        self.write_temporary_table(rows, reader).await
+        let files = self.write_temporary_file(rows, reader).await?;
+        self.open_temporary_files(&schema, &scales, files).await
     }
 
     /// Returns `rows` as a table that the workers can scan for as long as the query `reader` runs.
@@ -147,16 +156,30 @@ impl Session {
         rows: RowStream,
         reader: QueryId,
     ) -> Result<Arc<dyn TableProvider>> {
+        let schema = rows.schema.clone();
+        let files = self.write_temporary_file(rows, reader).await?;
+        self.open_temporary_files(&schema, &BTreeMap::new(), files).await
+    }
+
+    async fn write_temporary_file(&self, rows: RowStream, reader: QueryId) -> Result<DataFiles> {
         let service = &self.service;
         check_parquet_types(&rows.schema)?;
-        // The file has text for JSON, and for a nested `numeric` or `interval`.
-        let names = Vec::from_iter(rows.schema.fields().iter().map(|field| field.name().clone()));
-        let columns = build_columns(&names, &rows.schema, |_| false)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
         write_parquet(&mut table.upload, rows, reservation).await?;
-        let files = Arc::new(vec![Arc::new(table.finish().await?)]);
-        service.open_managed_files(None, "temporary copy", &columns, &Default::default(), files).await
+        Ok(Arc::new(vec![Arc::new(table.finish().await?)]))
+    }
+
+    async fn open_temporary_files(
+        &self,
+        schema: &Schema,
+        variable_scales: &BTreeMap<String, String>,
+        files: DataFiles,
+    ) -> Result<Arc<dyn TableProvider>> {
+        // The file has text for JSON, and for a nested `numeric` or `interval`.
+        let names = Vec::from_iter(schema.fields().iter().map(|field| field.name().clone()));
+        let columns = build_columns(&names, schema, |_| false)?;
+        self.service.open_managed_files(None, "temporary copy", &columns, variable_scales, files).await
     }
 }
 

@@ -3,6 +3,7 @@
 //! `manifests/<query id>` holds either the manifest of one attempt or a tombstone. Whoever creates the key
 //! first wins, and nothing replaces it, so parts may be deleted once the key is known to exclude them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -27,6 +28,8 @@ pub struct Manifest {
     pub user_created_at: Option<u64>,
     pub target: ResultTarget,
     pub schema: SchemaRef,
+    /// The marker of each `numeric` column that a release of format 1 padded to one scale, by name.
+    pub variable_scales: BTreeMap<String, String>,
     /// In result order.
     pub parts: Vec<ResultPart>,
 }
@@ -46,6 +49,8 @@ enum StoredOutcome {
         user_created_at: Option<u64>,
         target: ResultTarget,
         schema: String,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        variable_scales: BTreeMap<String, String>,
         parts: Vec<StoredPart>,
     },
     Aborted,
@@ -92,6 +97,7 @@ impl Manifest {
             target: self.target,
             schema: BASE64_STANDARD
                 .encode(IpcSchemaEncoder::new().schema_to_fb(&self.schema).finished_data()),
+            variable_scales: self.variable_scales.clone(),
             parts: parts.collect(),
         }
     }
@@ -99,7 +105,9 @@ impl Manifest {
 
 impl StoredOutcome {
     fn parse(self, store: &Store, query_id: QueryId) -> Result<Outcome> {
-        let Self::Published { attempt, user_name, user_created_at, target, schema, parts } = self else {
+        let Self::Published { attempt, user_name, user_created_at, target, schema, variable_scales, parts } =
+            self
+        else {
             return Ok(Outcome::Aborted);
         };
         let build_error = || error!(DataCorrupted, "the manifest of query {query_id} is invalid");
@@ -122,6 +130,7 @@ impl StoredOutcome {
             user_created_at,
             target,
             schema: Arc::new(schema),
+            variable_scales,
             parts: parts.collect::<Result<_>>()?,
         })))
     }
@@ -168,6 +177,7 @@ impl Store {
             user_created_at: Some(user_created_at),
             target: spec.target,
             schema,
+            variable_scales: BTreeMap::new(),
             parts,
         };
         check_quota(manifest.get_byte_count(), spec.quota_bytes)?;
