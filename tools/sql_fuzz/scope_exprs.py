@@ -17,6 +17,8 @@ class ExprGenerator(ABC):
         self.query_budget = self.random.choice([0, 1, 1, 2, 2, 2, 3, 3, 4, 5])
         self.expr_depth = self.random.choice([1, 1, 2, 2, 3])
         self.feature_weights: dict[str, int] = {}
+        # The names that were drawn without regard to their scope, in order.
+        self.unknown_names: list[str] = []
 
     @abstractmethod
     def build_subquery(self, context: Context, types: list[bool], is_scalar: bool = False) -> str:
@@ -60,7 +62,8 @@ class ExprGenerator(ABC):
     def build_leaf(self, context: Context, is_text: bool) -> str:
         if context.allows_unknown_name and self.draw_flag(0.003):
             qualifier = self.random.choice(["", f"{self.random.choice(RELATION_NAMES)}."])
-            return qualifier + self.choose_name(is_text)
+            self.unknown_names.append(qualifier + self.choose_name(is_text))
+            return self.unknown_names[-1]
         groups = context.levels[-1].groups
         keys = [sql for sql, is_text_key in groups.key_exprs if is_text_key == is_text] if groups else []
         if keys and self.draw_flag(0.4):

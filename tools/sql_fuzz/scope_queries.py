@@ -333,9 +333,18 @@ class QueryGenerator(ExprGenerator):
             context = replace(context, guarded=outer_guarded | context.guarded & set(groups.key_columns))
         allows_wildcard = types is None and groups is None
         types = types or self.choose_types()
-        values = [self.build_value(context, is_text, self.expr_depth) for is_text in types]
+        values, unknown_names = [], []
+        for is_text in types:
+            start = len(self.unknown_names)
+            values.append(self.build_value(context, is_text, self.expr_depth))
+            unknown_names.append(set(self.unknown_names[start:]))
         names, items = self.choose_names(types), []
-        for index, value in enumerate(values):
+        for index, is_text in enumerate(types):
+            # An unknown name that is an earlier output's is an extension.
+            if unknown_names[index] & set(names[:index]):
+                known_context = replace(context, allows_unknown_name=False)
+                values[index] = self.build_value(known_context, is_text, self.expr_depth)
+            value = values[index]
             if value.replace(".", "").isalpha() and self.draw_flag(0.5):
                 names[index] = value[-1]
                 items.append(value)

@@ -34,7 +34,9 @@ pub use functions::clear_pattern_cache;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use numeric_extent::{NumericExtent, convert_from_numerics, convert_to_numerics};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
-pub use properties::{is_deterministic, is_infallible, is_partial, is_volatile_name};
+pub use properties::{
+    has_fallible_arithmetic, is_deterministic, is_infallible, is_partial, is_volatile_name,
+};
 pub use ranking::{find_tile, interpolate_interval, interpolate_percentile};
 pub use scalar::{build_array, build_numeric_array, get_scalar};
 pub use sql_type::{IdType, SqlType};

@@ -33,6 +33,15 @@ pub fn is_partial<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) 
     })
 }
 
+/// Returns whether `expr` has a fallible call whose operands and result have a fixed size, such as an integer addition.
+pub fn has_fallible_arithmetic<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
+    !check_calls(expr, &|function, arguments, data_type| {
+        !data_type.is_primitive()
+            || arguments.iter().any(|argument| Strings::is_string_type(&argument.get_type(input_types)))
+            || is_infallible_call(function, arguments, data_type, input_types)
+    })
+}
+
 fn is_partial_call<C: ColumnReference>(
     function: &Function,
     arguments: &[Expr<C>],

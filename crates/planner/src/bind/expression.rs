@@ -39,7 +39,7 @@ struct Leaf {
 /// Binds the leaf with an index, joining a subquery to one of the given inputs.
 type LeafBinder<'a, B> = dyn FnMut(&mut B, usize, &mut [&mut Relation]) -> Result<Expr> + 'a;
 
-fn needs_join(expr: &logical::Expr) -> bool {
+pub(super) fn needs_join(expr: &logical::Expr) -> bool {
     get_subquery(expr).is_some() || split_id_conversion(expr).is_some()
 }
 

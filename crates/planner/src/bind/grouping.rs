@@ -182,6 +182,7 @@ impl Binder<'_> {
         let sets = list_grouping_sets(&plan.group_expr, &key_exprs);
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
         self.stop_inlining(&keys);
+        self.join_subquery_copies(&plan.aggr_expr, &scope, &mut input)?;
         let set_index = self.types.add_column(DataType::Int64);
         let (mut calls, mut results) = (Calls { input_order, ..Calls::default() }, Vec::new());
         let fields = plan.schema.fields();
@@ -191,12 +192,17 @@ impl Binder<'_> {
             };
             results.push(if call.func.name() == "grouping" {
                 let plain_set = [vec![true; keys.len()]];
-                compose_grouping_call(
+                let mask = compose_grouping_call(
                     &call.params.args,
                     &key_exprs,
                     sets.as_deref().unwrap_or(&plain_set),
                     set_index,
-                )?
+                )?;
+                match sets {
+                    Some(_) => mask,
+                    // A condition on a constant would move below the grouping, and below the joins that guard its keys.
+                    None => calls.plain.add(&mut self.types, AggregateFunction::Max, Some(mask)),
+                }
             } else {
                 self.bind_call(&call, &get_engine_type(field.data_type())?, &scope, &mut input, &mut calls)?
             });

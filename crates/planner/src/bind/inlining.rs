@@ -1,6 +1,6 @@
 //! A partial expression that a view, CTE or subquery in FROM outputs is bound where its column is read, as in
 //! PostgreSQL. Every guard of the reader then protects it, as if it were written there. One that can only overflow
-//! is bound there only by the readers inside CASE, COALESCE or FILTER.
+//! is bound there only by the readers inside CASE, COALESCE or FILTER and, if it has arithmetic, by those above a join.
 //!
 //! The algebra has no projection, so the reader sees the expression's own inputs. The column's `Map` stays in the
 //! relation until pruning finds that nothing reads it.
@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::ToDFSchema;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::{evaluate_constant, is_deterministic, is_infallible};
+use plimsoll_expr::{evaluate_constant, has_fallible_arithmetic, is_deterministic, is_infallible};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
@@ -18,7 +18,7 @@ use super::protection::is_possible_key;
 use super::subquery::has_subquery;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
+use crate::expression::{build_null, collect_columns, count_nodes, reads_any, rename_columns};
 use crate::guard::{apply_guard, is_partial, split_operands};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 use crate::simplify::simplify_expr;
@@ -26,25 +26,28 @@ use crate::sql::{CONVERSION_OPERAND, is_volatile, list_references};
 
 /// The limit on all copies of one definition. Without it, nested views could grow an expression exponentially.
 const MAX_INLINED_NODES: usize = 4096;
-/// The same limit for a definition that can only overflow.
+/// The limit on one copy of a definition that can only overflow.
 const MAX_OVERFLOWING_NODES: usize = 128;
 
 pub(super) struct InlinedColumn {
     definition: Expr,
     remaining_copy_count: usize,
-    is_partial: bool,
+    /// Whether even a reference without a guard reads `definition`.
+    is_always_inlined: bool,
 }
 
-/// Each guarded reference binds its subquery again, and so any such references in that.
+/// Each copy binds its subquery again, and so any guarded references in that.
 pub(super) const MAX_INLINED_SUBQUERIES: usize = 16;
 
-/// An output that has or reads a partial subquery. A guarded reference joins a copy of its own, and pruning removes the first
+/// An output that has or reads a partial subquery. Guarded references read a copy of their own, and pruning removes the first
 /// join if nothing else reads it.
 pub(super) struct InlinedSubquery {
     expr: logical::Expr,
     scope: Scope,
     /// Those of the relation that `expr` reads.
     input_columns: ColumnSet,
+    /// Whether a copy would have the same rows.
+    is_repeatable: bool,
 }
 
 /// Returns whether `expr` depends only on the columns of `scope`.
@@ -54,7 +57,7 @@ fn is_self_contained(expr: &logical::Expr, scope: &Scope) -> bool {
 }
 
 /// PostgreSQL computes the outputs of such a query for all its rows.
-fn follows_aggregation(relation: &Relation) -> bool {
+pub(super) fn follows_aggregation(relation: &Relation) -> bool {
     match relation.operator {
         Operator::Map(_) | Operator::Filter(_) => follows_aggregation(&relation.inputs[0]),
         _ => matches!(relation.operator, Operator::Aggregate { .. } | Operator::Window { .. }),
@@ -99,12 +102,29 @@ impl Binder<'_> {
         let mut definitions = self.collect_partial_definitions(&item.relation, outputs);
         for &column in &item.columns {
             if let Some(definition) = definitions.remove(&column) {
-                let is_partial = is_partial(&definition, &self.types);
-                let remaining_copy_count = self.get_node_limit(&definition) / count_nodes(&definition);
+                let is_always_inlined = is_partial(&definition, &self.types);
+                let remaining_copy_count = MAX_INLINED_NODES / count_nodes(&definition);
                 self.inlined_columns
-                    .insert(column, InlinedColumn { definition, remaining_copy_count, is_partial });
+                    .insert(column, InlinedColumn { definition, remaining_copy_count, is_always_inlined });
             }
         }
+    }
+
+    /// Makes later references to `columns` evaluate their arithmetic themselves, since a join may drop the rows that overflow.
+    pub(super) fn inline_arithmetic(&mut self, columns: &[ColumnId]) {
+        for column in columns {
+            if let Some(inlined) = self.inlined_columns.get_mut(column) {
+                inlined.is_always_inlined |= has_fallible_arithmetic(&inlined.definition, &self.types);
+            }
+        }
+    }
+
+    /// Returns whether one of `outputs` is inlined as a partial expression that reads any of `columns`.
+    pub(super) fn has_partial_reader(&self, outputs: &[ColumnId], columns: &ColumnSet) -> bool {
+        let mut inlined = outputs.iter().filter_map(|output| self.inlined_columns.get(output));
+        inlined.any(|InlinedColumn { definition, .. }| {
+            reads_any(definition, columns) && is_partial(definition, &self.types)
+        })
     }
 
     /// Binds the `exprs` of a projection, and records those that have a partial subquery.
@@ -120,17 +140,17 @@ impl Binder<'_> {
         let input_columns = (exprs.iter().any(|expr| is_candidate(self, expr))
             && !follows_aggregation(input))
         .then(|| input.collect_columns());
+        self.join_subquery_copies(exprs, scope, input)?;
         let (mut values, mut inlined_indexes) = (Vec::new(), Vec::new());
         for (index, expr) in exprs.iter().enumerate() {
             let (partial_count, unrepeatable_count) =
                 (self.partial_subquery_count, self.unrepeatable_subquery_count);
-            values.push(self.bind_expr(expr, scope, &mut [input])?);
+            values.push(self.bind_output(expr, scope, input)?);
             if input_columns.is_some()
                 && (self.partial_subquery_count > partial_count || self.reads_inlined_subquery(expr, scope))
-                && self.unrepeatable_subquery_count == unrepeatable_count
                 && is_self_contained(expr, scope)
             {
-                inlined_indexes.push(index);
+                inlined_indexes.push((index, self.unrepeatable_subquery_count == unrepeatable_count));
             }
         }
         self.protect_outputs(&values, input);
@@ -138,15 +158,25 @@ impl Binder<'_> {
         // `inline_partial_outputs` finds their definitions again, if the inputs of those reach the reader.
         columns.iter().for_each(|column| _ = self.inlined_columns.remove(column));
         if let Some(input_columns) = input_columns {
-            inlined_indexes.retain(|&index| !input_columns.contains(&columns[index]));
-            for index in inlined_indexes.into_iter().take(MAX_INLINED_SUBQUERIES) {
+            inlined_indexes.retain(|&(index, _)| !input_columns.contains(&columns[index]));
+            for (index, is_repeatable) in inlined_indexes.into_iter().take(MAX_INLINED_SUBQUERIES) {
                 let (expr, scope, input_columns) =
                     (exprs[index].clone(), scope.clone(), input_columns.clone());
-                self.inlined_subqueries
-                    .insert(columns[index], InlinedSubquery { expr, scope, input_columns }.into());
+                self.inlined_subqueries.insert(
+                    columns[index],
+                    InlinedSubquery { expr, scope, input_columns, is_repeatable }.into(),
+                );
             }
         }
         Ok(columns)
+    }
+
+    fn bind_output(&mut self, expr: &logical::Expr, scope: &Scope, input: &mut Relation) -> Result<Expr> {
+        let was_breaking_ties = self.is_breaking_ties;
+        self.is_breaking_ties |= self.repeated_outputs.contains(expr);
+        let value = self.bind_expr(expr, scope, &mut [input]);
+        self.is_breaking_ties = was_breaking_ties;
+        value
     }
 
     pub(super) fn reads_inlined_subquery(&self, expr: &logical::Expr, scope: &Scope) -> bool {
@@ -159,12 +189,12 @@ impl Binder<'_> {
     pub(super) fn copy_inlined_subqueries(&mut self, renames: &ColumnMap) {
         let rename = |column: &ColumnId| *renames.get(column).unwrap_or(column);
         let copies = self.inlined_subqueries.iter().filter_map(|(column, inlined)| {
-            let InlinedSubquery { expr, scope, input_columns } = &**inlined;
+            let InlinedSubquery { ref expr, ref scope, ref input_columns, is_repeatable } = **inlined;
             let copy = *renames.get(column)?;
             let scope =
                 Scope { schema: scope.schema.clone(), columns: scope.columns.iter().map(rename).collect() };
             let input_columns = input_columns.iter().map(rename).collect();
-            Some((copy, InlinedSubquery { expr: expr.clone(), scope, input_columns }.into()))
+            Some((copy, InlinedSubquery { expr: expr.clone(), scope, input_columns, is_repeatable }.into()))
         });
         let copies = Vec::from_iter(copies);
         self.inlined_subqueries.extend(copies);
@@ -176,16 +206,32 @@ impl Binder<'_> {
         column: ColumnId,
         input: &mut Relation,
     ) -> Result<Option<Expr>> {
-        let Some(inlined) = self.inlined_subqueries.get(&column).cloned().filter(|inlined| {
-            !self.guard.is_empty()
-                && !collect_columns(&self.guard).contains(&column)
-                && self.remaining_subquery_count > 0
-                && inlined.input_columns.is_subset(&input.collect_columns())
-        }) else {
+        let Some(inlined) = self.inlined_subqueries.get(&column).filter(|_| !self.guard.is_empty()).cloned()
+        else {
             return Ok(None);
         };
+        let input_columns = input.collect_columns();
+        if collect_columns(&self.guard).contains(&column) || !inlined.input_columns.is_subset(&input_columns)
+        {
+            return Ok(None);
+        }
+        if let Some(value) = self.find_subquery_copy(column, &input_columns) {
+            return Ok(Some(value));
+        }
+        if let Some(references) = &mut self.reference_guards {
+            references.entry(column).or_default().push(self.guard.clone());
+            return Ok(None);
+        }
+        if self.remaining_subquery_count == 0 {
+            return Ok(None);
+        }
+        if !inlined.is_repeatable {
+            self.unrepeatable_outputs.insert(inlined.expr.clone());
+            return Ok(None);
+        }
         self.remaining_subquery_count -= 1;
-        self.bind_expr(&inlined.expr, &inlined.scope, &mut [input]).map(Some)
+        self.join_subquery_copies(std::slice::from_ref(&inlined.expr), &inlined.scope, input)?;
+        self.bind_output(&inlined.expr, &inlined.scope, input).map(Some)
     }
 
     /// Makes all later references to `columns` read their computed values.
@@ -245,7 +291,7 @@ impl Binder<'_> {
     /// Returns the expression for one reference to `column`. With `is_guarded`, the reference is in a subquery that has a guard.
     pub(super) fn read_column(&mut self, column: ColumnId, is_guarded: bool) -> Expr {
         let Some(inlined) = self.inlined_columns.get_mut(&column) else { return Expr::Column(column) };
-        if !inlined.is_partial && !self.is_conditional && self.guard.is_empty() && !is_guarded {
+        if !inlined.is_always_inlined && !self.is_conditional && self.guard.is_empty() && !is_guarded {
             return Expr::Column(column);
         }
         let definition = inlined.definition.clone();
@@ -274,8 +320,10 @@ impl Binder<'_> {
         }
         let data_type = definition.get_type(&self.types);
         let column = self.types.add_column(data_type.clone());
-        self.inlined_columns
-            .insert(column, InlinedColumn { definition, remaining_copy_count: usize::MAX, is_partial: true });
+        self.inlined_columns.insert(
+            column,
+            InlinedColumn { definition, remaining_copy_count: usize::MAX, is_always_inlined: true },
+        );
         let schema = Schema::new(vec![Field::new(CONVERSION_OPERAND, data_type, true)]);
         self.outer_scopes
             .push(Scope { schema: schema.to_dfschema_ref().map_err(convert_error)?, columns: vec![column] });

@@ -45,6 +45,7 @@ impl Binder<'_> {
                 Scope { schema: join.schema.clone(), columns: [&left.columns[..], &right.columns].concat() };
             return self.bind_as_of_join(kind, condition, &scope, [left, right]);
         }
+        self.inline_arithmetic(&[&left.columns[..], &right.columns].concat());
         let equality = match join.null_equality {
             NullEquality::NullEqualsNothing => Function::Equal,
             NullEquality::NullEqualsNull => Function::IsNotDistinctFrom,
@@ -102,12 +103,20 @@ impl Binder<'_> {
                 }
             }
         }
-        nullable_columns.iter().for_each(|columns| self.retain_strict_definitions(columns));
-        if is_lateral && conditions.is_empty() && is_single_row(&right) {
+        let matches_every_row = is_lateral && conditions.is_empty() && is_single_row(&right);
+        if !matches_every_row {
+            nullable_columns.iter().for_each(|columns| self.retain_strict_definitions(columns));
+        }
+        if matches_every_row {
             self.join_single_row(&mut left, right)?;
         } else if is_lateral {
+            let needs_barrier = self.has_partial_reader(&right_scope.columns, &left.collect_columns());
             if !try_expand_laterally(&mut left, kind, &mut right, &right_scope.columns, &conditions) {
                 self.join_subquery(&mut left, kind, right, conditions)?;
+            }
+            // A condition on such an output reads the left side, to whose rows the subquery's guards have not been applied.
+            if needs_barrier {
+                left.add_barrier();
             }
         } else {
             left.add_join(kind, right, conditions);

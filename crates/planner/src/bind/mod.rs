@@ -3,6 +3,7 @@
 mod aggregate;
 mod as_of;
 mod constant;
+mod correlated_filters;
 mod decorrelate;
 mod exact_aggregate;
 mod expression;
@@ -16,6 +17,7 @@ mod ordered;
 mod protection;
 mod regression;
 mod subquery;
+mod subquery_copies;
 mod union;
 mod unnest;
 mod window;
@@ -36,6 +38,7 @@ pub use self::exact_aggregate::derive_sum_type;
 use self::inlining::{InlinedColumn, InlinedSubquery, MAX_INLINED_SUBQUERIES};
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
+use self::subquery_copies::{ReferenceGuards, SubqueryCopy};
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
 use crate::relation::{
@@ -48,7 +51,7 @@ use crate::{ParquetTable, convert_error, remove_version};
 const MAX_COPIED_OPERATORS: usize = 10_000;
 
 pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) -> Result<Query> {
-    let mut binder = Binder {
+    let create_binder = |repeated_outputs| Binder {
         state,
         runtime,
         time_zone: crate::scalar::get_time_zone(state.config_options()),
@@ -58,9 +61,14 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         guard: vec![],
         inlined_columns: HashMap::new(),
         inlined_subqueries: HashMap::new(),
+        subquery_copies: HashMap::new(),
+        reference_guards: None,
         remaining_subquery_count: MAX_INLINED_SUBQUERIES,
         partial_subquery_count: 0,
         unrepeatable_subquery_count: 0,
+        unrepeatable_outputs: HashSet::new(),
+        repeated_outputs,
+        is_breaking_ties: false,
         volatile_conditions: ColumnSet::new(),
         operand_counts: HashMap::new(),
         needs_both_inputs: false,
@@ -73,7 +81,13 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         named_subqueries: HashMap::new(),
         view_marks: vec![],
     };
+    let mut binder = create_binder(HashSet::new());
     let mut bound = binder.bind_plan(plan)?;
+    // Breaking ties reads all columns, so it is limited to the subqueries that a guard needs a copy of.
+    if !binder.unrepeatable_outputs.is_empty() {
+        binder = create_binder(binder.unrepeatable_outputs);
+        bound = binder.bind_plan(plan)?;
+    }
     let output = binder.convert_columns(&mut bound, plan.schema())?;
     binder.detach_domains(&mut bound.relation);
     Ok(Query {
@@ -133,12 +147,21 @@ struct Binder<'a> {
     guard: Vec<Expr>,
     inlined_columns: HashMap<ColumnId, InlinedColumn>,
     inlined_subqueries: HashMap<ColumnId, Rc<InlinedSubquery>>,
-    /// How many more references can bind one of `inlined_subqueries`.
+    subquery_copies: HashMap<ColumnId, Vec<SubqueryCopy>>,
+    /// While it is set, a reference to one of `inlined_subqueries` only records its guard.
+    reference_guards: Option<ReferenceGuards>,
+    /// How many more copies of `inlined_subqueries` can be bound.
     remaining_subquery_count: usize,
     /// The subqueries with a partial expression that were bound so far.
     partial_subquery_count: usize,
     /// Those whose rows could differ if they were bound again.
     unrepeatable_subquery_count: usize,
+    /// The outputs with such a subquery that a guarded reference has read.
+    unrepeatable_outputs: HashSet<logical::Expr>,
+    /// The `unrepeatable_outputs` of the first pass, if this is the second.
+    repeated_outputs: HashSet<logical::Expr>,
+    /// Whether one of `repeated_outputs` is being bound.
+    is_breaking_ties: bool,
     /// The columns that hold a volatile term of a guard.
     volatile_conditions: ColumnSet,
     /// The number of operands of each UNION ALL, by the column that holds a row's operand index.
@@ -201,8 +224,13 @@ impl Binder<'_> {
                     (None, None) => {}
                     (Some(0), None) => bound.relation.add_barrier(),
                     _ => {
-                        let (order, offset) = (bound.order.clone(), offset.unwrap_or(0));
-                        bound.relation.add_operator(Operator::Limit { order, offset, count });
+                        let order =
+                            if self.is_breaking_ties { bound.get_full_order() } else { bound.order.clone() };
+                        bound.relation.add_operator(Operator::Limit {
+                            order,
+                            offset: offset.unwrap_or(0),
+                            count,
+                        });
                     }
                 }
                 Ok(bound)

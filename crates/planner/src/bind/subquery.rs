@@ -12,6 +12,7 @@ use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail, error};
 
+use super::window::break_ties;
 use super::{Binder, Scope};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
@@ -78,10 +79,12 @@ impl Binder<'_> {
             split_conjunction(predicate).into_iter().partition(|term| has_subquery(term));
         let mut predicates = Vec::new();
         for term in plain {
+            self.join_subquery_copies(std::slice::from_ref(term), scope, input)?;
             predicates.extend(self.bind_conditions(term, scope, &mut [input])?);
         }
         input.add_filter(predicates);
         for term in nested {
+            self.inline_arithmetic(&scope.columns);
             let Some(mut quantified) = self.bind_quantified(term, scope, &mut [input])? else {
                 let predicate = self.bind_predicate(term, scope, &mut [input])?;
                 input.add_filter(split_conjuncts(predicate));
@@ -198,7 +201,7 @@ impl Binder<'_> {
         let was_guarded = self.is_in_guarded_subquery;
         self.is_in_guarded_subquery |= !self.guard.is_empty();
         let enclosing = (std::mem::take(&mut self.guard), std::mem::replace(&mut self.is_in_subquery, true));
-        let bound = match inputs {
+        let mut bound = match inputs {
             [outer] => self.bind_correlated_plan(&subquery.subquery, scope, outer, &enclosing.0)?,
             _ => self.bind_plan(&subquery.subquery)?,
         };
@@ -206,12 +209,23 @@ impl Binder<'_> {
         self.is_in_guarded_subquery = was_guarded;
         self.outer_scopes.pop();
         self.partial_subquery_count += usize::from(self.has_partial_exprs(&bound.relation));
-        let is_repeatable = |operator: &Operator| operator.is_barrier() || operator.is_deterministic();
-        let mut relations = self.shared[shared_count..].iter().chain(std::iter::once(&bound.relation));
         self.unrepeatable_subquery_count +=
-            usize::from(!relations.all(|relation| relation.has_only(&is_repeatable)));
+            usize::from(!self.ensure_repeatable(&mut bound.relation, shared_count));
         let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
         Ok((bound.relation, value))
+    }
+
+    /// Returns whether binding `subquery` again would give the same rows, after breaking its ties if `is_breaking_ties` is set.
+    /// The shared relations from `first_shared_index` on are part of it.
+    fn ensure_repeatable(&mut self, subquery: &mut Relation, first_shared_index: usize) -> bool {
+        let mut ensure = |relation: &mut Relation, shared: &[Relation]| {
+            relation.has_only(&|operator| operator.is_barrier() || operator.is_deterministic())
+                || self.is_breaking_ties && break_ties(relation, shared, &mut self.types)
+        };
+        (first_shared_index..self.shared.len()).all(|index| {
+            let (earlier, later) = self.shared.split_at_mut(index);
+            ensure(&mut later[0], earlier)
+        }) && ensure(subquery, &self.shared)
     }
 
     fn bind_quantified(
@@ -245,6 +259,8 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         let operand = self.bind_expr(operand, scope, inputs)?;
+        // The join evaluates the operand.
+        self.partial_subquery_count += usize::from(is_partial(&operand, &self.types));
         let (mut relation, element) = self.bind_subquery(subquery, scope, inputs)?;
         let (left, right) = (operand.get_type(&self.types), element.get_type(&self.types));
         let data_type = plimsoll_expr::get_common_type(&left, &right)

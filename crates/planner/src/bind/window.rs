@@ -192,6 +192,7 @@ impl Binder<'_> {
     pub(super) fn bind_window(&mut self, plan: &logical::Window) -> Result<Bound> {
         let (Bound { mut relation, mut columns, order, source_order }, scope) =
             self.bind_input(&plan.input)?;
+        self.join_subquery_copies(&plan.window_expr, &scope, &mut relation)?;
         let (mut windows, mut results) = (Vec::new(), Vec::new());
         // These calls need further sorts, after those of `windows`. Each has the index of its result.
         let (mut ordered_calls, mut null_skipping_calls) = (Vec::new(), Vec::new());

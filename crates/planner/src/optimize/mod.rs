@@ -6,6 +6,7 @@ mod common_exprs;
 mod constants;
 mod eager_aggregation;
 mod fields;
+mod group_comparisons;
 mod join_graph;
 mod join_order;
 mod narrowing;

@@ -12,6 +12,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::constants::substitute_constants;
+use super::group_comparisons::take_group_comparisons;
 use super::sharing::count_readers;
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
@@ -102,7 +103,8 @@ impl Pusher<'_> {
             | Operator::Window { spec: WindowSpec { partition_keys: keys, .. }, .. } => {
                 let keys =
                     keys.iter().copied().filter(|&key| has_identical_equals(&self.types[key])).collect();
-                let passing = self.take_predicates(&mut predicates, &keys);
+                let mut passing = self.take_predicates(&mut predicates, &keys);
+                passing.extend(take_group_comparisons(&mut predicates, operator, &inputs[0], self.types));
                 self.push(&mut inputs[0], passing);
             }
             Operator::Limit { .. } => {
