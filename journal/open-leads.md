@@ -6,24 +6,18 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- About 20 of 9,900 generated guard queries raise an error that PostgreSQL does not, mostly with `LATERAL` or a `NOT MATERIALIZED` CTE that is read twice.
 - The REST catalog was not fuzzed, or tried over HTTPS.
-- One generated `jsonb_set` raised 22P02 where PostgreSQL has rows. Unescaping a JSON string copies it outside the budget, though 7 MB passed the audit.
-- Binary `regtype` parameters fail.
-- A cast to text over a saved result of edab888 can gain trailing zeros.
 
 ## Hangs and failures
 
 - With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
 - `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
-- A view's column loses its guard once its copies exceed 4,096 expression nodes.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - An upload behind three cancelled ones on a slow link took 69 s, and 38 s before 7b6d46b. NFS's negative cache might make `part_check.rs` blame a healthy worker.
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it.
-- `IN` lists of mixed types fail if they are nested 14 deep.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 
@@ -53,7 +47,6 @@ None has a test. Most come from reading the code, or were seen once.
 |---|---|
 | Store | A running 0.5.0 probably serves dropped users once the catalog has the new fields |
 | Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
-| SQL | An output over an always-empty catalog relation is an untyped NULL if it reads another relation's column, or calls a catalog function. A sort key in an operand of `UNION ALL` can fail on rows that a correlated condition excludes |
 | Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |
 
 ## From the testers of the second fixes after 0.5.0
@@ -63,5 +56,4 @@ None has a test. Each was seen once, or comes from reading the code.
 | Area | Lead |
 |---|---|
 | Store | Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
-| SQL | `sql_fuzz.scopes` differs from PostgreSQL at seeds 303255, 303780, 306692, 307463 and 309642, also on c218ada8; not examined. Two offsets of `America/Havana` in 2026 differ, probably by the zone data |
-| SQL | `HAVING` on a float key does not filter before a failing aggregate argument. A variance of terms below 1e-1000 is 0. `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |
+| SQL | `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |

@@ -51,6 +51,10 @@ STATEMENTS = [
     "SELECT 1 FROM t WHERE id IN (SELECT unnest($1::int[])) AND id = ANY ($1::int[])",
     "SELECT 1 FROM t WHERE ARRAY[city] && $1 AND city = ANY ($1)",
     "SELECT 1 FROM t WHERE price = ANY ($1) AND cardinality($1::int[]) > 0",
+    "SELECT id = ANY ($1), cardinality($1), array_length($1, 1), $2 + id FROM t",
+    "INSERT INTO t (SELECT $1 LIMIT 0)",
+    "INSERT INTO t SELECT $1, $2 FROM t ORDER BY day LIMIT 1",
+    "(SELECT $1 LIMIT 1) UNION SELECT day FROM t",
     "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
 ]
 # The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.
@@ -161,6 +165,8 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT 'a ' = ANY ($1)", None, "{b,a\\ }"),
         ("SELECT 'b'::char(2) = ANY ($1)", None, '{"b ",c}'),
         ("SELECT 'b'::char(2) = ANY ($1), 'c'::char(2) = ANY ($1)", None, '{"b ","c "}'),
+        ("SELECT 'b'::char(2) = ANY ($1), cardinality($1)", None, '{"b "}'),
+        ("SELECT date_part($1, timestamp '2026-01-01')", "text", "julian"),
         ("SELECT ($1)::date = current_date", "text", "today"),
         ("SELECT 'b'::char(2) <> ALL ($1)", None, '{"b ",c}'),
         ("SELECT 'b'::char(2) = ANY ($1::text[])", None, '{"b ",c}'),

@@ -1,20 +1,39 @@
-"""Documented behaviour that differs from PostgreSQL. Each test is expected to fail."""
+"""Queries whose outcome differs from that in PostgreSQL."""
 
-import psycopg
 import pytest
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+
+pytestmark = deterministic_issue
 
 
-@pytest.mark.xfail(raises=psycopg.errors.NumericValueOutOfRange, strict=True, reason="a known issue")
-def test_no_overflow_in_a_row_that_the_join_drops(empty_cluster):
-    sql = """SELECT scaled FROM (SELECT id, x * 10 AS scaled
-        FROM (VALUES (1, 1), (2, 2000000000)) AS v (id, x)) AS g
-        JOIN (VALUES (1), (3)) AS valid_ids (id) USING (id)"""
-    assert empty_cluster.fetch_value(sql) == 10
+@pytest.fixture(scope="module")
+def connection(empty_cluster):
+    with empty_cluster.connect() as connection:
+        connection.execute("CREATE TABLE items (id, divisor) AS VALUES (1, 1), (2, 0)")
+        yield connection
 
 
-@pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
-def test_guard_protects_a_limited_subquery_that_a_view_outputs(empty_cluster):
-    sql = """SELECT sum(CASE WHEN n > 0 THEN x END) FROM (
-        SELECT n, (SELECT m FROM generate_series(1, 4) m WHERE m / n > 1 ORDER BY m LIMIT 1) AS x
-        FROM generate_series(0, 1) n) q"""
-    assert empty_cluster.fetch_value(sql) == 2
+def test_column_joined_to_an_empty_catalog_relation_keeps_its_type(connection):
+    sql = "SELECT coalesce((SELECT i.id::float8 * i.id FROM pg_enum, items i), 1) / 2"
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(0.5,)])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT x FROM ({0}) q JOIN (VALUES (1), (3)) v (id) USING (id)",
+        "SELECT max(CASE WHEN divisor > 0 THEN (SELECT max(id + x) - 2 FROM items) END) FROM ({0}) q",
+        "SELECT max(CASE WHEN divisor > 0 THEN x END) FROM items i, LATERAL (SELECT {1} AS x) q",
+    ],
+)
+def test_subquery_output_is_not_computed_for_excluded_rows(connection, sql):
+    subquery = "(SELECT max(j.id / i.divisor) FROM items j)"
+    sql = sql.format(f"SELECT *, {subquery} AS x FROM items i", subquery)
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(2,)])
+
+
+def test_guard_protects_a_long_output_at_every_reference(connection):
+    total = " + ".join(f"{number} / divisor" for number in range(50))
+    sums = ", ".join(f"sum(x) FILTER (WHERE divisor > {number})" for number in range(40))
+    sql = f"SELECT {sums} FROM (SELECT divisor, {total} AS x FROM items) q"
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(1225, *[None] * 39)])

@@ -69,6 +69,48 @@ SELECT 'b'::char(2) = ANY ('{{a},{"b "}}'), 'b'::char(2) = ANY ('{{" b"},{NULL}}
 SELECT 'a "'::char(4) = ANY ('{{"a \"  "}}'), 'NULL'::char(4) = ANY ('{{"NULL "}}')
 SELECT 'b'::char(2) = ANY (a) FROM (SELECT ARRAY['b '] AS a) q
 """,
+    "char_beside_a_stored_array": """
+CREATE TABLE codes (list varchar[], texts text[], duration interval)
+INSERT INTO codes VALUES ('{"b "}', '{"b "}', '1 day')
+SELECT 'b'::char(2) = ANY (list), 'b'::char(2) = ANY (texts), list[1] = 'b'::char(2), list FROM codes
+CREATE TABLE copied_codes AS SELECT list FROM codes
+INSERT INTO copied_codes SELECT ARRAY['c '::text]
+ALTER TABLE copied_codes ADD COLUMN other character varying ARRAY
+SELECT 'c'::char(2) <> ALL (list), list || 'x'::varchar, other FROM copied_codes ORDER BY list
+""",
+    "unit_that_is_not_a_literal": """
+SET TimeZone = 'America/St_Johns'
+SELECT date_part(unit, t), date_part(unit, NULL::timestamptz) FROM (VALUES (timestamptz '2026-07-01 01:02Z'),
+    ('1900-01-01Z')) v (t), unnest('{julian,TIMEZONE,timezone_hour,timezone_minute,epoch,day}'::text[]) unit
+    ORDER BY t, unit
+SELECT date_part(unit, timestamp '2026-01-01 01:00'), date_part(unit, date '2026-01-01')
+    FROM (VALUES ('julian'), ('day'), (NULL)) v (unit) ORDER BY unit
+SELECT extract(julian FROM timestamp '2026-01-01 01:00'), extract(julian FROM timestamptz '1900-01-01Z')
+SET TimeZone = 'UTC'
+""",
+    "jsonb_subscript": """
+SELECT j['a'], j['a']['b'][1], j['a']['b']['-1'], j[NULL], j[0], j['a'] ->> 'b' FROM (VALUES
+    (1, '{"a": {"b": [1, 2]}, "0": 5}'::jsonb), (2, '[7]'), (3, '3'), (4, NULL)) v (id, j) ORDER BY id
+SELECT ('[1]'::jsonb)[0::bigint]
+SELECT ('[1]'::json)[0]
+""",
+    "path_in_an_empty_document": """
+SELECT jsonb_set('{}', '{NULL}', '1', false), '{}'::jsonb #- '{NULL}', '[]'::jsonb #- '{a,NULL}'
+SELECT jsonb_set('[]', '{a}', '1')
+""",
+    "json_escapes": r"""
+SELECT j::jsonb, j #>> '{}' FROM (VALUES ('"a\u00e9\ud83d\ude00\n\/\\\"\b\f\r\t\u0001"'::json)) v (j)
+SELECT '{"\u0061": "\u0062"}'::json -> 'a', '["\n"]'::jsonb - E'\n', '{"a\tb": 1}'::jsonb ? E'a\t'
+SELECT '{"\n": ["\t"]}'::jsonb @> '{"\n": ["\t"]}', '{"\n": ["\t"]}'::jsonb @> '{"\n": ["\tx"]}'
+SELECT * FROM json_each_text('{"\u0001\n": "\\\u0002x", "": ""}')
+SELECT '"\ud83dx"'::json #>> '{}'
+SELECT '"\u0000"'::jsonb
+""",
+    "parenthesized_count_with_ties": """
+SELECT n FROM (VALUES (1), (1), (2)) v (n) ORDER BY n OFFSET (0) ROWS FETCH FIRST (1) ROWS WITH TIES
+SELECT n FROM (VALUES (1), (1), (2)) v (n) ORDER BY n FETCH NEXT (2 - 1) ROW WITH TIES OFFSET 1
+SELECT id FROM items FETCH FIRST (1) ROWS WITH TIES
+""",
     "long_series": """
 CREATE TABLE numbers (n int)
 INSERT INTO numbers SELECT * FROM generate_series(1, 300000)
@@ -108,6 +150,14 @@ SELECT coalesce((SELECT length(e.enumlabel) FROM pg_enum e), '007')
 SELECT coalesce((SELECT inhseqno > 1 FROM pg_inherits), 'yes')
 SELECT coalesce((SELECT CASE WHEN inhseqno IS NULL THEN 1.5 END FROM pg_inherits), 1) / 2
 SELECT (SELECT concat('a', tgname) FROM pg_trigger)
+SELECT coalesce((SELECT pg_relation_size(inhrelid) FROM pg_inherits), 2000000000) * 2
+""",
+    "other_column_beside_an_empty_catalog_relation": """
+SELECT coalesce((SELECT c.reltuples FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid), 1) / 2
+SELECT coalesce((SELECT reltuples * 2 FROM pg_inherits, pg_class), 1) / 2
+SELECT coalesce((SELECT c.reltuples FROM pg_inherits), 1) / 2 FROM pg_class c WHERE relname = 'items'
+SELECT coalesce((SELECT i.id * 1.5 FROM pg_enum), 1) / 2, coalesce((SELECT i.id FROM pg_enum), '007')
+    FROM items i
 """,
     "fraction_field_with_more_digits": """
 SELECT to_timestamp('2026 01.123456', 'YYYY SS.FF3'), to_timestamp('2026 59.9996', 'YYYY SS.FF3')

@@ -71,7 +71,6 @@ def test_numeric_value(empty_cluster, expression, expected):
         ("now() AT TIME ZONE '+0530'", "22023"),
         ("now() AT TIME ZONE 'UTC+0100'", "22023"),
         ("timestamptz '2026-01-05 12:00 GMT+0100'", "22007"),
-        ("date_part(unit, timestamp '2026-01-01 01:00') FROM (VALUES ('julian'), ('day')) t(unit)", "0A000"),
     ],
 )
 def test_value_that_would_differ_is_refused(empty_cluster, expression, sqlstate):

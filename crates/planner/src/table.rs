@@ -64,14 +64,16 @@ impl ParquetTable {
         self.inferred_scale_indexes.contains(&index)
     }
 
-    /// `type_modifiers` has an entry for each column. A text column that has a modifier becomes a `varchar`.
+    /// `type_modifiers` has an entry for each column. One that has a modifier becomes a `varchar` or a `varchar[]`.
     pub fn with_type_modifiers(mut self, type_modifiers: Vec<Option<u32>>) -> Self {
         self.type_modifiers = type_modifiers;
         let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            match field.data_type().is_string() && matches!(self.type_modifiers.get(index), Some(Some(_))) {
-                true => field.as_ref().clone().with_data_type(SqlType::Varchar.get_logical_type()),
-                false => field.as_ref().clone(),
-            }
+            let sql_type = match self.type_modifiers.get(index) {
+                Some(Some(_)) if field.data_type().is_string() => SqlType::Varchar,
+                Some(Some(_)) => SqlType::Array(SqlType::Varchar.into()),
+                _ => return field.as_ref().clone(),
+            };
+            field.as_ref().clone().with_data_type(sql_type.get_logical_type())
         });
         Self { schema: Arc::new(Schema::new(Vec::from_iter(fields))), ..self }
     }

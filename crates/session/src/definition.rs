@@ -14,7 +14,9 @@ use plimsoll_store::{
 
 use crate::binding::BindingMode;
 use crate::command::{ColumnDeclaration, Command, DropRelations, NewRelation, Query};
-use crate::managed_table::{build_columns, find_column_type};
+use crate::managed_table::{
+    build_columns, build_varchar_array_type, find_column_type, is_varchar_array_name, restore_varchar_type,
+};
 use crate::namespace::{RelationName, quote_name};
 use crate::query::Execution;
 use crate::resolver::get_column_names;
@@ -323,8 +325,7 @@ impl Execution<'_> {
             }
             let mut columns = build_columns(&names, &schema, |index| has_declared_scale(&source, index))?;
             for (column, field) in columns.iter_mut().zip(source.schema().fields()) {
-                let is_varchar = *field.data_type() == plimsoll_expr::SqlType::Varchar.get_logical_type();
-                column.max_length = is_varchar.then_some(plimsoll_planner::UNLIMITED_LENGTH);
+                restore_varchar_type(column, field.data_type());
             }
             Ok(columns)
         })
@@ -334,7 +335,10 @@ impl Execution<'_> {
     pub async fn define_column(&self, declaration: &ColumnDeclaration, id: u32) -> Result<Column> {
         let ColumnDeclaration { ref name, ref sql_type, is_not_null, max_length, ref default_sql } =
             *declaration;
-        let sql_type = find_column_type(self.resolver.build_field(name, sql_type).await?.data_type())?;
+        let sql_type = match is_varchar_array_name(sql_type) {
+            true => build_varchar_array_type(),
+            false => find_column_type(self.resolver.build_field(name, sql_type).await?.data_type())?,
+        };
         let column = Column { is_not_null, max_length, ..Column::new(id, name, sql_type) };
         Ok(Column {
             default_sql: self.resolver.prepare_default(&column, default_sql.as_deref()).await?,

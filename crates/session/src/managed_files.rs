@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use plimsoll_planner::{ParquetTable, build_casting_view};
+use plimsoll_planner::{ParquetTable, UNLIMITED_LENGTH, build_casting_view};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::is_json_type;
 use plimsoll_store::{Catalog, Column, ColumnType, DataFile, DataFiles, RelationId};
 use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
 use crate::Service;
-use crate::managed_table::get_data_type;
+use crate::managed_table::{build_varchar_array_type, get_data_type};
 
 /// The files with which each table was last opened.
 #[derive(Default)]
@@ -106,8 +107,11 @@ impl Service {
             let name = column.map(|column| &column.name).or(columns.is_empty().then_some(stored_name))?;
             Some((name.clone(), scale.clone()))
         };
+        let get_modifier = |column: &Column| {
+            column.max_length.or((column.sql_type == build_varchar_array_type()).then_some(UNLIMITED_LENGTH))
+        };
         let table = ParquetTable::new(Table::open_managed(&self.storage, table).await?)
-            .with_type_modifiers(columns.iter().map(|column| column.max_length).collect())
+            .with_type_modifiers(columns.iter().map(get_modifier).collect())
             .with_inferred_scales((0..columns.len()).filter(|&index| columns[index].has_inferred_scale));
         let is_json =
             |column: &&Column| column.sql_type == ColumnType::Described(plimsoll_expr::SqlType::Json);
@@ -118,11 +122,16 @@ impl Service {
         if !columns.iter().any(is_stored_as_text) {
             return Ok(table);
         }
-        let get_logical_type = |column: &Column| match column.max_length {
-            Some(_) => plimsoll_expr::SqlType::Varchar.get_logical_type(),
+        let schema = table.schema();
+        let get_logical_type = |(column, field): (&Column, &FieldRef)| match get_modifier(column) {
+            Some(_) => field.data_type().clone(),
             None => get_data_type(column.sql_type.clone()),
         };
-        build_casting_view(name, table, &Vec::from_iter(columns.iter().map(get_logical_type)))
+        build_casting_view(
+            name,
+            table,
+            &Vec::from_iter(columns.iter().zip(schema.fields()).map(get_logical_type)),
+        )
     }
 
     pub(crate) fn build_managed_url(&self, relation_id: RelationId) -> String {

@@ -1,12 +1,15 @@
 //! A managed table's entry in the catalog, to and from what the planner reads.
 
 use arrow::datatypes::{DataType, IntervalUnit, Schema, TimeUnit};
+use datafusion::sql::sqlparser::ast;
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{
     build_numeric_type, build_scaled_numeric_type, get_static_scale, is_numeric_type, is_tagged_type,
 };
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Column, ColumnType};
+
+use crate::parser::tables::parse_type;
 
 pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
     Ok(match *data_type {
@@ -33,6 +36,26 @@ pub fn find_column_type(data_type: &DataType) -> Result<ColumnType> {
         },
         _ => bail!(Unsupported, "a table cannot store values of type {data_type}"),
     })
+}
+
+/// Its values are stored like those of a `text[]`.
+pub fn build_varchar_array_type() -> ColumnType {
+    ColumnType::Described(SqlType::Array(SqlType::Varchar.into()))
+}
+
+pub fn is_varchar_array_name(type_name: &str) -> bool {
+    use ast::DataType::{Array, CharVarying, CharacterVarying, Varchar};
+    matches!(parse_type(type_name), Ok(Array(ast::ArrayElemTypeDef::SquareBracket(element_type, _)))
+        if matches!(*element_type, Varchar(None) | CharacterVarying(None) | CharVarying(None)))
+}
+
+/// Makes `column` a `varchar` or a `varchar[]`, if that is the type that `logical_type` stands for.
+pub fn restore_varchar_type(column: &mut Column, logical_type: &DataType) {
+    if *logical_type == SqlType::Varchar.get_logical_type() {
+        column.max_length = Some(plimsoll_planner::UNLIMITED_LENGTH);
+    } else if *logical_type == SqlType::Array(SqlType::Varchar.into()).get_logical_type() {
+        column.sql_type = build_varchar_array_type();
+    }
 }
 
 pub fn get_data_type(column_type: ColumnType) -> DataType {

@@ -15,13 +15,12 @@ use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar, build_num
 use plimsoll_protocol::{Result, bail};
 
 pub use self::date_input::{DateInput, LiteralSource};
-use crate::functions::fields::get_field_scale;
+use crate::functions::fields::{get_field_scale, has_variable_scale};
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
-    INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_static_scale_type, build_timestamptz_type,
+    INTERVAL, TIMESTAMP, build_decimal_type, build_static_scale_type, build_timestamptz_type,
     get_engine_type, get_exact_digits, get_integer_digits, is_exact_number,
 };
-use crate::values::calendar::MICROSECONDS_PER_DAY;
 use crate::values::unit::Unit;
 use crate::values::wide_powers::SIGNIFICANT_DIGITS;
 
@@ -289,12 +288,16 @@ impl Binder<'_> {
         }
         let source_type = self.get_known_type(&arguments[1])?;
         if source_type == build_timestamptz_type() {
+            let Some(unit) = unit else {
+                arguments.push(build_text_literal(self.time_zone));
+                return self.bind_overload("extract in zone", arguments);
+            };
             let instant = arguments.remove(1);
             let in_utc = Expr::build_call(Function::Cast, vec![instant.clone()], TIMESTAMP);
             let local = self.cast(instant, &TIMESTAMP)?;
             let source = match unit {
-                Some(Unit::Epoch) => in_utc,
-                Some(unit @ (Unit::Timezone | Unit::TimezoneHour | Unit::TimezoneMinute)) => {
+                Unit::Epoch => in_utc,
+                Unit::Timezone | Unit::TimezoneHour | Unit::TimezoneMinute => {
                     let field = ["epoch", "hour", "minute"][unit as usize - Unit::Timezone as usize];
                     let offset = self.bind_call("-", vec![local, in_utc])?;
                     return self.cast(
@@ -302,28 +305,14 @@ impl Binder<'_> {
                         &DataType::Decimal128(6, 0),
                     );
                 }
-                Some(_) => local,
-                None => {
-                    let name = self.bind_call("lower", vec![arguments[0].clone()])?;
-                    let is_epoch = self.bind_call("=", vec![name, build_text_literal("epoch")])?;
-                    self.bind_call("case", vec![is_epoch, in_utc, local])?
-                }
+                _ => local,
             };
             arguments.push(source);
-        }
-        if unit == Some(Unit::Julian) && matches!(source_type, DataType::Timestamp(..)) {
-            let extract = |unit, data_type| {
-                self.bind_extract(vec![build_text_literal(unit), self.cast(arguments[1].clone(), data_type)?])
-            };
-            let build_integer = |value: i64| Expr::Literal(Scalar::Integer(value.into()), DataType::Int64);
-            let microseconds =
-                self.bind_call("*", vec![extract("epoch", &TIME)?, build_integer(1_000_000)])?;
-            let fraction = self.bind_call("/", vec![microseconds, build_integer(MICROSECONDS_PER_DAY)])?;
-            return self.bind_call("+", vec![extract("julian", &DataType::Date32)?, fraction]);
         }
         let Expr::Call { function, arguments, .. } = self.bind_overload("extract", arguments)? else {
             bail!(Internal, "extract is not bound to a call");
         };
+        let unit = unit.filter(|&unit| !has_variable_scale(unit, &source_type));
         let data_type = unit.map_or_else(build_numeric_type, |unit| {
             build_decimal_type(if unit == Unit::Epoch { 18 } else { 10 }, get_field_scale(unit, &source_type))
         });

@@ -189,6 +189,13 @@ impl Binder<'_> {
                 let part = self.bind_call(name, arguments[..2].to_vec())?;
                 self.bind_call(name, [&[part], &arguments[2..]].concat())?
             }
+            ("subscript of", [SqlType::Jsonb, step_type]) => {
+                use SqlType::{Integer, Smallint, Text};
+                if !matches!(step_type, Smallint | Integer | Text | Unknown) {
+                    bail!(TypeMismatch, "subscript type {} is not supported", step_type.get_name());
+                }
+                self.bind_call("jsonb_extract_path", arguments)?
+            }
             ("element_at", [Array(element_type), _]) => {
                 let position = self.coerce_subscript(get(1))?;
                 let end = self.bind_call("+", vec![count_parts(get(0)), build_integer(1)])?;
@@ -246,6 +253,15 @@ impl Binder<'_> {
                 let map_type = Map([(**key_type).clone(), (**value_type).clone()].into());
                 check_type_limits(&map_type)?;
                 build_named_call("zip_entries", arguments, map_type.get_physical_type())
+            }
+            // The argument is a parameter whose type is being inferred, and the result does not depend on the element type.
+            (
+                "cardinality" | "array_length" | "array_upper" | "array_lower" | "array_ndims" | "array_dims"
+                | "array_to_string",
+                [Unknown, ..],
+            ) if matches!(arguments[0], Expr::Column(_)) => {
+                let array = Expr::Literal(Scalar::Null, build_array_type(&SqlType::Text));
+                self.bind_nested_call(name, [&[array], &arguments[1..]].concat())?
             }
             ("cardinality", [Array(_) | Map(_)]) => count_parts(self.flatten_array(get(0))?),
             ("array_length", [Array(_)]) => count_parts(get(0)),

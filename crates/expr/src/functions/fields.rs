@@ -8,9 +8,9 @@ use plimsoll_protocol::{Error, Result, error};
 use super::Type::{self, Date, Numeric, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_vectorized};
 use crate::element::{Halves, Word};
-use crate::kernels::numeric::cast_to_numeric;
+use crate::kernels::numeric::{NumericWriter, cast_to_numeric};
 use crate::operand::{Call, Operand, concatenate_arrays};
-use crate::types::{get_scale, get_type_name};
+use crate::types::{TIMESTAMP, get_scale, get_type_name};
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MIN_DATE, check_date,
     check_timestamp, convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date,
@@ -34,6 +34,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
         apply_unit(call, extract_from_intervals)
     })
     .mark_partial_in(&[0]),
+    define_vectorized("extract in zone", &[Text, TimestampTz, Text], Numeric, |call| {
+        apply_text(call, 2, &extract_in_zone)
+    })
+    .mark_partial_in(&[0, 2]),
     define_vectorized("date_trunc", &[Text, Timestamp], Timestamp, |call| {
         apply_unit(call, truncate_timestamps)
     })
@@ -83,6 +87,9 @@ fn apply_unit(call: &Call, kernel: impl Fn(&Call, Unit) -> Result<ArrayRef>) -> 
         true => Ok(new_null_array(call.data_type, call.row_count)),
         false if is_numeric_type(call.data_type) => {
             let unit = Unit::parse(unit)?;
+            if has_variable_scale(unit, call.arguments[1].get_type()) {
+                return kernel(call, unit);
+            }
             let data_type = &DataType::Decimal128(38, get_field_scale(unit, call.arguments[1].get_type()));
             call.map_array(kernel(&Call { data_type, ..*call }, unit)?, cast_to_numeric)
         }
@@ -93,6 +100,11 @@ fn apply_unit(call: &Call, kernel: impl Fn(&Call, Unit) -> Result<ArrayRef>) -> 
 fn build_unit_error(call: &Call, unit: Unit) -> Error {
     let type_name = get_type_name(call.arguments[1].get_type());
     error!(Unsupported, "unit \"{}\" not supported for type {type_name}", unit.get_name())
+}
+
+/// Returns whether the result of `extract` is a quotient, and so a per-value `numeric`.
+pub(crate) fn has_variable_scale(unit: Unit, source: &DataType) -> bool {
+    unit == Unit::Julian && matches!(source, DataType::Timestamp(..))
 }
 
 /// Returns the digits after the point in the result of `extract`.
@@ -197,9 +209,7 @@ fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
         Unit::Hour => map_field(call, unit, |timestamp| get_minutes(timestamp) / 60),
         Unit::Epoch => map_field(call, unit, |timestamp: i64| timestamp),
         _ if matches!(call.arguments[1].get_type(), DataType::Time64(_)) => Err(build_unit_error(call, unit)),
-        Unit::Julian => {
-            Err(error!(Unsupported, "unit \"julian\" of a timestamp is supported only as a literal"))
-        }
+        Unit::Julian => extract_julian_days(call),
         _ => {
             let dates =
                 Call { data_type: &DataType::Date32, ..*call }.map_total(convert_timestamp_to_date)?;
@@ -208,6 +218,44 @@ fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
                 .unwrap_or_else(|| Err(build_unit_error(call, unit)))
         }
     }
+}
+
+fn extract_julian_days(call: &Call) -> Result<ArrayRef> {
+    let (timestamps, mut writer) = (&call.arguments[1], NumericWriter::new(call));
+    for row in 0..call.row_count {
+        let timestamp: i64 = timestamps.get_values()[timestamps.get_index(row)];
+        let [day, time, day_length] = [
+            timestamp.div_euclid(MICROSECONDS_PER_DAY) - MIN_DATE,
+            timestamp.rem_euclid(MICROSECONDS_PER_DAY),
+            MICROSECONDS_PER_DAY,
+        ]
+        .map(crate::Numeric::from);
+        writer.write_value(&day.add(&time.divide(&day_length)?))?;
+    }
+    writer.finish(call.combine_nulls(), call.data_type)
+}
+
+fn extract_in_zone(call: &Call, zone_name: &str) -> Result<ArrayRef> {
+    let zone = Zone::parse(zone_name)?;
+    apply_unit(&Call { arguments: &call.arguments[..2], ..*call }, |call, unit| {
+        let map_offsets = |get_field: fn(i64) -> i64| {
+            call.map_unary_exact(|timestamp: i64| {
+                Ok(i128::from(get_field(zone.get_offset_microseconds(timestamp) / 1_000_000)))
+            })
+        };
+        match unit {
+            Unit::Epoch => extract_from_timestamps(call, unit),
+            Unit::Timezone => map_offsets(|seconds| seconds),
+            Unit::TimezoneHour => map_offsets(|seconds| seconds / 3600),
+            Unit::TimezoneMinute => map_offsets(|seconds| seconds / 60 % 60),
+            _ => {
+                let local = Call { data_type: &TIMESTAMP, ..*call }
+                    .map_unary_exact(|timestamp: i64| zone.convert_to_local(timestamp))?;
+                let arguments = [call.arguments[0].clone(), Operand::from_array(local)];
+                extract_from_timestamps(&Call { arguments: &arguments, ..*call }, unit)
+            }
+        }
+    })
 }
 
 fn extract_from_intervals(call: &Call, unit: Unit) -> Result<ArrayRef> {

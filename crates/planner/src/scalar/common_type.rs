@@ -39,6 +39,21 @@ pub(super) fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_>
     (plan.schema().field(index).data_type().clone(), literal)
 }
 
+/// Returns the output `index` of the query `plan`, if it is a parameter that has no value yet.
+fn find_parameter_output(plan: &LogicalPlan, index: usize) -> Option<&Expr> {
+    match plan {
+        LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => find_parameter_output(plan.inputs()[0], index),
+        LogicalPlan::Projection(projection) => match (&projection.expr[index], &*projection.input) {
+            // This projection removes the sort keys that are not in the SELECT list.
+            (Expr::Column(column), sort @ LogicalPlan::Sort(_)) => {
+                find_parameter_output(sort, sort.schema().maybe_index_of_column(column)?)
+            }
+            (expr, _) => get_placeholder(expr).map(|_| expr),
+        },
+        _ => None,
+    }
+}
+
 pub(super) fn find_common_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
     combine_candidates(candidates, |binder, exprs| binder.find_common_type(exprs, construct))
 }
@@ -96,12 +111,8 @@ pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Res
     }
     let convert = |(index, (column, target)): (usize, (Column, &DataType))| {
         // The cast gives a parameter its type, and reads `'today'`, only if it is the operand.
-        let value = match (&*plan, describe_column(&plan, index).1) {
-            (LogicalPlan::Projection(projection), _)
-                if get_placeholder(&projection.expr[index]).is_some() =>
-            {
-                projection.expr[index].clone().unalias()
-            }
+        let value = match (find_parameter_output(&plan, index), describe_column(&plan, index).1) {
+            (Some(parameter), _) => parameter.clone().unalias(),
             (_, Some(text @ ScalarValue::Utf8(_)))
                 if target.is_temporal() || plimsoll_expr::SqlType::has_temporal_part(target) =>
             {

@@ -9,7 +9,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_number, normalize_name};
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES};
-use crate::scalar::{WITH_TIES, build_call};
+use crate::scalar::{WITH_TIES, build_call, get_function_name};
 
 const MARKER_CTE: &str = "?set operation?";
 
@@ -141,10 +141,8 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");
     }
-    let mut has_ties = false;
     if let Some(ast::Fetch { with_ties, percent, quantity }) = query.fetch.take() {
         refuse_clauses([("FETCH with PERCENT", percent)])?;
-        has_ties = with_ties;
         let offset = match query.limit_clause.take() {
             None => None,
             Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
@@ -154,11 +152,18 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         let limit = Some(if with_ties { build_call(WITH_TIES, [count]) } else { count });
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
+    let has_ties = keeps_ties(query.limit_clause.as_ref());
     merge_parenthesized_query(query)?;
     if has_ties && query.order_by.is_none() {
         bail!(Syntax, "WITH TIES cannot be specified without ORDER BY clause");
     }
     Ok(())
+}
+
+/// Returns whether the rewritten `clause` is `FETCH ... WITH TIES`.
+pub fn keeps_ties(clause: Option<&LimitClause>) -> bool {
+    matches!(clause, Some(LimitClause::LimitOffset { limit: Some(Expr::Function(call)), .. })
+        if get_function_name(&call.name).is_some_and(|name| name == WITH_TIES))
 }
 
 /// As in PostgreSQL, the clauses around a query in parentheses are that query's own.

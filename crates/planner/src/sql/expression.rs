@@ -63,6 +63,7 @@ impl Planner<'_> {
             let expr = self.convert_ids(resolve_entry_cast(expr)?).map_err(wrap_error)?;
             has_char_operands |= is_char_cast(&expr);
             self.record_paired_operands(&expr);
+            self.record_ordered_operands(&expr);
             self.record_field_access(&expr);
             let expr = match expr {
                 Expr::Column(column) => {

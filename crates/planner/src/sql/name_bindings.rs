@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use datafusion::sql::sqlparser::ast::{self, Spanned};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use plimsoll_expr::SqlType;
@@ -55,6 +55,22 @@ const PAIRING_FUNCTIONS: &[&str] = &[
     "nullif",
     "simple case",
     "||",
+];
+
+/// The scalar, aggregate and window functions whose result depends on the order of their arguments' values.
+const ORDERING_FUNCTIONS: &[&str] = &[
+    "<",
+    "<=",
+    ">",
+    ">=",
+    "array_sort",
+    "between symmetric",
+    "greatest",
+    "least",
+    "max",
+    "min",
+    "mode",
+    "percentile_disc",
 ];
 
 /// Each is a part of a query's text, and a column that it reads. A part can have several.
@@ -357,6 +373,55 @@ impl Planner<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Records the order of the fields of the structs that the root of `expr` sorts, or compares by an inequality.
+    pub fn record_ordered_operands(&self, expr: &Expr) {
+        let (name, arguments, order_by, is_distinct) = match expr {
+            Expr::ScalarFunction(call) => (call.name(), &call.args[..], &[][..], false),
+            Expr::AggregateFunction(call) => {
+                (call.func.name(), &call.params.args[..], &call.params.order_by[..], call.params.distinct)
+            }
+            Expr::WindowFunction(call) => {
+                (call.fun.name(), &call.params.args[..], &call.params.order_by[..], false)
+            }
+            Expr::Between(test) => return self.record_ordered_value(&test.expr),
+            Expr::SetComparison(test) if !matches!(test.op, Operator::Eq | Operator::NotEq) => {
+                return self.record_ordered_value(&test.expr);
+            }
+            _ => return,
+        };
+        // The last argument of a comparison with the elements of an array is its operator.
+        let name = match (name, arguments.last().and_then(Expr::as_literal)) {
+            ("all elements" | "any element", Some(operator)) => {
+                operator.try_as_str().flatten().unwrap_or(name)
+            }
+            _ => name,
+        };
+        let is_ordering = ORDERING_FUNCTIONS.contains(&name) || is_distinct && name == "array_agg";
+        let keys = order_by.iter().map(|key| &key.expr);
+        arguments
+            .iter()
+            .filter(|_| is_ordering)
+            .chain(keys)
+            .for_each(|value| self.record_ordered_value(value));
+    }
+
+    /// The first field in which two structs differ decides their order. The columns of `value` are references.
+    pub fn record_ordered_value(&self, value: &Expr) {
+        self.record(|recording| {
+            let sql_type = value
+                .get_type(&DFSchema::empty())
+                .ok()
+                .and_then(|data_type| SqlType::from_arrow(&data_type).ok());
+            let paths = sql_type.as_ref().map(list_field_paths).unwrap_or_default();
+            if !paths.is_empty() {
+                let construct = recording.number_construct("struct ordering");
+                for (path, position) in paths.iter().zip(1..) {
+                    recording.add_binding(&format!("field {position} of {construct}"), path);
+                }
+            }
+        });
     }
 
     /// `values` get a common type. Their columns are references.

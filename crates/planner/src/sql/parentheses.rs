@@ -3,6 +3,8 @@
 use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use crate::scalar::WITH_TIES;
+
 /// The tokens between a pair of parentheses. Positions do not count whitespace.
 #[derive(Default)]
 struct Group {
@@ -169,15 +171,19 @@ impl Rewriter<'_> {
     }
 
     /// The parser's FETCH takes only a literal, so `FETCH FIRST (count) ROWS ONLY` becomes `LIMIT (count)`.
-    /// `start` and `end` are the positions of the parentheses.
+    /// With ties, the count is the argument of [`WITH_TIES`]. `start` and `end` are the positions of the parentheses.
     fn convert_fetch(&mut self, start: usize, end: usize) {
         let before = [2, 1].map(|distance| self.get_keyword_before(start, distance));
-        let after = [1, 2].map(|distance| self.get_keyword(end + distance));
-        if matches!((before, after), ([FETCH, FIRST | NEXT], [ROW | ROWS, ONLY])) {
-            self.edits[start - 2].replacement = Some(Some(Token::make_keyword("LIMIT")));
-            for position in [start - 1, end + 1, end + 2] {
-                self.edits[position].replacement = Some(None);
+        let after = [1, 2, 3].map(|distance| self.get_keyword(end + distance));
+        let (function, word_count) = match (before, after) {
+            ([FETCH, FIRST | NEXT], [ROW | ROWS, ONLY, _]) => (None, 2),
+            ([FETCH, FIRST | NEXT], [ROW | ROWS, WITH, TIES]) => {
+                (Some(Token::make_word(WITH_TIES, Some('"'))), 3)
             }
-        }
+            _ => return,
+        };
+        self.edits[start - 2].replacement = Some(Some(Token::make_keyword("LIMIT")));
+        self.edits[start - 1].replacement = Some(function);
+        self.edits[end + 1..][..word_count].iter_mut().for_each(|edit| edit.replacement = Some(None));
     }
 }

@@ -17,6 +17,7 @@ use plimsoll_expr::is_number;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+use super::clauses::keeps_ties;
 use super::insertion::InsertionTarget;
 use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
@@ -29,10 +30,7 @@ use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::projection::build_projection;
-use crate::scalar::{
-    WITH_TIES, build_logical_cast, build_values, contains_parameter, get_function_name, prepend_ctes,
-    unify_plans,
-};
+use crate::scalar::{build_logical_cast, build_values, contains_parameter, prepend_ctes, unify_plans};
 
 /// The schemas in the names of the marks of [`Planner::mark_shared`].
 pub const CTE_MARK: &str = "CTE";
@@ -308,9 +306,7 @@ impl<'a> Planner<'a> {
                 Some(ast::OrderByKind::Expressions(keys)) => keys,
                 Some(ast::OrderByKind::All(_)) => bail!(Syntax, "ORDER BY ALL is not supported"),
             };
-            planner.get_level().keeps_ties = matches!(&query.limit_clause,
-                Some(LimitClause::LimitOffset { limit: Some(ast::Expr::Function(call)), .. })
-                    if get_function_name(&call.name).is_some_and(|name| name == WITH_TIES));
+            planner.get_level().keeps_ties = keeps_ties(query.limit_clause.as_ref());
             let mut result = planner.plan_body(*query.body, sort_keys)?;
             let (offset, count) = match query.limit_clause {
                 None => return Ok(result),

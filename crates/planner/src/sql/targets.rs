@@ -123,6 +123,7 @@ impl Planner<'_> {
                 }
                 _ => self.resolve_key(expr, "ORDER BY", &mut values).map(|index| index..index + 1)?,
             };
+            values[indexes.clone()].iter().for_each(|value| self.record_ordered_value(value));
             let is_ascending = asc.unwrap_or(true);
             for column in indexes.map(build_target_column) {
                 plimsoll_budget::check_budget();

@@ -9,6 +9,7 @@ mod expand;
 mod object_ids;
 mod prune;
 pub mod type_lookup;
+mod typed_nulls;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
@@ -46,7 +47,7 @@ struct Definitions {
 struct View {
     sql: String,
     is_empty: bool,
-    /// By name. Only an empty one declares them.
+    /// By name. An empty relation declares all, and another has those that its query states.
     column_types: HashMap<String, ast::DataType>,
 }
 
@@ -83,9 +84,13 @@ impl Definitions {
         } else {
             tokens.expect_words("as").map(|()| tokens.take_rest().into())?
         };
-        let column_types =
-            columns.into_iter().filter_map(|(name, text)| Some((name, parse_type(&text).ok()?)));
-        self.views.insert(name, View { sql, is_empty, column_types: column_types.collect() });
+        let column_types = match is_empty {
+            true => {
+                columns.into_iter().filter_map(|(name, text)| Some((name, parse_type(&text).ok()?))).collect()
+            }
+            false => typed_nulls::collect_stated_types(&sql).unwrap_or_default(),
+        };
+        self.views.insert(name, View { sql, is_empty, column_types });
         Ok(())
     }
 

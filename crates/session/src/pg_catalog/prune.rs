@@ -4,14 +4,13 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator,
-    Select, SelectItem, SetExpr, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value,
-    ValueWithSpan, Visit, VisitMut, VisitorMut,
+    self, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator, Select, SelectItem, SetExpr,
+    TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
 };
-use plimsoll_planner::{build_call, is_scalar_function, normalize_name};
+use plimsoll_planner::normalize_name;
 
+use super::typed_nulls::Scopes;
 use super::{find_named_view, get_base_name, get_column_name};
-use crate::binding::build_cast;
 
 pub fn prune_query(query: &mut ast::Query) {
     _ = VisitMut::visit(query, &mut Pruner::default());
@@ -46,9 +45,6 @@ const AGGREGATE_PREFIXES: &[&str] = &[
 /// The arrays of the catalog that are always NULL.
 const OPTION_COLUMNS: [&str; 4] = ["attfdwoptions", "attoptions", "ftoptions", "reloptions"];
 
-/// The columns of empty relations that are declared as `text`, but are arrays in PostgreSQL.
-const UNTYPED_COLUMNS: [&str; 4] = ["confkey", "conkey", "ftoptions", "indkey"];
-
 /// Nodes are identified by their addresses, which do not change until they have been visited.
 #[derive(Default)]
 struct Pruner {
@@ -59,6 +55,7 @@ struct Pruner {
     /// Those of the enclosing queries, innermost last.
     ctes: Vec<Cte>,
     pruned_selects: HashSet<*const Select>,
+    scopes: Scopes,
 }
 
 struct Cte {
@@ -95,13 +92,19 @@ impl VisitorMut for Pruner {
         }
     }
 
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        self.scopes.enter_select(select);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let is_sorted_by_aggregate = self.aggregated_selects.remove(&std::ptr::from_ref(select));
         if select.from.iter().any(|from| self.is_empty_join(from))
-            && prune_select(select, is_sorted_by_aggregate)
+            && prune_select(select, is_sorted_by_aggregate, &self.scopes)
         {
             self.pruned_selects.insert(select);
         }
+        self.scopes.leave_select();
         ControlFlow::Continue(())
     }
 
@@ -143,7 +146,7 @@ impl VisitorMut for Pruner {
 
 /// A wildcard needs the relation's columns, and an aggregate with no groups returns a row. Both stay.
 /// Returns whether `select` was pruned.
-fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) -> bool {
+fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool, scopes: &Scopes) -> bool {
     let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if is_plain_grouping(keys));
     let build_null_item = |item: &SelectItem| {
         let (expr, alias) = match item {
@@ -151,7 +154,7 @@ fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) -> bool {
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias.clone()),
             _ => return None,
         };
-        let null = build_typed_null(expr, &select.from).unwrap_or(Expr::value(Value::Null));
+        let null = scopes.build_typed_null(expr).unwrap_or(Expr::value(Value::Null));
         let item = SelectItem::ExprWithAlias { expr: null, alias };
         (is_grouped || !has_aggregate(expr)).then_some(item)
     };
@@ -166,98 +169,6 @@ fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) -> bool {
     select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
     select.selection = Some(Expr::value(Value::Boolean(false)));
     true
-}
-
-/// Returns a NULL of the type of `expr`, if the syntax and the declarations of the empty relations in `from` show that type.
-fn build_typed_null(expr: &Expr, from: &[TableWithJoins]) -> Option<Expr> {
-    use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
-    let build_null = |data_type: &DataType| build_cast(Expr::value(Value::Null), data_type.clone());
-    Some(match expr {
-        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => {
-            build_typed_null(inner, from)?
-        }
-        Expr::Value(ValueWithSpan { value: Value::Number(..) | Value::Boolean(_), .. }) => {
-            build_call("nullif", [expr.clone(), expr.clone()])
-        }
-        // The planner lacks most of the types that only the catalog has.
-        Expr::Cast { data_type: DataType::Custom(..) | DataType::Regclass | DataType::Array(_), .. } => {
-            return None;
-        }
-        Expr::Cast { data_type, array: false, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
-            build_null(data_type)
-        }
-        Expr::BinaryOp { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right } => {
-            let [left, right] = [left, right].map(|operand| build_typed_null(operand, from).map(Box::new));
-            Expr::Nested(Box::new(Expr::BinaryOp { left: left?, op: op.clone(), right: right? }))
-        }
-        Expr::Identifier(name) => build_null(find_declared_type(None, name, from)?),
-        Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
-            build_null(find_declared_type(Some(relation), name, from)?)
-        }
-        Expr::Function(_)
-        | Expr::BinaryOp { .. }
-        | Expr::UnaryOp { .. }
-        | Expr::Case { .. }
-        | Expr::InList { .. }
-        | Expr::IsNull(_)
-        | Expr::IsNotNull(_) => {
-            let [never, null] = [Value::Boolean(false), Value::Null].map(Expr::value);
-            build_call("case", [never, replace_columns(expr, from)?, null])
-        }
-        _ => return None,
-    })
-}
-
-/// Returns `expr` with a NULL for each column, if the planner knows all its functions and types.
-fn replace_columns(expr: &Expr, from: &[TableWithJoins]) -> Option<Expr> {
-    let mut copy = expr.clone();
-    let outcome = ast::visit_expressions_mut(&mut copy, |part| {
-        let data_type = match &*part {
-            Expr::Identifier(name) => find_declared_type(None, name, from),
-            Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
-                find_declared_type(Some(relation), name, from)
-            }
-            Expr::Function(call) if is_scalar_function(&get_base_name(&call.name)) => {
-                return ControlFlow::Continue(());
-            }
-            Expr::BinaryOp { op: BinaryOperator::PGCustomBinaryOperator(_), .. }
-            | Expr::Cast {
-                data_type: DataType::Custom(..) | DataType::Regclass | DataType::Array(_), ..
-            } => None,
-            Expr::Value(_)
-            | Expr::Nested(_)
-            | Expr::Cast { .. }
-            | Expr::BinaryOp { .. }
-            | Expr::UnaryOp { .. }
-            | Expr::Case { .. }
-            | Expr::InList { .. }
-            | Expr::IsNull(_)
-            | Expr::IsNotNull(_) => return ControlFlow::Continue(()),
-            _ => None,
-        };
-        let Some(data_type) = data_type else { return ControlFlow::Break(()) };
-        *part = build_cast(Expr::value(Value::Null), data_type.clone());
-        ControlFlow::Continue(())
-    });
-    outcome.is_continue().then_some(copy)
-}
-
-fn find_declared_type(
-    relation: Option<&Ident>,
-    column: &Ident,
-    from: &[TableWithJoins],
-) -> Option<&'static DataType> {
-    let mut factors =
-        from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]));
-    let data_type = factors.find_map(|factor| {
-        let TableFactor::Table { name, alias, args: None, .. } = factor else { return None };
-        let visible_name =
-            alias.as_ref().map_or_else(|| get_base_name(name), |alias| normalize_name(&alias.name));
-        let view = find_named_view(name)
-            .filter(|_| relation.is_none_or(|relation| normalize_name(relation) == visible_name))?;
-        view.column_types.get(&normalize_name(column))
-    });
-    data_type.filter(|_| !UNTYPED_COLUMNS.contains(&normalize_name(column).as_str()))
 }
 
 fn find_first_output(body: &SetExpr) -> Option<&Expr> {
