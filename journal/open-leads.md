@@ -55,5 +55,5 @@ None has a test. Each was seen once, or comes from reading the code.
 
 | Area | Lead |
 |---|---|
-| Store | Deletes are bulk requests, which are not sent again early. A stale `missing_files` entry may give a false XX001 |
+| Store | Deletes are bulk requests, which are not sent again early. Writers can still take all that a dropped table frees before the reserve's last block is rewritten |
 | SQL | `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |

@@ -17,3 +17,12 @@
   since every reply slower than 250 ms renewed the state. Only 2 s of silence does that now, and the clock runs only while 8 of the last 64 replies were overdue.
 - **Cost.** Up to two more copies of a read, when a server that was fast stops answering, and five of a small request after a lost reply.
 - **Tests.** The tests of lost and slow replies in `tests/faults/test_store_outages.py`.
+
+## A lost reply to a coordinator's large upload
+
+- **Found by** the operator tester (a model).
+- **Symptom.** `COPY TO` and `COPY FROM` failed with 58030 if one `PUT` of over 128 KiB got no reply.
+- **Cause.** Its timeout ends after the 11 s in which `object_store` retries, and a coordinator has no retry of the query.
+- **Fix.** A coordinator sends a part once more after that timeout, for 8 s. An earlier copy was rejected, since it would compete with the original on a slow link.
+- **Cost.** If every large upload hangs, such a statement fails 8 s later, after up to 50 s. On a link that needs over 8 s for the part, the lost reply still fails it.
+- **Test.** `test_large_upload_survives_a_reply_that_never_arrives`, which failed without the fix.

@@ -159,6 +159,23 @@ def test_upload_survives_a_lost_reply_to_its_completion(minio, data, tmp_path):
         assert connection.execute("SELECT count(*) FROM claims").fetchall() == [(row_count,)]
 
 
+@pytest.mark.parametrize("is_export", [False, True])
+def test_large_upload_survives_a_reply_that_never_arrives(minio, data, tmp_path, is_export):
+    pattern, row_count = rb"PUT \S*/exports/" if is_export else rb"PUT \S*/tables/\S*\.parquet ", 10_000
+    with connect_through_lossy_proxy(minio, data, tmp_path, pattern, is_silent=True) as connection:
+        if is_export:
+            connection.execute(
+                f"COPY (SELECT md5(n::text) FROM generate_series(1, {row_count}) n) TO 'a.parquet'"
+            )
+            location = minio.get_url(f"{tmp_path.name}/exports/a.parquet")
+            connection.execute(f"DROP TABLE claims; CREATE EXTERNAL TABLE claims LOCATION '{location}'")
+        else:
+            rng = random.Random(1)
+            with connection.cursor().copy("COPY claims FROM STDIN") as copy:
+                copy.write("".join(f"{index}\t{rng.randbytes(30).hex()}\n" for index in range(row_count)))
+        assert connection.execute("SELECT count(*) FROM claims").fetchall() == [(row_count,)]
+
+
 def test_temporary_copy_survives_a_lost_reply_to_its_creation(minio, data, tmp_path):
     with connect_through_lossy_proxy(minio, data, tmp_path, rb"PUT \S*/_rows\.parquet\.crc") as connection:
         query_id, _ = fetch_with_id(connection, "SELECT value FROM numbers")

@@ -89,6 +89,24 @@ def test_query_runs_again_if_its_files_are_vacuumed(table, writer):
 
 
 @pytest.mark.parametrize("data", ["directory"], indirect=True)
+def test_restored_file_fails_no_query_whose_other_files_are_vacuumed(table):
+    def replace_partition():
+        rows = pa.table({"id": [5], "part": [1]})
+        write_deltalake(table.directory, rows, mode="overwrite", predicate="part = 1")
+        writer.delete_old_files()
+
+    writer = DeltaWriter(table)
+    [path] = table.directory.glob("part=0/*.parquet")
+    content = path.read_bytes()
+    path.unlink()
+    with raises_sqlstate("XX001", "the table's version lists it"):
+        table.fetch_ids()
+    path.write_bytes(content)
+    sql = f"SELECT sum(id) FROM {table.name} WHERE part = 1"
+    assert fetch_after_change(table.cluster, sql, replace_partition) == 5
+
+
+@pytest.mark.parametrize("data", ["directory"], indirect=True)
 def test_restored_files_are_read(table, writer):
     assert table.fetch_ids() == [0] * 4
     for path in table.directory.rglob("*.parquet"):

@@ -56,8 +56,9 @@ def test_bucket_that_reports_its_quota_as_ceph_does_is_full(bucket, cluster):
     cluster.execute("DROP TABLE archive")
 
 
-def test_truncation_that_frees_nothing_leaves_a_block_for_a_large_table(bucket, cluster):
-    cluster.execute("CREATE TABLE staging AS SELECT 1")
+@pytest.mark.parametrize("query", ["SELECT 1", ROWS_SQL.format(9_000)], ids=["one_row", "one_block"])
+def test_truncation_that_frees_nothing_leaves_a_block_for_a_large_table(bucket, cluster, query):
+    cluster.execute(f"CREATE TABLE staging AS {query}")
     refuse_writes(bucket, 0)
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(cluster.execute, "TRUNCATE staging")
@@ -95,4 +96,16 @@ def test_reserve_is_rewritten_in_the_pass_that_deletes_a_table(bucket, cluster):
     wait_until(lambda: not bucket.list_keys("store/tables/"), "the table's files are deleted", 60)
     bucket.requests.clear()
     wait_until(lambda: bucket.count_requests("LIST", "store/activity") >= 2, "the pass has ended", 60)
+    assert count_blocks(bucket) == 6
+
+
+def test_last_block_is_rewritten_soon_after_a_failed_refill(bucket, cluster):
+    refuse_writes(bucket, 0, "store/catalog/")
+    cluster.execute("DROP TABLE archive")
+    refuse_writes(bucket, -1, "store/reserve/")
+    wait_until(lambda: not bucket.list_keys("store/tables/"), "the table's files are deleted", 60)
+    wait_until(lambda: "cannot refill" in cluster.coordinators[0].read_log(), "the refill fails")
+    bucket.intercept_request = lambda *_: None
+    bucket.requests.clear()
+    wait_until(lambda: bucket.count_requests("LIST", "store/activity") >= 3, "a whole pass has ended", 60)
     assert count_blocks(bucket) == 6

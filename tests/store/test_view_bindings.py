@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.memory_bucket import MemoryBucket
 from harness.session import raises_sqlstate
 from harness.store_documents import decode_document, encode_document
 
@@ -263,6 +264,38 @@ def test_view_of_an_earlier_release_keeps_its_meaning(start_cluster, store):
         assert cluster.fetch_value("SELECT city FROM sales.revenue") == "Hamburg"
         cluster.execute(replacement.format("code, city"))
         assert cluster.fetch_value("SELECT number FROM sales.latest") == "ham"
+
+
+def remove_bindings(store):
+    """Commit the last transaction's view again, as 0.5.0 stored it."""
+    path = max(store.glob("catalog/*"))
+    last = decode_document(path.read_bytes())
+    del last["changes"][-1]["relation"]["definition"]["bindings"]
+    content = encode_document("catalog", {**last, "nonce": 1, "parent_nonce": last["nonce"]}, 2)
+    (store / "staging").write_bytes(content)
+    (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
+
+
+def test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage(tmp_path):
+    pq.write_table(pa.table({"price": [500], "weight": [5]}), tmp_path / "archive.parquet")
+    with MemoryBucket() as bucket:
+        bucket.put_object("data/archive/0.parquet", (tmp_path / "archive.parquet").read_bytes())
+        config = ClusterConfig("s3://bucket/data", 1, environment=bucket.client_environment)
+        with Cluster(config, tmp_path) as cluster:
+            cluster.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
+            cluster.execute("CREATE VIEW parcels AS SELECT * FROM archive UNION ALL SELECT * FROM recent")
+            remove_bindings(tmp_path / "store")
+            replacement = "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
+            bucket.intercept_request = lambda _method, key, _query: (
+                (400, "InvalidRequest") if "archive" in key else None
+            )
+            with raises_sqlstate("58030", 'view "parcels"'):
+                cluster.execute(replacement)
+            bucket.intercept_request = lambda *_: None
+            assert cluster.fetch_value("SELECT sum(price) FROM parcels") == 600
+            cluster.execute(replacement)
+            with raises_sqlstate("42703"):
+                cluster.execute("SELECT sum(price) FROM parcels")
 
 
 def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):

@@ -7,6 +7,7 @@ use std::time::Duration;
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, spawn_essential_task};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
+use plimsoll_storage::limit_running_time;
 use plimsoll_store::{
     Activity, Claims, Collector, QueryRecord, STORE_OUTAGE_TIMEOUT, StoreAccess, build_lost_delivery_error,
 };
@@ -24,6 +25,8 @@ const QUEUE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(42);
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a statement's confirmation waits for the store to record that it has ended.
 const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a commit waits for the store to record its claims on temporary tables.
+const TEMPORARY_CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
@@ -106,20 +109,25 @@ impl Service {
         }
     }
 
-    /// Waits until the stored activity claims every temporary table, so that a pause right after a commit loses none.
-    pub(crate) async fn save_temporary_claims(&self) {
-        let query_ids = self.store.list_claims().temporary_query_ids;
+    /// Waits until the stored activity claims the temporary tables' files that `query_ids` wrote.
+    ///
+    /// It precedes the commit's check that their writes are pending, so no pause can lose a confirmed table.
+    pub(crate) async fn save_temporary_claims(&self, query_ids: BTreeSet<String>) -> Result<()> {
+        let mut last_error = error!(Io, "the store did not answer");
         let update = async {
-            let mut written = self.activity.lock().await;
-            match query_ids.is_subset(&written.claims.temporary_query_ids) {
-                true => Ok(()),
-                false => self.write_activity(&mut written, false).await,
+            while !query_ids.is_empty() {
+                let mut written = self.activity.lock().await;
+                if query_ids.is_subset(&written.claims.temporary_query_ids) {
+                    break;
+                }
+                let Err(error) = self.write_activity(&mut written, false).await else { break };
+                last_error = error;
+                drop(written);
+                sleep(OUTAGE_CHECK_INTERVAL).await;
             }
         };
-        if !query_ids.is_empty() {
-            // The periodic flushes repeat it, and report their errors.
-            _ = timeout(END_RECORD_TIMEOUT, update).await;
-        }
+        let outcome = limit_running_time(TEMPORARY_CLAIM_TIMEOUT, update).await;
+        outcome.ok_or_else(|| last_error.with_context(format_args!("cannot claim a temporary table's files")))
     }
 
     /// Ensures that a finished query whose first delivery has just begun does not stay finished if this process is lost.

@@ -197,6 +197,10 @@ impl Session {
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
+        let temporary_claim = changes.claim_temporary_relations(&self.service.store);
+        if let Some(relations) = &temporary_claim {
+            self.interrupt.run(self.service.save_temporary_claims(relations.list_query_ids())).await?;
+        }
         let planned = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.
         let plan_commit = |catalog: &Catalog| {
@@ -211,7 +215,6 @@ impl Session {
         let (temporary_relations, appended_tables) = planned.into_inner();
         self.service.appended_tables.lock().extend(appended_tables);
         self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
-        self.service.save_temporary_claims().await;
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
         Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plimsoll_planner::{BindingRecorder, NameBindings, RESPELLED_LABEL};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Dependency, Relation, RelationKey, SchemaId};
 
 use crate::Session;
@@ -129,7 +129,8 @@ impl ViewUpgrades {
 }
 
 impl Session {
-    /// Call it before the columns of the relation at `key` change. A view that already fails gets no bindings.
+    /// Call it before the columns of the relation at `key` change. A view that already fails gets no bindings. If it
+    /// may only have an outage, this fails, since the view could afterwards read other columns.
     pub(crate) async fn prepare_view_upgrades(
         &self,
         catalog: &Catalog,
@@ -147,10 +148,20 @@ impl Session {
             let (resolver, recorder) =
                 (Resolver::new(self, Purpose::Describe)?, Arc::<BindingRecorder>::default());
             let opening = resolver.open_stored_view(&view_key, &view.definition, 0, Some(recorder.clone()));
-            if Box::pin(opening).await.is_ok()
-                && let current = recorder.take_bindings()
-                && check_earlier_labels(&view_key.name, &current).is_ok()
-            {
+            if let Err(error) = Box::pin(opening).await {
+                use ErrorKind::{InvalidAuthorization, Io, OutOfMemory, SourceChanged};
+                if !matches!(error.kind, Io | SourceChanged | OutOfMemory | InvalidAuthorization)
+                    && error.get_failure().is_none()
+                {
+                    continue;
+                }
+                return Err(error.with_context(format_args!(
+                    "cannot record the columns that view \"{}\" reads; try again, or drop the view",
+                    view_key.name
+                )));
+            }
+            let current = recorder.take_bindings();
+            if check_earlier_labels(&view_key.name, &current).is_ok() {
                 *bindings = Some(current);
                 upgrades.push((view_key, view.clone(), upgraded.into()));
             }

@@ -26,7 +26,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// Bytes in the socket's send buffer move unobserved. This is Linux's default limit on that buffer.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// The timeout of a request is extended by the time in which its buffered bytes drain at this rate.
-const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
+pub(crate) const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
 
 #[derive(Debug)]
 pub struct TimedClient {

@@ -54,7 +54,7 @@ pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 use crate::mount_table::remove_parent_components;
 pub use crate::mounts::{check_mount, enable_mount_recording, load_mount_points, replace_recorded_mounts};
-pub use crate::response::{WriteAttempts, send_request};
+pub use crate::response::{WriteAttempts, enable_upload_retry, send_request};
 pub use crate::state_directory::{find_store_record_path, replace_file};
 pub use crate::throttle::{is_bucket_throttled, prioritize_requests};
 pub use crate::timer::{limit_running_time, sleep_while_running};

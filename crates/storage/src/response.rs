@@ -2,8 +2,8 @@
 //! that lasts, and of the errors that AWS's clients recognize by their code.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,9 +11,10 @@ use futures::FutureExt;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use tokio::time::Instant;
 
-use crate::TimedClient;
 use crate::errors::{SERVICE_UNAVAILABLE, parse_error_code};
+use crate::http_client::MIN_DRAIN_BYTES_PER_SECOND;
 use crate::throttle::Throttle;
+use crate::{RepeatableWrite, TimedClient, limit_running_time};
 
 const BAD_REQUEST: u16 = 400;
 const FORBIDDEN: u16 = 403;
@@ -33,6 +34,24 @@ const THROTTLING_CODES: [&str; 10] = [
 ];
 const TRANSIENT_CODES: [&str; 4] =
     ["RequestTimeout", "RequestTimeoutException", "PriorRequestNotComplete", "IDPCommunicationError"];
+
+/// With the longest timeout of an upload, this stays within the 50 s for which statements wait for a store.
+const UPLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+
+static IS_UPLOAD_RETRY_ENABLED: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process retry a large upload once after its timeout. A worker needs no such retry, since its query has one.
+pub fn enable_upload_retry() {
+    IS_UPLOAD_RETRY_ENABLED.store(true, SeqCst);
+}
+
+/// The timeout of such an upload ends after `object_store` has stopped retrying.
+fn needs_upload_retry(request: &HttpRequest) -> bool {
+    IS_UPLOAD_RETRY_ENABLED.load(SeqCst)
+        && request.body().content_length() >= MIN_DRAIN_BYTES_PER_SECOND
+        && (request.extensions().get::<RepeatableWrite>().is_some()
+            || request.uri().query().is_some_and(|query| query.contains("partNumber=")))
+}
 
 /// The extension of a write whose caller needs to know whether any attempt, the client's retries included, may take effect.
 #[derive(Default)]
@@ -61,10 +80,16 @@ pub async fn send_request(
         }
         let send_time = Instant::now();
         let send_copy = || fetch_response(client, request.clone(), silence_timeout).boxed();
-        let outcome = match throttle {
+        let mut outcome = match throttle {
             None => client.hedger.send_copies(&request, &send_copy).await,
             Some(_) => send_copy().await,
         };
+        if outcome.as_ref().is_err_and(|source| source.kind() == HttpErrorKind::Timeout)
+            && needs_upload_retry(&request)
+            && let Some(Ok(reply)) = limit_running_time(UPLOAD_RETRY_TIMEOUT, send_copy()).await
+        {
+            outcome = Ok(reply);
+        }
         let (mut response, error_body) = outcome.map_err(|source| match source.kind() {
             // `object_store` would not repeat a conditional create or a deletion. The caller of a create reads an existing key back.
             HttpErrorKind::Timeout | HttpErrorKind::Interrupted if !request.method().is_safe() => {

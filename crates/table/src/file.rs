@@ -200,7 +200,7 @@ impl File {
         outcome.map_err(|error| name_file(&self.url, error))
     }
 
-    async fn load_metadata(mut self, storage: MetadataStorage) -> Result<(Self, Arc<Footer>)> {
+    pub(crate) async fn load_metadata(mut self, storage: MetadataStorage) -> Result<(Self, Arc<Footer>)> {
         let outcome = match self.load_footer(&storage).await {
             Ok(footer) => self.load_deletions(&storage, &footer).await.map(|()| footer),
             failure => failure,

@@ -13,15 +13,22 @@ use crate::{Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
 #[derive(Default)]
 pub struct TemporaryRelations(pub(super) Vec<Change>);
 
+impl TemporaryRelations {
+    /// Returns the queries that wrote their files.
+    pub fn list_query_ids(&self) -> BTreeSet<String> {
+        let files = self.0.iter().flat_map(|change| match change {
+            Change::AddFiles { files, .. } => &files[..],
+            _ => &[],
+        });
+        files.filter_map(|file| Some(parse_attempt_id(&file.key)?.query_id.to_string())).collect()
+    }
+}
+
 impl Claim for TemporaryRelations {
     fn add_claims(&self, claims: &mut Claims, _: &Catalog) {
-        for change in &self.0 {
-            let Change::AddFiles { files, .. } = change else { continue };
-            let attempt_ids = files.iter().filter_map(|file| parse_attempt_id(&file.key));
-            let query_ids = attempt_ids.map(|attempt_id| attempt_id.query_id.to_string());
-            claims.query_ids.extend(query_ids.clone());
-            claims.temporary_query_ids.extend(query_ids);
-        }
+        let query_ids = self.list_query_ids();
+        claims.query_ids.extend(query_ids.clone());
+        claims.temporary_query_ids.extend(query_ids);
     }
 }
 

@@ -139,6 +139,15 @@ impl CatalogTransaction {
         self.temporary_relations = store.register_claim(relations);
     }
 
+    /// Claims the files of the temporary tables that a commit would leave, until the result is dropped.
+    pub fn claim_temporary_relations(&self, store: &Store) -> Option<Arc<TemporaryRelations>> {
+        self.may_have_temporary_relations().then(|| {
+            store.register_claim(
+                self.overlay_changes(store.get_cached_catalog()).extract_temporary_relations(),
+            )
+        })
+    }
+
     pub fn may_have_temporary_relations(&self) -> bool {
         let mut changes = self.temporary_relations.0.iter().chain(self.list_changes());
         changes.any(|change| matches!(change, Change::SetRelation { key, .. } if key.schema_id == SchemaId::TEMPORARY))

@@ -75,6 +75,7 @@ pub struct Collector {
     pub(super) deleted_keys: HashSet<String>,
     next_expiry: Instant,
     was_unwritable: bool,
+    has_refill_failed: bool,
     /// When each query was reported as lost that its coordinator may still complete, and where its timeline then ended.
     resumable_ids: HashMap<String, (Instant, u64)>,
     resumed_ids: Vec<String>,
@@ -114,6 +115,7 @@ impl Collector {
             deleted_keys: HashSet::new(),
             next_expiry: Instant::now(),
             was_unwritable: false,
+            has_refill_failed: false,
             resumable_ids: HashMap::new(),
             resumed_ids: Vec::new(),
             restored_ids: HashSet::new(),
@@ -161,10 +163,12 @@ impl Collector {
             tracing::warn!("cannot delete expired objects: {error}");
         }
         // The reserve must get the freed space before the writers that wait for it.
-        if (self.collect_tables(&mut pass).await? || is_expiry_due)
-            && let Err(error) = self.store.refill_reserve().await
-        {
-            tracing::warn!("cannot refill the reserve: {error}");
+        if self.collect_tables(&mut pass).await? || is_expiry_due {
+            let refill = self.store.refill_reserve().await;
+            self.has_refill_failed =
+                refill.inspect_err(|error| tracing::warn!("cannot refill the reserve: {error}")).is_err();
+        } else if self.has_refill_failed && self.store.is_reserve_exhausted().await == Ok(true) {
+            self.has_refill_failed = self.store.refill_reserve().await.is_err();
         }
         match self.read_resumed_records().await {
             Ok(records) => {

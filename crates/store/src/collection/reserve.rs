@@ -24,7 +24,8 @@ pub(crate) enum ReserveUser {
 }
 
 impl ReserveUser {
-    /// Returns the user for a commit of `changes` to `catalog`. The last block goes only to one that frees as much.
+    /// Returns the user for a commit of `changes` to `catalog`. The last block goes only to one that frees twice as
+    /// much, since writers take some of that space before the block is rewritten.
     pub(crate) fn find_for_commit(catalog: &Catalog, changes: &[Change]) -> Self {
         let removed_sizes = changes.iter().filter_map(|change| match change {
             Change::RemoveAllFiles { relation_id } => {
@@ -35,7 +36,7 @@ impl ReserveUser {
         });
         match removed_sizes.reduce(u64::saturating_add) {
             None => Self::Probe,
-            Some(byte_count) if byte_count < BLOCK_BYTES as u64 => Self::Orphan,
+            Some(byte_count) if byte_count < 2 * BLOCK_BYTES as u64 => Self::Orphan,
             Some(_) => Self::DropTable,
         }
     }
@@ -106,6 +107,11 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the block that is used last is missing.
+    pub(crate) async fn is_reserve_exhausted(&self) -> Result<bool> {
+        Ok(!self.has_object(&get_block_key(BLOCK_COUNT - 1)).await?)
     }
 
     /// Deletes the first of `keys` that exists, and returns whether there was one.

@@ -157,9 +157,12 @@ impl Collector {
         for &attempt_id in attempts.difference(&retained) {
             let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
             // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
-            if self.is_unclaimed(pass, attempt_id, directory.clone())
-                && catalog.ended_writes.contains_key(&attempt_id.query_id.to_string())
-            {
+            let has_ended = catalog.ended_writes.contains_key(&attempt_id.query_id.to_string());
+            // A temporary table is confirmed if its write is pending once its claim is stored. That claim can be later than
+            // the pass that ended the write, or overwritten by it, so the files stay for another half of the timeout.
+            let is_end_old =
+                has_ended && self.advance_age(pass, format!("end of {directory}"), 2 * pass.dropped_elapsed);
+            if self.is_unclaimed(pass, attempt_id, directory.clone()) && is_end_old {
                 self.store.delete_unused_directory(&catalog, &directory).await?;
                 has_deleted = true;
             }

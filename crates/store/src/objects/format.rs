@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use object_store::{ObjectMeta, ObjectStoreExt, RetryError};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{check_mount, enable_mount_recording, replace_recorded_mounts};
+use plimsoll_storage::{check_mount, enable_mount_recording, enable_upload_retry, replace_recorded_mounts};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -88,6 +88,7 @@ impl Store {
         // The mount of a superseded store must not be recorded.
         self.read_store_record().await?;
         enable_mount_recording();
+        enable_upload_retry();
         // A backup may have been restored to the local disk, in place of a file system that was lost.
         if let Some(directory) = &self.directory
             && self.is_certain_backup().await?

@@ -15,7 +15,7 @@ use super::{Revision, TableVersion};
 use crate::column::is_same_name;
 use crate::directory::Declaration;
 use crate::{
-    MetadataStorage, SnapshotRequest, Table, TableColumn, TableDefinition, TableSnapshot, TableSource,
+    File, MetadataStorage, SnapshotRequest, Table, TableColumn, TableDefinition, TableSnapshot, TableSource,
 };
 
 /// The pauses before a log is read again, since one that is being written or cleaned up can look damaged.
@@ -122,7 +122,12 @@ impl OpenedVersion {
             return Err(self.build_column_error());
         }
         let files = successor.load_files().await?;
-        if let Some(error) = files.iterate_files().find_map(|file| missing_files.remove(&file.get_id())) {
+        let find_error = |file: File| Some((missing_files.remove(&file.get_id())?, file));
+        for (error, file) in Vec::from_iter(files.iterate_files().filter_map(find_error)) {
+            // The file may have been restored since an earlier query missed it.
+            if file.load_metadata(self.storage.clone()).await.is_ok() {
+                continue;
+            }
             // A cleanup removes the files of earlier versions before their commits.
             return Err(match self.revision {
                 Revision::Latest => error,

@@ -1,0 +1,8 @@
+# A view of 0.5.0 changed its meaning if its table was replaced during an outage
+
+- **Found by** the operator tester (a model).
+- **Symptom.** A table was replaced with another order of columns while another source of a view over it was down. The view then returned the other column.
+- **Cause.** Such a view gets its bindings before the change, and any error counted as a view that was already invalid.
+- **Fix.** An error of storage, credentials or memory fails the change.
+- **Cost.** If a source of such a view is gone for good, the view must be dropped before its tables are replaced or altered.
+- **Test.** `test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage` in `tests/store/test_view_bindings.py`, which failed without the fix.
