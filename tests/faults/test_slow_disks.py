@@ -83,3 +83,21 @@ def test_equally_slow_disks_restart_no_query(tmp_path):
         with suppress(TimeoutError):
             wait_until(lambda: future.done() or fetch_status("retry_reason"), "the query restarts or ends")
         assert fetch_status("retry_reason") is None
+
+
+def test_cancelled_query_stops_spilling_to_a_slow_disk(config, tmp_path):
+    """The sort spills runs of 32 MiB, each of which takes a minute."""
+    config = replace(config, worker_count=1, thread_count=2, memory_cap_bytes=600_000_000)
+    with (
+        Cluster(config, tmp_path) as cluster,
+        cluster.workers[0].cgroup.limit_disk(cluster.state_directory, 550_000),
+    ):
+        with (
+            cluster.connect(options="-cpartition_cache=off") as connection,
+            run_in_background(connection, "EXPLAIN ANALYZE SELECT id, id / 3, grams FROM scans ORDER BY id"),
+        ):
+            wait_until(
+                lambda: cluster.fetch_value("SELECT spill_bytes FROM system.workers"), "the query spills", 200
+            )
+        sql = "SELECT reserved_bytes + spill_bytes = 0 FROM system.workers"
+        wait_until(lambda: cluster.fetch_value(sql), "the query is released", 30)

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::{Duration, Instant};
 
@@ -126,7 +126,12 @@ impl SpillDirectory {
             extent_count: AtomicU64::new(0),
             index_demand: AtomicU32::new(0),
         };
-        SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
+        SpillSpace {
+            query: Arc::new(query),
+            open_file: Arc::default(),
+            is_cancelled: Arc::default(),
+            written_bytes: Arc::default(),
+        }
     }
 
     /// Writes to a temporary file, so that [`Self::get_counters`] shows the speed of a disk that no query uses.
@@ -253,6 +258,7 @@ struct QuerySpace {
 pub struct SpillSpace {
     query: Arc<QuerySpace>,
     open_file: Arc<Mutex<Weak<SpillFile>>>,
+    is_cancelled: Arc<AtomicBool>,
     written_bytes: Arc<AtomicU64>,
 }
 
@@ -265,7 +271,13 @@ impl SpillSpace {
     /// Like [`Self::create_sibling`], under the same quota but with separate files. A file is freed only with its
     /// last extent, so consumers with different lifetimes must not share one.
     pub fn create_separate_sibling(&self) -> Self {
-        Self { open_file: Arc::default(), ..self.create_sibling() }
+        Self { open_file: Arc::default(), is_cancelled: Arc::default(), ..self.create_sibling() }
+    }
+
+    /// Fails all further writes, except those of separate siblings. A revocation that has begun would otherwise keep an ended
+    /// query's memory for as long as a slow disk takes.
+    pub fn cancel_writes(&self) {
+        self.is_cancelled.store(true, Relaxed);
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -304,6 +316,9 @@ impl SpillSpace {
     pub(crate) fn allocate_range(&self, length: u64) -> Result<FileRange> {
         let (query, directory) = (&self.query, &self.query.directory);
         let config = &directory.config;
+        if self.is_cancelled.load(Relaxed) {
+            bail!(Cancelled, "the query has ended, so its spill files take no further writes");
+        }
         if config.query_quota_bytes == 0 {
             let error = error!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
             return Err(error.with_failure(Resource::SpillDisk, Cause::QuotaExceeded));

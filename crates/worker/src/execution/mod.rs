@@ -263,7 +263,10 @@ impl Execution {
 
 impl Drop for Execution {
     fn drop(&mut self) {
-        self.state.iterate_task_groups().for_each(|task_group| self.state.scheduler.cancel(task_group));
+        self.state
+            .member_resources
+            .values()
+            .for_each(|resources| resources.cancel_work(&self.state.scheduler));
     }
 }
 
@@ -296,6 +299,13 @@ struct StageState {
 struct MemberResources {
     task_group: Arc<TaskGroup>,
     spill_space: SpillSpace,
+}
+
+impl MemberResources {
+    fn cancel_work(&self, scheduler: &Arc<TaskScheduler>) {
+        scheduler.cancel(&self.task_group);
+        self.spill_space.cancel_writes();
+    }
 }
 
 type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
@@ -435,7 +445,7 @@ impl ExecutionState {
         stages.iter().for_each(|&stage| self.get_stage(stage).dropped.cancel());
         for &stage in stages {
             self.get_stage(stage).closed.cancel();
-            self.scheduler.cancel(&self.get_resources(stage).task_group);
+            self.get_resources(stage).cancel_work(&self.scheduler);
             self.release_stage_state(stage);
             let plan_stages = &self.spec.plan.stages;
             self.lower_minimum(plan_stages[stage].get_exchange_minimum_bytes(plan_stages));
