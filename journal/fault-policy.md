@@ -42,8 +42,3 @@ the only worker's restart.
   reported the outage and the next attempt uses no CPU at the deadline, the query now fails.
 - Fair CPU shares alone did not replace the burst limit. A burst took all 48 running queries of its user, whose cheap query on other columns
   then queued for 6.1 s. The last of the 48 is now kept from the burst.
-
-## Open
-
-Seed 2938 of `promises_hold_for_groups_under_random_faults` fails, alone among 2,700 extra seeds. The query's last interruption is a
-preemption, apparently during the 10 s in which its worker's hung disk was not yet noticed. It then waits as a queued query, with no deadline.

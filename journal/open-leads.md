@@ -10,8 +10,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Hangs and failures
 
-- With `sharing_fuzz --workers 5`, a member of seed 910186 exceeds the result quota (53400) only in its group.
-- `sharing_fuzz` also reports seeds 1004 and 1100, whose results are within 1% of its quota. That is probably the cause of the line above too.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
@@ -37,6 +35,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
+- `sharing_fuzz` reports seeds 1004 and 1100, whose results are within 1% of its quota. A pass stores the same rows in slightly more or fewer bytes, so the first succeeds only when it runs
+  again alone, and the second only in its pass. Neither fails because of sharing.
 - The fault check's matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 
 ## From the testers of the first fixes after 0.5.0

@@ -237,3 +237,30 @@ def test_evicted_members_do_not_delay_their_cached_join(generate_freight, tmp_pa
             f"""SELECT attempt_count, shared_with_count, partition_cache_read_bytes > 0
             FROM system.queries WHERE query_id = '{query_id}'"""
         ) == [(1, 3, True)]
+
+
+def test_query_waits_for_no_fill_that_it_would_not_read(tmp_path):
+    """The union can use the cache only with both tables, and `b` is not worth a fill at its first use."""
+    (data := tmp_path / "data").mkdir()
+    keys = np.random.default_rng(1).permutation(6_000_000)
+    pq.write_table(pa.table({"key": keys}), data / "a.parquet", row_group_size=200_000)
+    (data / "b.parquet").hardlink_to(data / "a.parquet")
+    filling_sql = "SELECT count(*) FROM (SELECT key FROM a GROUP BY key) t"
+    union_sql = filling_sql.replace("FROM a", "FROM (SELECT key FROM a UNION ALL SELECT key FROM b) u")
+    endless_sql = "SELECT max(md5(repeat(key::text, 100000))) FROM a"
+    waiting_sql = "wait_reason LIKE '%to be filled'"
+    with Cluster(ClusterConfig(data, 2, 1), tmp_path / "state") as cluster, ExitStack() as stack:
+
+        def start_query(sql, options):
+            connection = stack.enter_context(cluster.connect(options=f"-cpriority=low {options}"))
+            return stack.enter_context(run_in_background(connection, sql))[1]
+
+        with cluster.connect(options="-cforce_group_size=1") as other, run_in_background(other, endless_sql):
+            wait_until(lambda: fetch_latest(cluster, endless_sql, "cpu_ms > 0")[0], "the endless query runs")
+            futures = [start_query(filling_sql, FORCED_CACHE)]
+            wait_until(lambda: fetch_latest(cluster, filling_sql, waiting_sql)[0], "a fill is pending")
+            futures.append(start_query(union_sql, ""))
+            planned_sql = "wait_reason IS DISTINCT FROM 'planning'"
+            wait_until(lambda: fetch_latest(cluster, union_sql, planned_sql)[0], "the union is planned")
+            assert not fetch_latest(cluster, union_sql, waiting_sql)[0]
+        assert [future.result().fetchall() for future in futures] == [[(len(keys),)]] * 2

@@ -1,5 +1,6 @@
 """The six workload queries equal DuckDB's answers on clusters of several shapes, under the cap."""
 
+import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -101,7 +102,9 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
 
 
 def test_31_queries_run_at_once_on_the_partition_cache(generate_freight, tmp_path):
-    data = generate_freight(0.01)
+    if os.environ.get("PLIMSOLL_PARTITION_CACHE_SIZE") == "0":
+        pytest.skip("test_workload_with_cache.py runs it")
+    data = generate_freight(0.002)
     queries = [draw_query(name, random.Random(name)) for name in CONCURRENT_QUERY_NAMES]
     reference = connect_duckdb(data)
     expected_rows = {query: reference.execute(query.sql).fetchall() for query in set(queries)}

@@ -1,5 +1,6 @@
 //! Turns a cold plan into one that reads the cache, or into a wait for the fills that it needs first.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,17 +127,28 @@ pub async fn apply_cache(
             .filter(|plan| is_forced || plan.plan.estimated_cpu_ms < cold_cpu_ms)
     };
     if !fills.is_empty() {
-        let fill_ids = Vec::from_iter(fills.iter().flat_map(|(_, fill_ids, _)| fill_ids).copied());
         // The fills of one table may be of no use without those of another.
-        if is_forced || find_cheaper_plan(coverages.clone()).await.is_some() {
-            let fill_cost: f64 = fills.iter().map(|(_, _, cost)| cost).sum();
-            let cpu_time = Duration::from_nanos(fill_cost as u64).min(Duration::from_millis(cold_cpu_ms));
-            return PlanningOutcome::Wait { fill_ids, cpu_time };
+        let plan = if is_forced { None } else { find_cheaper_plan(coverages.clone()).await };
+        let inputs = plan.iter().flat_map(|plan| &plan.plan.cached_inputs);
+        let read_ids = HashSet::<_>::from_iter(
+            inputs.flat_map(|input| &input.coverage.segments).map(|read| read.segment),
+        );
+        let (mut awaited_ids, mut fill_cost, mut unread_ids) = (Vec::new(), 0.0, Vec::new());
+        for (index, fill_ids, cost) in fills {
+            let segments = coverages[index].take().into_iter().flat_map(|coverage| coverage.segments);
+            if is_forced || segments.map(|read| read.segment).any(|id| read_ids.contains(&id)) {
+                awaited_ids.extend(fill_ids);
+                fill_cost += cost;
+            } else {
+                unread_ids.extend(fill_ids);
+            }
         }
-        fills.iter().for_each(|(index, ..)| coverages[*index] = None);
-        shared.update_state(|state, _| {
-            state.cache.sponsor_fills(consultation.requester.get_query_ids()[0], &fill_ids)
-        });
+        let query_id = consultation.requester.get_query_ids()[0];
+        shared.update_state(|state, _| state.cache.sponsor_fills(query_id, &unread_ids));
+        if !awaited_ids.is_empty() {
+            let cpu_time = Duration::from_nanos(fill_cost as u64).min(Duration::from_millis(cold_cpu_ms));
+            return PlanningOutcome::Wait { fill_ids: awaited_ids, cpu_time };
+        }
     }
     let mut chosen = find_cheaper_plan(coverages).await.unwrap_or(cold_plan);
     shared.update_state(|state, now| {
