@@ -8,5 +8,5 @@
 - **Fix.** The parameter becomes `[...]`, whose elements stay untyped, or is described as `varchar[]`. Other arrays of `varchar` are trimmed through their text. `lag` and `lead` run on `text`,
   and fail only for a row whose result has a trailing space.
 - **Second fix.** A new `varchar[]` column keeps its element type, in a descriptor that 0.5.0 reads as `text[]`. Earlier columns stay `text[]`. `cardinality` and the like accept
-  a parameter whose type is being inferred, so they no longer make the inference fail.
+  a parameter whose type is being inferred, so they no longer make the inference fail. If it fails anyway, the parameter is a `varchar[]`, which it also stays outside `ANY`.
 - **Tests.** `char_beside_an_array`, `char_beside_a_stored_array` and `lag_of_char_with_text_default` in `tests/sql/test_rare_queries.py`, and `test_parameter_has_the_value_that_it_has_in_postgres`.

@@ -8,6 +8,7 @@
 | The parameter of `INSERT ... SELECT $1 ... LIMIT n` was described as `text`, also with `ORDER BY` or in a `UNION` | The conversion did not look below those operators | It does |
 | SQLAlchemy's `FETCH FIRST (n) ROWS WITH TIES` was a syntax error | Only `ONLY` was rewritten for the parser | Both are |
 | SQLAlchemy's `payload['key']` failed on `jsonb` | There was no such subscript | It is `#>` |
+| `'"char"'::regtype` was NULL | The catalog lacked that type | It has it |
 | `jsonb_set` without `create` and `#-` refused a NULL in the path of an empty document | PostgreSQL does not read the path then | Nor does the engine |
 
 **Not reproduced.** A `jsonb_set` that raises 22P02 where PostgreSQL has rows, in 5,000 probes, and a failure of binary `regtype` parameters.

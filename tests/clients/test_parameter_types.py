@@ -166,6 +166,7 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
         ("SELECT 'b'::char(2) = ANY ($1)", None, '{"b ",c}'),
         ("SELECT 'b'::char(2) = ANY ($1), 'c'::char(2) = ANY ($1)", None, '{"b ","c "}'),
         ("SELECT 'b'::char(2) = ANY ($1), cardinality($1)", None, '{"b "}'),
+        ("SELECT 'b'::char(2) = ANY ($1), ($1)[1] IS NULL", None, '{"b "}'),
         ("SELECT date_part($1, timestamp '2026-01-01')", "text", "julian"),
         ("SELECT ($1)::date = current_date", "text", "today"),
         ("SELECT 'b'::char(2) <> ALL ($1)", None, '{"b ",c}'),
@@ -180,6 +181,11 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
 def test_parameter_has_the_value_that_it_has_in_postgres(connection, reference, sql, type_name, text):
     arguments = (sql, [(type_name, text)])
     assert fetch_text_or_sqlstate(connection, *arguments) == fetch_text_or_sqlstate(reference, *arguments)
+
+
+def test_char_ignores_spaces_in_a_function_of_a_varchar_array_parameter(connection):
+    sql, array_type = b"SELECT 'b'::char(2) = ANY (array_append($1, 'c'))", psycopg.postgres.types["varchar"]
+    assert connection.pgconn.exec_params(sql, [b'{"b "}'], [array_type.array_oid]).get_value(0, 0) == b"t"
 
 
 def test_parameters_are_quoted_literals_if_their_types_cannot_be_inferred(connection):

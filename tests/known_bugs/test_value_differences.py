@@ -22,7 +22,7 @@ def test_column_joined_to_an_empty_catalog_relation_keeps_its_type(connection):
     "sql",
     [
         "SELECT x FROM ({0}) q JOIN (VALUES (1), (3)) v (id) USING (id)",
-        "SELECT max(CASE WHEN divisor > 0 THEN (SELECT max(id + x) - 2 FROM items) END) FROM ({0}) q",
+        "SELECT max(y) FROM ({0}) q, LATERAL (SELECT CASE WHEN divisor > 0 THEN x END AS y) l",
         "SELECT max(CASE WHEN divisor > 0 THEN x END) FROM items i, LATERAL (SELECT {1} AS x) q",
     ],
 )

@@ -26,6 +26,8 @@ def assert_rows_of_postgres(connection, postgres, sql):
     [
         "SELECT sum(CASE WHEN divisor > 0 THEN x END) FROM outputs",
         "SELECT max(x) FILTER (WHERE divisor > 0), min(x) FILTER (WHERE id = 3) FROM outputs",
+        """SELECT CASE WHEN divisor > 0 THEN (SELECT count(*) FROM scans WHERE weight > x) END,
+            divisor = 0 OR EXISTS (SELECT FROM scans WHERE id = x) FROM outputs ORDER BY id""",
         "SELECT coalesce(nullif(divisor, 1), y) FROM (SELECT *, x + 1 AS y FROM outputs) q ORDER BY id",
     ],
 )
@@ -50,6 +52,7 @@ def test_guard_protects_a_limited_subquery_that_a_view_outputs(connection, postg
     [
         "sum(CASE WHEN divisor = {} THEN x END)",
         "count(x) FILTER (WHERE divisor = {})",
+        "max((SELECT x + 1)) FILTER (WHERE divisor = {})",
         "max(x) FILTER (WHERE divisor = {}) OVER ()",
         "CASE WHEN id = 0 THEN 0 WHEN divisor = {} THEN CASE WHEN x > 20 THEN x END END",
     ],

@@ -138,6 +138,7 @@ SELECT '_int4'::regtype, 'pg_catalog._text'::regtype::oid, '_int4'::regtype = 'i
 SELECT '_integer'::regtype
 SELECT '"int4"'::regtype, 'pg_catalog."text"[]'::regtype
 SELECT '"integer"'::regtype
+SELECT '"char"'::regtype, '"char"[]'::regtype::oid, 'char'::regtype, 18::regtype, '18'::regtype::text
 SELECT (-1)::regclass, (-2)::regtype::text, (id - 5)::regnamespace FROM items ORDER BY id
 SELECT name 'a', oid '7', regtype 'int4'
 SET search_path = missing

@@ -227,6 +227,25 @@ def test_column_of_another_letter_case_does_not_take_a_name(other):
         other.execute("TABLE plain")
 
 
+@pytest.mark.parametrize(
+    ("before", "after", "keeps_meaning"),
+    [(["N"], ["N", "n"], False), (["N", "n"], ["N"], False), (["N"], ["n"], True)],
+)
+def test_merged_column_is_not_replaced_by_one_of_another_letter_case(
+    connection, directory, tmp_path_factory, before, after, keeps_meaning
+):
+    path = directory / f"{tmp_path_factory.mktemp('orders').name}.parquet"
+    replace_file(path, {name: [1] for name in before})
+    query = f"SELECT count(*) FROM {path.stem} JOIN (VALUES (1)) v (n) USING (n)"
+    connection.execute(f"CREATE OR REPLACE TEMPORARY VIEW matches AS {query}")
+    replace_file(path, {name: [1] for name in after})
+    if keeps_meaning:
+        assert connection.execute("TABLE matches").fetchall() == [(1,)]
+    else:
+        with raises_sqlstate("42703", "redefine"):
+            connection.execute("TABLE matches")
+
+
 def test_new_file_does_not_shift_a_position(connection, directory):
     (directory / "scans").mkdir()
     pq.write_table(pa.table({"id": [1]}), directory / "scans/a.parquet")

@@ -503,7 +503,8 @@ fn convert_parameter_type(value_type: &Type) -> Result<DataType> {
         Type::BPCHAR | Type::REGTYPE | Type::REGNAMESPACE => {
             DataType::Custom(vec![Ident::new(value_type.name())].into(), Vec::new())
         }
-        Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR => DataType::Text,
+        Type::VARCHAR => DataType::Varchar(None),
+        Type::TEXT | Type::NAME | Type::CHAR => DataType::Text,
         Type::BOOL => DataType::Boolean,
         Type::JSON => DataType::JSON,
         Type::JSONB => DataType::JSONB,

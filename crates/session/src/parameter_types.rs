@@ -192,6 +192,8 @@ async fn infer_bound_types(
             (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
             // Beside a `char(n)`, the trailing spaces of a `varchar` do not count either.
             (Ok(SqlType::Bpchar), true) => Type::VARCHAR_ARRAY,
+            // The elements of this type bind as quoted literals.
+            (_, true) if inferred.is_none() => Type::VARCHAR_ARRAY,
             (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
             _ if inferred.is_none() => Type::UNKNOWN,
             (Ok(SqlType::Bpchar), _) => Type::BPCHAR,

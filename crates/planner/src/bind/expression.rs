@@ -39,7 +39,7 @@ struct Leaf {
 /// Binds the leaf with an index, joining a subquery to one of the given inputs.
 type LeafBinder<'a, B> = dyn FnMut(&mut B, usize, &mut [&mut Relation]) -> Result<Expr> + 'a;
 
-pub(super) fn needs_join(expr: &logical::Expr) -> bool {
+fn needs_join(expr: &logical::Expr) -> bool {
     get_subquery(expr).is_some() || split_id_conversion(expr).is_some()
 }
 
@@ -197,6 +197,9 @@ impl Binder<'_> {
         let column = match expr {
             logical::Expr::Column(name) => scope.find_column(name),
             logical::Expr::OuterReferenceColumn(_, name) => self.find_outer_column(name),
+            _ if self.reference_guards.is_some() => {
+                return self.skip_subquery(expr, target, scope, inputs[0]);
+            }
             _ if let Some((operand, body)) = split_id_conversion(expr) => {
                 return self.bind_id_conversion(operand, body, scope, inputs);
             }

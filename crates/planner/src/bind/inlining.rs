@@ -181,8 +181,18 @@ impl Binder<'_> {
 
     pub(super) fn reads_inlined_subquery(&self, expr: &logical::Expr, scope: &Scope) -> bool {
         let is_inlined = |column| self.inlined_subqueries.contains_key(&column);
-        !self.inlined_subqueries.is_empty()
-            && expr.column_refs().into_iter().filter_map(|name| scope.find_column(name)).any(is_inlined)
+        if self.inlined_subqueries.is_empty() {
+            return false;
+        }
+        let outer_names = list_references(expr).into_iter().filter_map(|reference| match reference {
+            logical::Expr::OuterReferenceColumn(_, name) => Some(name),
+            _ => None,
+        });
+        expr.column_refs()
+            .into_iter()
+            .chain(outer_names)
+            .filter_map(|name| scope.find_column(name))
+            .any(is_inlined)
     }
 
     /// Gives a copy of a view or CTE, whose columns are the values of `renames`, the inlined subqueries of the original.

@@ -196,6 +196,10 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<(Relation, Expr)> {
+        let scope = &match inputs {
+            [input] => self.bind_outer_references(subquery, scope, input)?,
+            _ => scope.clone(),
+        };
         self.outer_scopes.push(scope.clone());
         let shared_count = self.shared.len();
         let was_guarded = self.is_in_guarded_subquery;

@@ -3,19 +3,19 @@
 
 use std::collections::BTreeMap;
 
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{self as logical, lit};
+use datafusion::logical_expr::{self as logical, Subquery, lit};
 use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Function;
 
-use super::expression::needs_join;
 use super::{Binder, Scope};
-use crate::expression::{build_conjunction, build_connective, collect_columns, reads_any};
+use crate::expression::{build_cast, build_conjunction, build_connective, collect_columns, reads_any};
+use crate::guard::apply_guard;
 use crate::relation::{ColumnId, ColumnSet, Expr, Relation};
 use crate::scalar::build_logical_call;
-use crate::sql::is_volatile;
+use crate::sql::{get_subquery, is_volatile, list_references};
 
 /// The guards of the references to each column. Each guard is a list of terms.
 pub(super) type ReferenceGuards = BTreeMap<ColumnId, Vec<Vec<Expr>>>;
@@ -35,7 +35,7 @@ fn list_operands(expr: &logical::Expr) -> Vec<logical::Expr> {
         _ => return vec![expr.clone()],
     };
     let apply_filter = |argument: &logical::Expr| match filter {
-        Some(filter) if !argument.any_column_refs() => filter.clone(),
+        Some(filter) if !argument.any_column_refs() && list_references(argument).is_empty() => filter.clone(),
         Some(filter) => {
             build_logical_call("case", vec![filter.clone(), argument.clone(), lit(ScalarValue::Null)])
         }
@@ -77,7 +77,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Binds the operands of `exprs` that leave `input` unchanged, only to see the guards of their references.
+    /// Binds `exprs` without their subqueries, only to see the guards of their references. `input` stays unchanged.
     fn collect_reference_guards(
         &mut self,
         exprs: &[logical::Expr],
@@ -86,15 +86,53 @@ impl Binder<'_> {
     ) -> Result<ReferenceGuards> {
         let readers = exprs.iter().filter(|expr| self.reads_inlined_subquery(expr, scope));
         let mut operands = Vec::from_iter(readers.flat_map(list_operands));
-        operands.retain(|operand| {
-            self.reads_inlined_subquery(operand, scope)
-                && !is_volatile(operand)
-                && operand.exists(|part| Ok(needs_join(part))).is_ok_and(|exists| !exists)
-        });
+        operands.retain(|operand| self.reads_inlined_subquery(operand, scope) && !is_volatile(operand));
         self.reference_guards = Some(ReferenceGuards::new());
         let outcome = self.bind_exprs(&operands, scope, input);
         let references = self.reference_guards.take().unwrap_or_default();
         outcome.map(|_| references)
+    }
+
+    /// Returns `scope` for `subquery`, with a guarded copy in place of each inlined subquery that it reads from `input`.
+    pub(super) fn bind_outer_references(
+        &mut self,
+        subquery: &Subquery,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Scope> {
+        let mut scope = scope.clone();
+        if !self.guard.iter().all(is_deterministic) {
+            return Ok(scope);
+        }
+        for reference in &subquery.outer_ref_columns {
+            if let logical::Expr::OuterReferenceColumn(_, name) = reference
+                && let Some(index) = scope.schema.maybe_index_of_column(name)
+                && let Some(value) = self.bind_inlined_subquery(scope.columns[index], input)?
+                && self.reference_guards.is_none()
+            {
+                let mut value = build_cast(value, &self.types[scope.columns[index]], &self.types);
+                apply_guard(&mut value, &self.guard, &self.types);
+                scope.columns[index] = self.types.compute_column(input, value);
+            }
+        }
+        Ok(scope)
+    }
+
+    /// Records the guards of the references in the subquery `expr`, and returns a column of `data_type` that stands for it.
+    pub(super) fn skip_subquery(
+        &mut self,
+        expr: &logical::Expr,
+        data_type: DataType,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Expr> {
+        if let Some(subquery) = get_subquery(expr) {
+            self.bind_outer_references(subquery, scope, input)?;
+        }
+        // No guard that reads this column is usable.
+        let column = self.types.add_column(data_type);
+        self.reference_guards.get_or_insert_default().insert(column, Vec::new());
+        Ok(Expr::Column(column))
     }
 
     /// Returns the value of a copy of `column` in `input_columns` that is valid under the current guard.

@@ -107,7 +107,9 @@ impl Planner<'_> {
             let sorted_names = BTreeSet::from_iter(merged_names.iter().map(|name| name.to_lowercase()));
             self.record_column_list("NATURAL JOIN", &Vec::from_iter(sorted_names));
         }
-        if matches!(constraint, JoinConstraint::Natural | JoinConstraint::Using(_)) {
+        let (merges_columns, mut side_values) =
+            (matches!(constraint, JoinConstraint::Natural | JoinConstraint::Using(_)), Vec::new());
+        if merges_columns {
             self.record_merged_columns(&merged_names, [left.plan.schema(), right.plan.schema()]);
         }
         for name in merged_names {
@@ -116,9 +118,13 @@ impl Planner<'_> {
             let sides = [value, right_value];
             self.get_level().merged_references.extend(sides.iter().flat_map(list_references).cloned());
             self.record_paired_values(&sides);
+            side_values.extend_from_slice(&sides);
             equalities.push(build_equality(sides[0].clone(), sides[1].clone())?);
             let value = merge_values(sides, [&left.plan, &right.plan], join_type).map_err(convert_error)?;
             merged_columns.push(NamedValue { name, value: self.convert_ids(value)? });
+        }
+        if merges_columns {
+            self.record_merged_spellings(&side_values);
         }
         let mut scope = left.scope;
         scope.columns.splice(..0, merged_columns);

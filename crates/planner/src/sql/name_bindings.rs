@@ -263,6 +263,31 @@ impl Planner<'_> {
         });
     }
 
+    /// `values` are the sides of a join's merged columns. If a relation has such a name in several letter cases, only the
+    /// exact one identifies the column.
+    pub fn record_merged_spellings(&self, values: &[Expr]) {
+        self.record(|recording| {
+            let (construct, inputs) =
+                (recording.number_construct("USING or NATURAL join"), &self.levels[self.get_depth()].inputs);
+            for reference in values.iter().flat_map(list_references) {
+                let Some(number) = get_relation_number(reference) else { continue };
+                let mut columns =
+                    inputs.iter().filter(|input| get_relation_number(&input.value) == Some(number));
+                let Some(NamedValue { name, .. }) = columns.clone().find(|input| input.value == *reference)
+                else {
+                    continue;
+                };
+                let part = format!("{} of relation {number} in {construct}", name.to_lowercase());
+                recording.add_exact_binding(&part, format!("\"{name}\""));
+                if columns
+                    .all(|other| other.name == *name || other.name.to_lowercase() != name.to_lowercase())
+                {
+                    recording.add_binding(&part, "its only spelling");
+                }
+            }
+        });
+    }
+
     /// `names` are those of the columns that `alias` renames.
     pub fn record_column_aliases<'n>(
         &self,

@@ -226,6 +226,7 @@ CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 
     WHEN 1028 THEN 'oid[]' WHEN 1021 THEN 'real[]' WHEN 1022 THEN 'double precision[]' WHEN 1015 THEN 'character varying[]'
     WHEN 1182 THEN 'date[]' WHEN 1183 THEN 'time without time zone[]' WHEN 1115 THEN 'timestamp without time zone[]'
     WHEN 1185 THEN 'timestamp with time zone[]' WHEN 1187 THEN 'interval[]' WHEN 1231 THEN 'numeric[]'
+    WHEN 18 THEN '"char"' WHEN 1002 THEN '"char"[]'
     WHEN 1014 THEN 'character[]' WHEN 2205 THEN 'regclass' WHEN 2210 THEN 'regclass[]' WHEN 2206 THEN 'regtype'
     WHEN 2211 THEN 'regtype[]' WHEN 4089 THEN 'regnamespace' WHEN 4090 THEN 'regnamespace[]'
     WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
@@ -273,14 +274,15 @@ CREATE FUNCTION "$find_type" RETURN (
             SELECT oid, typname, typarray FROM pg_catalog.pg_type
             UNION ALL VALUES (23, 'int', 1007), (1700, 'decimal', 1231), (1700, 'dec', 1231), (701, 'float', 1022),
                 (1042, 'bpchar', 1014), (1042, 'char', 1014), (1043, 'char varying', 1015), (2205, 'regclass', 2210),
-                (2206, 'regtype', 2211), (4089, 'regnamespace', 4090)
+                (2206, 'regtype', 2211), (4089, 'regnamespace', 4090), (18, 'char', 1002)
         ) AS names, unnest(ARRAY[oid, nullif(typarray, 0)], ARRAY[false, true]) AS type (id, is_array)
     ) AS "$t" ("$id", "$is_array", "$base_id", "$name")
     WHERE "$parse_type"($1) IN ("$name", format_type("$base_id", -1), "$base_id"::text)
         AND "$is_array" = ($1::text ~* '(\]|\sarray)\s*$')
         -- A quoted name is exact, and no keyword.
         AND ($1::text !~ '"[^.]*$' OR strpos($1::text, '"' || "$name" || '"') > 0
-            AND "$name" NOT IN ('int', 'decimal', 'dec', 'float', 'char', 'char varying'))
+            AND ("$base_id" = 18 OR "$name" NOT IN ('int', 'decimal', 'dec', 'float', 'char', 'char varying')))
+        AND ("$base_id" <> 18 OR $1::text ~ '"char"|^18$')
 );
 -- Clients compare with the id of pg_toast, which has no relations here.
 CREATE FUNCTION regnamespaceout RETURN (
