@@ -9,3 +9,6 @@
 
 A tester (a model) later saw the same error for `catalog_head`. The client resumes a cut `GET` only if the object is unchanged, so the store now starts such a read again,
 for up to 3 s. The test is `test_cut_read_of_an_object_that_is_then_overwritten_starts_again`.
+
+**A stalled body,** seen once by the operator tester (a model). A read started again only within 3 s, but a stall is noticed after 10 s, so one stalled read of `catalog_head` failed a statement if the object
+was overwritten meanwhile. The limit is now 13 s. The test is `test_stalled_read_of_an_object_that_is_then_overwritten_starts_again`, which failed without that.

@@ -119,6 +119,19 @@ def test_column_list_of_a_view_never_names_other_columns(connection):
             connection.execute("SELECT cents FROM named")
 
 
+@pytest.mark.parametrize(
+    "query", ["WITH c AS (TABLE base) TABLE c", "(TABLE base) LIMIT 1", "(TABLE base) UNION (TABLE base)"]
+)
+def test_column_list_over_a_table_query_never_names_other_columns(connection, query):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE VIEW base AS SELECT 1 AS weight, 2 AS price")
+        connection.execute(f"CREATE VIEW named (grams, cents) AS {query}")
+        assert connection.execute("SELECT cents FROM named").fetchall() == [(2,)]
+        connection.execute("CREATE OR REPLACE VIEW base AS SELECT 4 AS price, 3 AS weight")
+        with raises_sqlstate("42703", "renames the columns (weight, price)"):
+            connection.execute("SELECT cents FROM named")
+
+
 def test_names_of_builtin_relations_do_not_hide_rows(connection):
     connection.execute(
         'CREATE VIEW generate_series AS SELECT 1 AS n; CREATE VIEW "PG_INDEX" AS SELECT 2 AS n'

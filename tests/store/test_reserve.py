@@ -1,6 +1,7 @@
 """A full bucket keeps its reserve for the commits that free space, and those can use it."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
@@ -109,3 +110,18 @@ def test_last_block_is_rewritten_soon_after_a_failed_refill(bucket, cluster):
     bucket.requests.clear()
     wait_until(lambda: bucket.count_requests("LIST", "store/activity") >= 3, "a whole pass has ended", 60)
     assert count_blocks(bucket) == 6
+
+
+@pytest.mark.parametrize("refused_prefix", ["manifests", "catalog", "activity"])
+def test_dropped_table_is_deleted_while_a_collectors_write_is_refused(bucket, cluster, refused_prefix):
+    table_keys = bucket.list_keys("store/tables/")
+    with closing(cluster.connect()) as connection:
+        connection.execute("CREATE TEMP TABLE kept AS SELECT 1")
+        connection.execute("BEGIN; CREATE TABLE uncommitted AS SELECT 1")
+        cluster.execute("DROP TABLE archive")
+        cluster.coordinators[0].kill()
+    with bucket.lock:
+        bucket.put_object(f"store/results/{1:032x}.1/0000-000000.v1.arrows", b"part")
+    refuse_writes(bucket, -1, f"store/{refused_prefix}/")
+    cluster.coordinators[0].start()
+    wait_until(lambda: not set(table_keys) & set(bucket.list_keys("store/tables/")), "it is deleted", 60)

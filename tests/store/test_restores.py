@@ -102,13 +102,12 @@ def try_upgrade(store, state_directory):
         wait_until(lambda: "lineage" in store.list_keys(""), "the store has a lineage id", 20)
         cluster.execute("CREATE VIEW trial AS SELECT 1")
         version = decode_document(store.read_object("catalog_head"))["version"]
-        wait_until(
-            lambda: any(
-                decode_document(path.read_bytes())["head"]["version"] == version
-                for path in state_directory.glob(".stores/*/record")
-            ),
-            "the commit is recorded",
-        )
+
+        def is_recorded(path):
+            record = decode_document(path.read_bytes())
+            return record["head"]["version"] == version and record["log_tail"]
+
+        wait_until(lambda: any(map(is_recorded, state_directory.glob(".stores/*/record"))), "a record")
 
 
 def write_later_probe(store, document):
@@ -123,23 +122,23 @@ def write_later_probe(store, document):
 
 
 def append_released_version(store, format_version):
-    """Commit the empty transaction with which an earlier release starts on a backup."""
-    head = decode_document(store.read_object("catalog_head"))
-    version, transaction = head["version"] + 1, {"nonce": 7, "parent_nonce": head["nonce"], "changes": []}
+    """Commit an empty transaction, as 0.4.0 and 0.5.0 do when they start on a backup."""
+    key = max(store.list_keys("catalog"))
+    version, parent = int(key.partition("/")[2]) + 1, decode_document(store.read_object(key))
+    transaction = {"nonce": 7, "parent_nonce": parent["nonce"], "changes": []}
     store.write_object(f"catalog/{version:020}", encode_document("catalog", transaction, format_version))
     store.write_object("catalog_head", encode_document("head", {"version": version, "nonce": 7}))
 
 
 @pytest.mark.parametrize(
     ("name", "format_version"),
-    [("released_store_73f8706", None), ("released_store_edab888", 1), ("released_store_3760657", 2)],
+    [("released_store_73f8706", 1), ("released_store_edab888", 1), ("released_store_3760657", 2)],
 )
 def test_store_is_upgraded_again_after_a_rollback(store, tmp_path, name, format_version):
     write_released_store(store, name)
     try_upgrade(store, tmp_path)
     write_released_store(store, name, ["probe"])
-    if format_version:
-        append_released_version(store, format_version)
+    append_released_version(store, format_version)
     write_later_probe(store, {})
     try_upgrade(store, tmp_path)
 
@@ -173,9 +172,21 @@ def test_old_disk_with_a_new_probe_is_no_rollback(store, tmp_path, name):
     write_released_store(store, name)
     write_later_probe(store, {})
     check_start_refused(build_config(store), tmp_path)
-    # A disk with another head, to which a running coordinator has written its probe.
+    # Another log, to which a running coordinator has written its probe.
     append_released_version(store, 1 if "edab888" in name else 2)
     write_later_probe(store, current_probe)
+    check_start_refused(build_config(store), tmp_path)
+
+
+@pytest.mark.parametrize("is_first_coordinator", [True, False])
+def test_copy_of_an_earlier_version_is_no_rollback(store, tmp_path, is_first_coordinator):
+    write_released_store(store, "released_store_3760657")
+    append_released_version(store, 2)
+    if not is_first_coordinator:
+        run_statements(store, tmp_path / "first")
+    try_upgrade(store, tmp_path)
+    write_released_store(store, "released_store_3760657")
+    write_later_probe(store, {})
     check_start_refused(build_config(store), tmp_path)
 
 

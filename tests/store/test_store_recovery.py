@@ -431,6 +431,9 @@ class CuttingProxy(Proxy):
     def cut_response(self, content):
         return content[:-20]
 
+    def end_connection(self, client):
+        client.shutdown(socket.SHUT_RDWR)
+
     def serve_connection(self, client):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
 
@@ -446,7 +449,7 @@ class CuttingProxy(Proxy):
                     client.sendall(self.cut_response(content))
                     break
                 client.sendall(content)
-            client.shutdown(socket.SHUT_RDWR)
+            self.end_connection(client)
 
 
 class OverwritingProxy(CuttingProxy):
@@ -464,6 +467,26 @@ def test_cut_read_of_an_object_that_is_then_overwritten_starts_again(minio, tmp_
             cluster.execute("CREATE VIEW earlier AS SELECT 1")
             # A read of the collector may take a cut, so there are several.
             for index in range(5):
+                proxy.pattern = b"plimsoll head"
+                cluster.execute(f"CREATE VIEW view_{index} AS SELECT 1")
+                assert proxy.pattern is None
+
+
+class StallingProxy(OverwritingProxy):
+    """Keeps the connection of the cut response open until the client closes it."""
+
+    def end_connection(self, client):
+        client.recv(1, socket.MSG_PEEK)
+
+
+def test_stalled_read_of_an_object_that_is_then_overwritten_starts_again(minio, tmp_path):
+    with StallingProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=minio.get_url(tmp_path.name), environment=environment, worker_count=0)
+        with Cluster(config, tmp_path) as cluster:
+            cluster.execute("CREATE VIEW earlier AS SELECT 1")
+            # A read of the collector may take a stall.
+            for index in range(2):
                 proxy.pattern = b"plimsoll head"
                 cluster.execute(f"CREATE VIEW view_{index} AS SELECT 1")
                 assert proxy.pattern is None

@@ -200,8 +200,8 @@ impl Execution<'_> {
             let recorder = Arc::<BindingRecorder>::default();
             let plan =
                 self.resolver.plan_view(&query.sql, &target.column_names, Some(recorder.clone())).await?;
-            let renamed_count = if query.sql.contains('*') { target.column_names.len() } else { 0 };
-            let renamed_columns = self.resolver.list_renamed_columns(&plan, renamed_count).await?;
+            let renamed_columns =
+                self.resolver.list_renamed_columns(&plan, target.column_names.len()).await?;
             let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View).await?;
             let mut names = binding.required_relations;
             let references =

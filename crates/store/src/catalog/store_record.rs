@@ -5,11 +5,13 @@
 //! and so must one without an id, unless an earlier release has used it since. One with a superseded id is refused. Any other
 //! store supersedes the recorded one.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use futures::future::try_join_all;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::{find_store_record_path, limit_running_time, replace_file, run_file_access};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::Store;
 use crate::catalog::log::{Head, get_version_key};
 use crate::collection::reserve::is_store_full;
+use crate::objects::READ_CONCURRENCY;
 use crate::objects::clock::Probe;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, LINEAGE_KEY, PROBE_KEY};
@@ -50,15 +53,15 @@ pub(crate) struct StoreRecord {
     superseded: Vec<Lineage>,
     /// A time of the store's clock at which the store had the id.
     store_time: Option<SystemTime>,
-    /// The head that the store had before it got an id.
-    pre_upgrade_head: Option<Head>,
+    /// The nonces of the last versions at a time when the store had its id. So no copy without the id has a later version.
+    log_tail: Option<BTreeMap<u64, u64>>,
 }
 
 impl StoreRecord {
     fn replace_lineage(&mut self, lineage: Lineage) {
         let previous = std::mem::replace(&mut self.lineage, lineage);
         // The next save then writes the record.
-        (self.head, self.store_time) = Default::default();
+        (self.head, self.store_time, self.log_tail) = Default::default();
         self.superseded.retain(|&other| other != lineage);
         self.superseded.extend(Some(previous).filter(|&previous| previous != Lineage::default()));
     }
@@ -96,16 +99,51 @@ impl Store {
         Ok(self.read_lineage().await?.and_then(|stored| stored.store_url))
     }
 
-    /// Returns whether an earlier release has run on the store since `record` was saved, as after a rollback.
+    /// Returns whether an earlier release has committed to the store since `record` was saved, as after a rollback.
     async fn is_used_by_earlier_release(&self, record: &StoreRecord) -> Result<bool> {
-        let Some(store_time) = record.store_time else { return Ok(false) };
+        let (Some(store_time), Some(log_tail)) = (record.store_time, &record.log_tail) else {
+            return Ok(false);
+        };
+        // A mount that returns over its restored backup has other versions too, but no later probe of such a release.
         let probe_time = self.read_metadata(PROBE_KEY).await?.map(|probe| probe.last_modified.into());
-        // A coordinator writes its probe to an old disk too, and a copy of that disk can have new times.
-        Ok(probe_time > Some(store_time)
-            && skip_unreadable(self.read_document::<Probe>(PROBE_KEY).await)?
+        if probe_time <= Some(store_time)
+            || skip_unreadable(self.read_document::<Probe>(PROBE_KEY).await)?
                 .flatten()
-                .is_some_and(|probe| !probe.supports_lineage)
-            && record.pre_upgrade_head != Some(self.read_head().await?))
+                .is_none_or(|probe| probe.supports_lineage)
+        {
+            return Ok(false);
+        }
+        // A copy of an old disk can have new times, but its log is a prefix of the recorded one.
+        let first_version = log_tail.keys().next().copied().unwrap_or_default();
+        let Some(&version) = self.list_versions_after(first_version.saturating_sub(1)).await?.last() else {
+            return Ok(false);
+        };
+        Ok(match log_tail.get(&version) {
+            Some(&nonce) => self.read_transaction(version).await?.is_some_and(|found| found.nonce != nonce),
+            None => log_tail.keys().all(|&known_version| known_version < version),
+        })
+    }
+
+    /// Adds the record's `log_tail` if it lacks one. The store must have the record's id.
+    async fn record_log_tail(&self) -> Result<()> {
+        if self.store_record.lock().as_ref().is_none_or(|(_, record)| record.log_tail.is_some()) {
+            return Ok(());
+        }
+        let catalog = self.read_catalog().await?;
+        let read_nonce = |version| async move {
+            let transaction = skip_unreadable(self.read_transaction(version).await)?.flatten();
+            Result::<_>::Ok(transaction.map(|transaction| (version, transaction.nonce)))
+        };
+        let versions = (1..catalog.version).rev().take(READ_CONCURRENCY);
+        let mut log_tail =
+            BTreeMap::from_iter(try_join_all(versions.map(read_nonce)).await?.into_iter().flatten());
+        log_tail.insert(catalog.version, catalog.nonce);
+        self.verify_version(catalog.version, catalog.nonce).await?;
+        if let Some((_, record)) = &mut *self.store_record.lock() {
+            // Without a time, the next save writes the record.
+            (record.log_tail, record.store_time) = (Some(log_tail), None);
+        }
+        Ok(())
     }
 
     /// Returns the store's lineage, whether it is an unused backup or was rolled back, and its record. Fails if the store is
@@ -132,10 +170,6 @@ impl Store {
     pub(crate) async fn load_store_record(&self) -> Result<()> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(()) };
         let (mut lineage, is_backup, mut record) = self.read_store_record().await?;
-        if lineage == Lineage::default() {
-            // 0.3.0 and earlier releases wrote no head.
-            record.pre_upgrade_head = Some(self.read_head().await?).filter(|head| head.version > 0);
-        }
         // An operator deletes the head and the checkpoint to continue without a lost version.
         let is_restored = is_backup
             || self.read_metadata(HEAD_KEY).await?.is_none()
@@ -169,8 +203,10 @@ impl Store {
         let StoredLineage { mut lineage, store_url } = self.read_lineage().await?.unwrap_or_default();
         let mut record = self.store_record.lock().clone().map(|(_, record)| record).unwrap_or_default();
         let has_url = store_url.as_deref() == Some(&self.url);
-        if (has_url && lineage == record.lineage) || record.superseded.contains(&lineage) {
+        if record.superseded.contains(&lineage) {
             return Ok(());
+        } else if has_url && lineage == record.lineage {
+            return self.record_log_tail().await;
         }
         self.verify_cached_version().await?;
         if !has_url {
@@ -183,7 +219,7 @@ impl Store {
             record.replace_lineage(lineage);
             *self.store_record.lock() = Some((path, record));
         }
-        Ok(())
+        self.record_log_tail().await
     }
 
     /// Fails if the loaded catalog lacks the recorded version.

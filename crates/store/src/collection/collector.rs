@@ -18,7 +18,7 @@ use plimsoll_protocol::{Error, ErrorKind, Result};
 use tokio::time::Instant;
 
 use crate::collection::activity::StoredActivity;
-use crate::collection::reserve::{ReserveUser, is_store_full};
+use crate::collection::reserve::{ReserveUser, is_store_full, skip_full_store};
 use crate::objects::READ_CONCURRENCY;
 use crate::objects::clock::is_expired;
 use crate::objects::document::skip_unreadable;
@@ -103,7 +103,8 @@ impl Pass {
 }
 
 impl Collector {
-    pub fn new(store: Store, retention: Retention) -> Self {
+    pub fn new(mut store: Store, retention: Retention) -> Self {
+        store.is_collector = true;
         Self {
             store,
             retention,
@@ -239,7 +240,7 @@ impl Collector {
 
     async fn collect_activity(&mut self, pass: &mut Pass) -> Result<Vec<QueryRecord>> {
         let mut lost_queries = Vec::new();
-        for object in self.store.list_objects(ACTIVITY_PREFIX).await? {
+        'activities: for object in self.store.list_objects(ACTIVITY_PREFIX).await? {
             let key = object.location.as_ref();
             let Some(activity) = skip_unreadable(self.store.read_document::<StoredActivity>(key).await)?
             else {
@@ -292,7 +293,9 @@ impl Collector {
             let mut resumable_ids = Vec::new();
             for query in &mut queries {
                 let is_writing = activity.writing_query_ids.contains(&query.query_id);
-                let error = self.end_lost_query(query, is_writing).await?;
+                let Some(error) = skip_full_store(self.end_lost_query(query, is_writing).await)? else {
+                    continue 'activities;
+                };
                 let is_resumable = match error {
                     Some(_) => query.statistics.attempt_count == 0 || is_writing,
                     None => query.error.is_some(),
@@ -308,7 +311,11 @@ impl Collector {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
-            self.store.abandon_activity(key, activity.temporary_query_ids).await?;
+            if skip_full_store(self.store.abandon_activity(key, activity.temporary_query_ids).await)?
+                .is_none()
+            {
+                continue;
+            }
             self.resumable_ids.extend(resumable_ids);
             lost_queries.extend(queries);
         }
@@ -453,6 +460,7 @@ impl Collector {
             .map(|attempt_id| async move { (attempt_id, store.read_outcome(attempt_id.query_id).await) });
         // The reads finish first, because a deletion would let their deadlines pass.
         let outcomes: Vec<_> = reads.buffer_unordered(READ_CONCURRENCY).collect().await;
+        let mut is_full = false;
         for (attempt_id, outcome) in outcomes {
             let (query_id, prefix) =
                 (attempt_id.query_id, get_attempt_prefix(ResultTarget::Client, attempt_id));
@@ -462,9 +470,13 @@ impl Collector {
                 Some(None) if self.expired.contains_key(&attempt_id) => Outcome::Aborted,
                 Some(None)
                     if self.is_orphan(pass, query_id.to_string())
+                        && !is_full
                         && store.make_room_for_orphan(std::slice::from_ref(&prefix)).await.is_ok() =>
                 {
-                    store.write_tombstone(query_id).await?
+                    let outcome = skip_full_store(store.write_tombstone(query_id).await)?;
+                    is_full = outcome.is_none();
+                    let Some(outcome) = outcome else { continue };
+                    outcome
                 }
                 _ => continue,
             };

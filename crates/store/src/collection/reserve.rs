@@ -46,6 +46,14 @@ pub(crate) fn is_store_full(error: &Error) -> bool {
     error.has_cause(Cause::Full)
 }
 
+/// Returns `None` if the store is full. A collector then goes on, to delete the files that need no write.
+pub(crate) fn skip_full_store<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if is_store_full(&error) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 fn get_block_key(index: usize) -> String {
     format!("{RESERVE_PREFIX}/{index}")
 }

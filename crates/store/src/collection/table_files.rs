@@ -12,6 +12,7 @@ use plimsoll_storage::block_checksums::get_checksum_path;
 
 use crate::catalog::log::{Transaction, get_version_key};
 use crate::collection::collector::{Collector, Pass};
+use crate::collection::reserve::skip_full_store;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::{remove_directory, skip_missing};
 use crate::results::part_file::{get_attempt_prefix, parse_attempt_id};
@@ -101,7 +102,7 @@ impl Collector {
         if !query_ids.is_empty()
             && let Ok(reserve_user) = self.store.make_room_for_orphan(&prefixes).await
         {
-            self.end_pending_queries(&query_ids, reserve_user).await?;
+            skip_full_store(self.end_pending_queries(&query_ids, reserve_user).await)?;
         }
         self.delete_unused_files(pass, &attempts).await
     }

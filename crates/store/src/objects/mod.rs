@@ -28,16 +28,16 @@ use parking_lot::Mutex;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::{
-    Fetcher, Location, Storage, WriteAttempts, is_missing_object, limit_file_request, limit_running_time,
-    normalize_url, prioritize_requests, sleep_while_running,
+    Fetcher, Location, SILENCE_TIMEOUT, Storage, WriteAttempts, is_missing_object, limit_file_request,
+    limit_running_time, normalize_url, prioritize_requests, sleep_while_running,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
 
 use crate::catalog::store_record::StoreRecord;
 use crate::collection::claims::Claim;
-use crate::collection::reserve::ReserveUser;
+use crate::collection::reserve::{ReserveUser, is_store_full};
 use crate::objects::clock::PROBE;
 use crate::objects::document::Document;
 use crate::objects::layout::{FORMAT_KEY, PROBE_KEY, is_store_key};
@@ -49,10 +49,12 @@ use crate::{Catalog, commit_content};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A commit outlasts a denial of this length, as while credentials are renewed.
 const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a collector repeats a commit that a full store refuses.
+const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The retries of a commit that a bucket keeps refusing would otherwise starve all other requests.
 const PRIORITY_DURATION: Duration = Duration::from_secs(8);
-/// A read whose response has failed starts again only within this time.
-const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A read whose response has failed starts again only within this time, which outlasts one stall of its body.
+const REREAD_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(3));
 const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 /// How many small objects one operation requests at once.
 pub(crate) const READ_CONCURRENCY: usize = 128;
@@ -68,6 +70,8 @@ pub struct Store {
     pub(crate) directory: Option<PathBuf>,
     /// Set once this process has found `format`.
     is_attached: Arc<AtomicBool>,
+    /// Whether this clone is a collector's, which cannot wait for space, since it must go on to free it.
+    pub(crate) is_collector: bool,
     pub(crate) upload_queue: Arc<UploadQueue>,
     request_clock: Arc<OutageClock>,
     write_clock: Arc<OutageClock>,
@@ -105,6 +109,7 @@ impl Store {
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
             is_attached: Arc::default(),
+            is_collector: false,
             upload_queue: Arc::default(),
             request_clock: Arc::default(),
             write_clock: Arc::default(),
@@ -219,12 +224,22 @@ impl Store {
             confirm_store().await?;
             self.sync_directory(key).await.map(|()| existing)
         };
-        let attempts = Arc::<WriteAttempts>::default();
+        let (attempts, full_error) = (Arc::<WriteAttempts>::default(), SetOnce::new());
         let create = || async {
             let write = || self.create_object(key, content.clone(), attempts.clone());
             let creation = self.write_with_reserve(reserve_user, write);
-            let is_created = self.await_reply_or_effect(creation, || self.has_object(key)).await?;
+            let outcome = self.await_reply_or_effect(creation, || self.has_object(key)).await;
+            let is_created = outcome.inspect_err(|error| {
+                if is_store_full(error) {
+                    _ = full_error.set(error.clone());
+                }
+            })?;
             confirm_store().await.map(|()| is_created == Some(true))
+        };
+        let lasting_full_error = async {
+            let error = full_error.wait().await.clone();
+            sleep_while_running(FULL_STORE_TIMEOUT).await;
+            error
         };
         let denial = async {
             sleep_while_running(DENIAL_TIMEOUT).await;
@@ -236,6 +251,7 @@ impl Store {
         let commit = self.limit_stall(true, Box::pin(commit));
         let outcome = tokio::select! {
             outcome = self.limit_outage(StoreAccess::ReadWrite, commit) => outcome,
+            error = lasting_full_error, if self.is_collector => return Err(error),
             () = denial => bail!(PermissionDenied, "store {} denies the write of {key} with status 403", self.url),
         };
         match outcome {
