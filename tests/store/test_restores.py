@@ -330,6 +330,19 @@ def test_restore_that_leaves_later_commits_is_refused(
     assert run_statements(store, tmp_path) == ["later" if keeps_later_commits else "kept"]
 
 
+def test_backup_over_a_store_that_has_moved_and_committed_since_is_refused(store, create_store, tmp_path):
+    run_statements(store, tmp_path, "CREATE VIEW kept AS SELECT 1")
+    copy_store(store, backup := create_store())
+    run_statements(store, tmp_path, "DROP VIEW kept")
+    copy_store(store, moved := create_store(), [*BACKUP_NAMES, "reserve", "lineage"])
+    moved.write_object("probe", store.read_object("probe"))
+    run_statements(moved, tmp_path, "CREATE VIEW after_move AS SELECT 1")
+    copy_store(backup, moved)
+    check_start_refused(
+        build_config(moved), tmp_path, f"the versions after {max(backup.list_keys('catalog'))}"
+    )
+
+
 def test_backup_from_before_the_migration_over_its_store_is_refused(store, create_store, tmp_path):
     write_released_store(backup := create_store(), "released_store_edab888", ["probe"])
     write_released_store(store, "released_store_edab888")

@@ -45,7 +45,7 @@ impl Store {
         else {
             return Ok(());
         };
-        let mut is_overwritten = false;
+        let (mut is_overwritten, mut has_kept_change) = (false, false);
         while !is_overwritten
             && versions.contains(&(end.version + 1))
             && let Some(next) = self.read_transaction(end.version + 1).await?
@@ -56,7 +56,12 @@ impl Store {
                 && next.store_url != head_transaction.store_url;
             if !is_overwritten {
                 end = Head { version: end.version + 1, nonce: next.nonce };
+                has_kept_change |= !next.changes.is_empty();
             }
+        }
+        // The store may have moved since such a change, which only the versions that are discarded show.
+        if has_kept_change {
+            self.check_no_later_change().await?;
         }
         if let Some(Head { version, nonce }) = checkpoint
             && (version > end.version
