@@ -3,6 +3,7 @@
 import os
 import shutil
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -62,6 +63,30 @@ def test_backup_over_a_tested_one_has_nothing_of_the_test(
     copy_store(backup, second_copy)
     for restored in (backup, second_copy):
         assert run_statements(restored, tmp_path) == ["kept", *new_views]
+
+
+def test_restored_tables_have_the_rows_of_the_backup(store, create_store, tmp_path):
+    """First in a backup on which a coordinator has run, and then over the store itself."""
+    backup, names = create_store(), [*BACKUP_NAMES, "tables"]
+
+    def check_and_change_tables(location):
+        with Cluster(replace(build_config(location), worker_count=1), tmp_path) as cluster:
+            assert cluster.fetch_value("SELECT sum(n) FROM invoices") == 5050
+            assert cluster.fetch_rows("TABLE fees") == [(10,)]
+            cluster.execute("INSERT INTO fees VALUES (999); DROP TABLE invoices")
+
+    with Cluster(replace(build_config(store), worker_count=1), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE invoices AS SELECT n FROM generate_series(1, 100) AS n")
+        cluster.execute("CREATE TABLE fees AS SELECT 10 AS amount")
+    for _ in range(2):
+        copy_store(store, backup, names)
+        check_and_change_tables(backup)
+    copy_store(store, backup := create_store(), names)
+    check_and_change_tables(store)
+    copy_store(backup, store, names)
+    for key in set(store.list_keys("")) - set(backup.list_keys("")):
+        store.filesystem.delete_file(key)
+    check_and_change_tables(store)
 
 
 def test_restore_over_the_store_undoes_later_commits(store, create_store, tmp_path):
