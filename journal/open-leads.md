@@ -18,6 +18,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
+- After a coordinator was killed, writes on the other waited up to 14 s, and so did its shutdown. The cause is probably a ticket in `commit_queue/`, which lasts 15 s. One slow shutdown had no kill, but 68 further ones did not repeat it.
 
 ## Intended
 

@@ -4,5 +4,5 @@
 - **Symptom.** asyncpg refused the list.
 - **Cause.** For inference, the placeholder stood for one element in `ANY` and for the array elsewhere, and had one type.
 - **Fix.** The element has a placeholder of its own. The first use decides, as in PostgreSQL.
-- **Cost.** None.
+- **A first attempt** never recognized the array's type, so `$1::numeric[]` beside an integer column was described as `integer[]`, and asyncpg truncated 1.5. A new case of the test showed it, as did the tester of the fix (a model).
 - **Test.** `test_described_statement_runs_with_its_value` and five statements in `tests/clients/test_parameter_types.py`. The former failed before the fix.

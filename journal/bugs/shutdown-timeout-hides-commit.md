@@ -4,5 +4,6 @@
 - **Symptom.** Two writes lost their connections, and their rows were in the table.
 - **Cause.** The coordinator exited 1 s after the timeout, also during a commit. A session was closed before it read its `Sync` or its pool's reset, and a Flight SQL statement could begin its commit after the timeout.
 - **Fix.** After the timeout no commit begins, on either port. The exit waits for the requests that have begun one, and their sessions may finish and clean up.
+- **A first attempt** required the `Sync` to be the next message. The tester of the fix (a model) found that pg8000 sends a `Flush` before it.
 - **Cost.** A shutdown can take 20 s longer. A commit that the store delays beyond that still has an unknown outcome.
-- **Test.** `test_commit_that_outlasts_the_shutdown_timeout_is_confirmed` in `tests/clients/test_shutdown.py`. All three clients fail it on 6c920124. With 11 kinds of client and a timeout of 10 ms, 21 committed writes got an error in 40 shutdowns of that build, and none in 80 of the fix.
+- **Test.** `test_commit_that_outlasts_the_shutdown_timeout_is_confirmed` in `tests/clients/test_shutdown.py`. Its three drivers fail it on 6c920124. With 11 kinds of client and a timeout of 10 ms, 21 committed writes got an error in 40 shutdowns of that build, and none in 80 of the fix.

@@ -52,9 +52,18 @@ def test_shell_refuses_an_invalid_self_signed_certificate(tmp_path, fault):
         assert fault in run_shell(cluster, path).stderr
 
 
-@pytest.mark.parametrize(("purposes", "is_valid"), [("clientAuth", False), ("clientAuth,serverAuth", True)])
-def test_shell_checks_the_purpose_of_a_self_signed_certificate(tmp_path, purposes, is_valid):
-    options = f"-newkey rsa:2048 -addext extendedKeyUsage={purposes}"
+@pytest.mark.parametrize(
+    ("options", "is_valid"),
+    [
+        ("-addext extendedKeyUsage=clientAuth", False),
+        ("-addext extendedKeyUsage=critical,clientAuth", False),
+        ("-addext extendedKeyUsage=clientAuth,serverAuth", True),
+        (f"-addext extendedKeyUsage=serverAuth,2.25.{1 << 127}", True),
+        (f"-addext 1.2.3=ASN1:UTF8String:x -set_serial 0x{'7f' * 32}", True),
+    ],
+)
+def test_shell_checks_the_purpose_of_a_self_signed_certificate(tmp_path, options, is_valid):
+    options = f"-newkey rsa:2048 {options}"
     with start_coordinator(tmp_path, create_certificate(path := tmp_path / "own.pem", options)) as cluster:
         result = run_shell(cluster, path)
         assert (result.returncode == 0, "InvalidPurpose" in result.stderr) == (is_valid, not is_valid)

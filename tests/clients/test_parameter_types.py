@@ -224,6 +224,7 @@ def test_statement_runs_after_it_is_described(cluster, sql, value, expected):
         ("SELECT id FROM fees WHERE $1::int[] IS NULL OR id = ANY ($1)", None, 1),
         ("SELECT id FROM fees WHERE $1::int[] IS NULL OR id = ANY ($1)", [2], None),
         ("SELECT id FROM fees WHERE $1::bigint[] IS NULL OR id = ANY ($1)", [1, 1 << 40], 1),
+        ("SELECT id FROM fees WHERE $1::numeric[] IS NULL OR id = ANY ($1)", [Decimal("1.5")], None),
         ("SELECT id FROM fees WHERE ARRAY[id::text] && $1 AND id::text = ANY ($1)", ["1"], 1),
         ("SELECT id FROM fees WHERE id::char(4) = ANY ($1)", ["1  ", None], 1),
         ("SELECT id::char(4) <> ALL ($1) FROM fees", ["1  ", None], False),

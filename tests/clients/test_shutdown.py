@@ -270,6 +270,15 @@ def insert_with_asyncpg_pool(coordinator):
     asyncio.run(insert_row())
 
 
+def commit_with_flush(coordinator):
+    """pg8000 sends a `Flush` between each `Execute` and its `Sync`."""
+    with closing(RawSession(coordinator.port)) as session:
+        assert not session.exchange_messages(build_message(b"Q", b"BEGIN; INSERT INTO target VALUES (1)\0"))
+        execution = build_message(b"B", bytes(8)) + build_message(b"E", bytes(5))
+        session.socket.sendall(build_parse(b"COMMIT") + execution + build_message(b"H") + SYNC)
+        assert [tag for tag, _ in session.read_replies() if tag != b"N"] == [b"1", b"2", b"C", b"Z"]
+
+
 def insert_with_flight_sql(coordinator):
     url = f"grpc://127.0.0.1:{coordinator.flight_port}"
     with flight_sql.connect(url, autocommit=True) as client, client.cursor() as cursor:
@@ -277,7 +286,7 @@ def insert_with_flight_sql(coordinator):
 
 
 @pytest.mark.parametrize(
-    "insert_row", [insert_with_psycopg, insert_with_asyncpg_pool, insert_with_flight_sql]
+    "insert_row", [insert_with_psycopg, insert_with_asyncpg_pool, commit_with_flush, insert_with_flight_sql]
 )
 def test_commit_that_outlasts_the_shutdown_timeout_is_confirmed(minio, tmp_path, insert_row):
     with HoldingProxy(minio.port, b"add_files") as proxy, ThreadPoolExecutor() as executor:

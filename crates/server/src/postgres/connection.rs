@@ -136,7 +136,7 @@ impl Connection {
             }
             // A driver would report an error before its `Sync` or its cleanup as the failure of the committed statement.
             let is_confirming = self.closing_time.is_some()
-                || self.interrupt.has_begun_commit() && (is_idle || self.reader.is_sync_next());
+                || self.interrupt.has_begun_commit() && (is_idle || self.phase != Phase::Idle);
             let server = &self.registration.server;
             let idle_shutdown = async {
                 server.draining.cancelled().await;

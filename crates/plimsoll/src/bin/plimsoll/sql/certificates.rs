@@ -3,16 +3,17 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use der::asn1::{AnyRef, ObjectIdentifier};
+use der::{Decode, ErrorKind, TagNumber, Tagged};
 use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use tokio_rustls::rustls::client::{WebPkiServerVerifier, verify_server_name};
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
-use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
-use x509_cert::ext::pkix::ExtendedKeyUsage;
+
+const EXTENDED_KEY_USAGE: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.37");
+const SERVER_AUTHENTICATION: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.6.1.5.5.7.3.1");
 
 /// As libpq does, it also accepts a CA's certificate as the server's if the file has it. `openssl req -x509` makes those.
 #[derive(Debug)]
@@ -32,14 +33,24 @@ impl FileVerifier {
 }
 
 /// A certificate without an extended key usage is valid for every purpose.
-fn verify_server_purpose(certificate: &CertificateDer) -> Result<(), CertificateError> {
-    match Certificate::from_der(certificate).and_then(|parsed| parsed.tbs_certificate.get()) {
-        Ok(Some((_, ExtendedKeyUsage(purposes)))) if !purposes.contains(&ID_KP_SERVER_AUTH) => {
-            Err(CertificateError::InvalidPurpose)
+///
+/// Other fields stay undecoded, since X.509 libraries refuse long serial numbers and identifiers that OpenSSL accepts.
+fn has_server_purpose(certificate: &[u8]) -> der::Result<bool> {
+    let parts = Vec::<AnyRef>::from_der(certificate)?;
+    let fields: Vec<AnyRef> = parts.first().ok_or(ErrorKind::Failed)?.decode_as()?;
+    for field in fields.iter().filter(|field| field.tag() == TagNumber::N3.context_specific(true)) {
+        for extension in Vec::<Vec<AnyRef>>::from_der(field.value())? {
+            if let [id, .., content] = extension[..]
+                && id.value() == EXTENDED_KEY_USAGE.as_bytes()
+            {
+                let purposes = Vec::<AnyRef>::from_der(content.value())?;
+                return Ok(purposes
+                    .iter()
+                    .any(|purpose| purpose.value() == SERVER_AUTHENTICATION.as_bytes()));
+            }
         }
-        Ok(_) => Ok(()),
-        Err(_) => Err(CertificateError::BadEncoding),
     }
+    Ok(true)
 }
 
 impl ServerCertVerifier for FileVerifier {
@@ -63,7 +74,9 @@ impl ServerCertVerifier for FileVerifier {
                 if matches!(cause.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
                     && self.certificates.contains(certificate) =>
             {
-                verify_server_purpose(certificate)?;
+                if !has_server_purpose(certificate).map_err(|_| CertificateError::BadEncoding)? {
+                    return Err(CertificateError::InvalidPurpose.into());
+                }
                 verify_server_name(&certificate.try_into()?, server_name)
                     .map(|()| ServerCertVerified::assertion())
             }
