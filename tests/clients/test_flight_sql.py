@@ -85,13 +85,9 @@ def test_statement_with_parameters_is_described_without_running(flight_client):
         ("bigint", pa.scalar(1)),
         ("real", pa.scalar(1.5, pa.float32())),
         ("float8", pa.scalar(1.5)),
-        ("numeric", pa.scalar(Decimal("1.5"), pa.decimal128(38, 16))),
         ("text", pa.scalar("a")),
         ("bytea", pa.scalar(b"a")),
         ("date", pa.scalar(1, pa.date32())),
-        ("time", pa.scalar(1, pa.time32("ms"))),
-        ("timestamp", pa.scalar(1, pa.timestamp("ms"))),
-        ("timestamptz", pa.scalar(1, pa.timestamp("ms", "UTC"))),
         ("interval", pa.scalar((1, 2, 3000), pa.month_day_nano_interval())),
         ("bigint[]", pa.scalar([1, 2])),
     ],
@@ -103,6 +99,12 @@ def test_parameter_is_described_with_a_type_that_can_be_bound(flight_client, sql
         assert schema.types == [value.type]
         cursor.execute(sql, pa.record_batch([pa.repeat(value, 1)], schema=schema))
         assert cursor.fetchall() == [(value.as_py(),)]
+
+
+@pytest.mark.parametrize("sql_type", ["numeric", "time", "timestamp", "timestamptz[]", "jsonb"])
+def test_parameter_is_not_described_with_a_type_that_could_change_its_value(flight_client, sql_type):
+    with flight_client.cursor() as cursor:
+        assert cursor.adbc_prepare(f"SELECT $1::{sql_type}").types == [pa.null()]
 
 
 @pytest.fixture

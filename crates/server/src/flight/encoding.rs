@@ -29,28 +29,26 @@ pub struct EncodedRows {
     pub delivery: Delivery,
 }
 
-/// Returns the Arrow type in which a client can bind a parameter of `value_type`.
-pub fn convert_parameter_type(value_type: &Type) -> DataType {
-    match *value_type {
+/// Returns the Arrow type that every client binds exactly for `value_type`. Without one, the client chooses the type.
+///
+/// No decimal holds every `numeric`, and some releases of Arrow's JDBC driver write milliseconds into any unit of time.
+pub fn convert_parameter_type(value_type: &Type) -> Option<DataType> {
+    Some(match *value_type {
         Type::BOOL => DataType::Boolean,
         Type::INT2 => DataType::Int16,
         Type::INT4 => DataType::Int32,
         Type::INT8 => DataType::Int64,
         Type::FLOAT4 => DataType::Float32,
         Type::FLOAT8 => DataType::Float64,
-        Type::NUMERIC => DataType::Decimal128(38, 16),
+        Type::TEXT | Type::VARCHAR => DataType::Utf8,
         Type::BYTEA => DataType::Binary,
         Type::DATE => DataType::Date32,
-        // Some releases of Arrow's JDBC driver write milliseconds, whatever the unit is.
-        Type::TIME => DataType::Time32(TimeUnit::Millisecond),
-        Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Millisecond, None),
-        Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Millisecond, Some("UTC".into())),
         Type::INTERVAL => DataType::Interval(IntervalUnit::MonthDayNano),
         _ if let Kind::Array(element_type) = value_type.kind() => {
-            DataType::new_list(convert_parameter_type(element_type), true)
+            DataType::new_list(convert_parameter_type(element_type)?, true)
         }
-        _ => DataType::Utf8,
-    }
+        _ => return None,
+    })
 }
 
 /// Replaces the view types, which many Arrow libraries cannot read yet. A per-value `numeric` becomes text.

@@ -1,6 +1,6 @@
 //! The gRPC methods. Each authenticates its request, and then delegates.
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
@@ -99,7 +99,7 @@ async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any>
     };
     // A client may bind other types, but Arrow's JDBC driver binds these.
     let parameter_fields = parameter_types.iter().zip(1..).map(|(value_type, number)| {
-        Field::new(format!("${number}"), convert_parameter_type(value_type), true)
+        Field::new(format!("${number}"), convert_parameter_type(value_type).unwrap_or(DataType::Null), true)
     });
     let result = ActionCreatePreparedStatementResult {
         prepared_statement_handle: handle.encode_to_vec().into(),
