@@ -22,3 +22,11 @@ def test_unmarked_utf16_without_a_header_loads_whole_or_fails(empty_cluster, tmp
     ]
     result = subprocess.run(command, capture_output=True)
     check_equal(empty_cluster.fetch_rows("TABLE ids"), [] if result.returncode else [(10,), (20,)])
+
+
+@deterministic_issue
+def test_empty_input_of_psql_with_a_header_loads_no_rows(empty_cluster):
+    empty_cluster.execute("CREATE OR REPLACE TABLE ids (id int)")
+    script = "\\copy ids FROM '/dev/null' csv header"
+    command = [require_program("psql"), "-X", empty_cluster.get_conninfo(), "-c", script]
+    check_equal(subprocess.run(command, capture_output=True, text=True).stdout, "COPY 0\n")
