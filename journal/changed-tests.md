@@ -224,11 +224,11 @@ The server fixer (a model) wrote none of these, and read each diff.
 | `differences/semantics.slt`, `FF2` | The refusal is deleted | Justified, but its statement was in no test. It is now compared with PostgreSQL |
 | `test_deployment.py` | A state directory, and the image's variable for it | Stricter: the record must exist. It also made the directories of secrets writable, which is undone |
 | `check-faults --compound`, four faulty workers | It permits the fourth error | As the documented limit, and only if all four faults are charged. It is the known issue `four_faulty` |
-| The same, a healthy worker's exclusion | 15 s became 45 s after a failure | **No verdict here** |
+| The same, a healthy worker's exclusion | 15 s became 45 s after a failure | Not part of this review |
 | The fault check's monitor | NULL sizes are 0 | As strict: it keeps the maximum of all samples |
 | `test_outage_fails_no_statement_that_needs_no_namespace` | Deleted with [its fix](bugs/iceberg-names.md) | **Weaker**: what worked in 0.5.0 fails, with no expected failure |
-| `test_outage_skips_no_name_that_may_be_a_namespace`, b23cc431 | `search_path = public, later` became a qualified name | **Weaker**, and not listed: the old assertion fails on 6c920124, so it hid a false error, although the search has a match before the unknown name |
-| `allocations_stay_within_scratch` | The smaller retention of two scanners | As strict for a scanner: each is new, and both check every peak. It would miss a process-wide allocation of a first scan |
+| `test_outage_skips_no_name_that_may_be_a_namespace`, b23cc431 | `search_path = public, later` became a qualified name | **Weaker**, and not listed: the old assertion fails on 6c920124, so it hid a false error, although the search has a match before the unknown name. That is fixed, and the assertion is back |
+| `allocations_stay_within_scratch` | The smaller retention of two scanners | As strict for a scanner: each is new, and both check every peak. It would miss a process-wide allocation of a first scan. The single scanner is restored |
 | `test_a_query_returns_to_a_restarted_larger_worker`, f8d58453 | No end within 25 s, for a retry on the small worker | As strict. The query now waits for the larger worker, and must still give its answer |
 | `test_table_with_changed_files_fails_until_they_are_restored`, 6fe36bc4 | An added file is ignored, and `count(*)` became `count(value / 2)` | The first follows the catalog's list of files, and checks the answer. The second hid a bug, which is fixed and has `test_lost_file_fails_a_repeated_count` |
 | L4, L5 and the damage before checksums | Deleted | Restored as expected failures, in `test_operation_issues.py` |
