@@ -19,7 +19,7 @@ So a file with a numbered name like Hive's now counts as truncated unless the tw
 Applying that to every name was undone: the tester of the fix (a model) showed that markers, locks and logs that a job rewrites then failed their tables for good. They have the same metadata as a truncated file.
 
 Two other signs now decide. A coordinator remembers the names under which it has read a footer, which no marker has. And a name counts as data if it resembles those beside it, or is alone in its directory,
-unless it has a word such as `lock`. A marker with an unlisted name that meets this rule fails its table, and the error says to rename it.
+unless it alone has a word such as `lock`. A marker with an unlisted name that meets this rule fails its table, and the error says to rename it.
 What remains is a file that the coordinator has not read and that is named unlike the others. A truncation leaves no trace of the content, and a lock is open for writing too.
 `test_empty_file_with_an_unusual_name_is_not_skipped` failed without the fix.
 

@@ -19,11 +19,12 @@ A denied listing now works. A listing also made the coordinator forget a namespa
 **A failed attempt** for outages listed the namespaces every 5 s, and skipped a name that the last listing lacked. The tester of that fix (a model) made `DROP TABLE` drop another table with a slow catalog. Once that
 was fixed, a namespace that was created during the outage still did it. A coordinator cannot tell that from an absent one, so the attempt was undone with its test, and the outage fails those statements. That is the cost of the fix.
 
-**Two later finds.** Their tests failed without the fixes.
+**Later finds.** Their tests failed without the fixes.
 
 | Found by | Symptom | Cause | Fix |
 |---|---|---|---|
 | The server fixer (a model) | During an outage, `search_path = public, later` failed a query of a table of `public` | Every query asked for each unknown name of the path, for `current_schemas` | It asks only up to the current schema, unless it calls that function |
 | The operator tester (a model) | A catalog that took over 3 s to list its namespaces had none in `pg_namespace`, without a warning | The timeout dropped the request | It continues for later statements, and this one gets a warning |
+| The same | A name with `%`, `#` or `?` was 42P01 | Names were not escaped in URLs, so those were not requested | They are escaped |
 
 **Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE`, `CREATE SCHEMA`, outages, and denied and slow listings.

@@ -7,7 +7,7 @@
   `COPY orders TO 'DATA/orders.parquet'`, or an empty directory, then disabled a confirmed table for all users, also at an upgrade. That is worse than a name that keeps its meaning, so it was undone.
 - **Fix.** 42P07 again, but only if the entry opens as a table, is not the relation's own location, and has a sampled file that parquet-rs did not write. `COPY TO` writes with that, also in earlier releases,
   so no export disables a table. A search that takes over a second continues in the background, and its result applies to later statements.
-- **Cost.** A query of a relation of `public` lists `--data`. While that hangs, one query of each name waits a second for each search. A table that was already hidden makes its name ambiguous at the upgrade.
+- **Cost.** A query of a relation of `public` lists `--data`: on a mock bucket with 50 ms a page, 71 ms instead of 12. While that hangs, one query of each name waits a second for each search. A table that was already hidden makes its name ambiguous at the upgrade.
 - **Still open.** An export is hidden, as is any table of parquet-rs. Refusing the export would break programs that work in 0.5.0.
 - **Tests.** `test_stored_table_hides_no_later_directory` and `test_export_or_empty_directory_disables_no_stored_table` in `tests/tables/test_directory_ambiguity.py`, which both failed without the fix;
   `test_stored_table_hides_no_later_export` in `tests/known_bugs/test_table_issues.py`.

@@ -3,8 +3,10 @@
 - **Found by** a reading of the documented limits of sampling.
 - **Symptom.** 42804 or 22000 for a wider float, decimal or integer, a `timestamp` among dates, or any value in a column whose sample is all NULL.
 - **Cause.** A column's type comes from a sample, and other footers are read only while the query runs, after its result types were announced.
-- **Fix.** A scan notes each file whose type is wider. If the statement then fails on that table's types, those files join the table's sample, and the statement runs again under a new query id.
-  The coordinator remembers them, since a client that describes a statement first would otherwise never get the wider type.
-- **Cost.** The first run is lost, and is a failed query in the history. Coordinators can differ in a column's type until each has met the file, but never in a value.
-- **Rejected.** Converting the values that fit a `real` fails on `0.1`. Reading every footer first would end the bound on planning's requests. Widening as soon as a scan meets the file would change the types of statements that work.
-- **Tests.** `tests/tables/test_sample_additions.py`. All failed without the fix, but for the two that check what must not change.
+- **Fix.** The statement runs again under a new query id, with the wider type for the column that the error names, and for any other that the file cannot convert. The session keeps those types for that
+  query's text, since a client that describes a statement first would otherwise never get them.
+- **Cost.** The first run is lost, and is a failed query in the history. A column's type can differ between statements that read different files.
+- **A regression,** found by the tester of the fix (a model). The first version added the file to the coordinator's sample of the table. That widened all its columns for all users, so queries of other partitions failed or divided differently.
+- **Rejected.** Converting the values that fit a `real` fails on `0.1`. Reading every footer first would end the bound on planning's requests.
+- **Still open.** An error while the query is planned names no file, so the arbitrary type of an all-NULL sample can refuse a literal: `test_type_of_a_null_sample_fails_no_literal` in `tests/known_bugs/test_table_issues.py`.
+- **Tests.** `tests/tables/test_widening.py`. They failed without the fix or with its first version, but for the two that check what must not change.

@@ -103,6 +103,14 @@ def test_unread_file_with_an_unusual_name_is_not_skipped_while_it_is_empty(locat
     check_rows_or_refusal(query_table(), [(1,), (2,)])
 
 
+def test_type_of_a_null_sample_fails_no_literal(location, query_table):
+    for day in range(100):
+        # pandas stores a column of NaN so.
+        notes = pa.array(["fragile"]) if day == 37 else pa.nulls(1, pa.float64())
+        pq.write_to_dataset(pa.table({"day": [day], "note": notes}), location, partition_cols=["day"])
+    check_equal(query_table("SELECT day FROM t WHERE note = 'fragile'"), [(37,)])
+
+
 def test_stored_table_hides_no_later_export(location, tmp_path):
     config = ClusterConfig(location, 1, coordinator_arguments=[f"--export-location={location}"])
     with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:

@@ -484,3 +484,21 @@ def test_slow_listing_of_namespaces_is_reported_and_completed(connection, server
     has_returned.set()
     assert any("may be omitted" in warning for warning in warnings)
     wait_until(has_namespace, "the slow listing has ended", 60)
+
+
+@pytest.mark.parametrize("name", ["margin%20", "item#1", "valid?"])
+def test_name_may_have_a_reserved_character_of_urls(cluster, catalog, orders, name):
+    catalog.create_namespace(name)
+    catalog.register_table((name, name), orders.metadata_location)
+    assert cluster.fetch_value(f'SELECT sum(id) FROM "{name}"."{name}"') == 3
+
+
+def test_nested_namespace_whose_listing_is_denied_is_not_absent(cluster, catalog, server):
+    def edit_response(path, status, content):
+        if path.endswith("/namespaces"):
+            return 200, {"namespaces": [["sales"], ["sales", "eu"]]}
+        return (403, {}) if path.endswith("eu/tables") else (status, content)
+
+    server.edit_response = edit_response
+    with raises_sqlstate("58030"):
+        cluster.execute('CREATE SCHEMA "sales.eu"')

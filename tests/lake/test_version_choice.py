@@ -200,6 +200,10 @@ def test_truncated_delta_commit_contradicts_the_checksum_file_of_hadoop(table, l
     path = max(table.directory.glob("_delta_log/*.json"))
     write_checksums(content)
     assert table.fetch_ids("id < 0") == [-1] * file_count
+    log.commit_actions(log.write_file("short", {"id": [-2]}))
+    path = max(table.directory.glob("_delta_log/*.json"))
+    write_checksums(content)
+    assert table.fetch_ids("id < -1") == [-2]
 
 
 @LOCAL_ONLY
@@ -233,6 +237,13 @@ def test_moved_iceberg_metadata_is_noticed_inside_the_table(table, create_iceber
     writer.append(build_rows(2))
     with raises_sqlstate("XX001", "write.metadata.path"):
         table.fetch_ids()
+
+
+@LOCAL_ONLY
+def test_unreadable_entry_fails_no_iceberg_table(table, create_iceberg):
+    create_iceberg(build_rows(1))
+    (table.directory / "archive").symlink_to("x" * 300)
+    assert table.fetch_ids() == [1]
 
 
 @LOCAL_ONLY

@@ -182,6 +182,7 @@ def truncate_file(path):
         ("east", "west", False),
         ("east.dat", "west.dat", False),
         ("part.0", "part.1", False),
+        ("day=1/out_0", "day=2/out_0", False),
         ("log-00001", "log-00002", False),
         ("day=1/data", "day=2/data", False),
         ("east.parquet", "west", True),
@@ -203,7 +204,7 @@ def test_locks_and_logs_are_skipped_in_any_directory(cluster, table, file_name):
     write_file(table / "day=1" / file_name, id=[1])
     (table / "day=2").mkdir()
     truncate_file(table / "last_run")
-    for name in ["DONE", "job_1.lock", "errors.log", "READY_20260301", "write-lock"]:
+    for name in ["DONE", "job_1.lock", "errors.log", "write-lock"]:
         truncate_file(table / "day=1" / name)
         truncate_file(table / "day=2" / name)
     assert cluster.fetch_rows(f"TABLE {table.name}") == [(1, 1)]

@@ -59,11 +59,19 @@ def run_in_background(connection: psycopg.Connection[Row], sql: str) -> Iterator
                 connection.cancel_safe()
 
 
+def is_stopped(pid: int) -> bool:
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
 def fetch_after_change(cluster: Cluster, sql: str, change_files: Callable[[], object]) -> Any:
     """Call `change_files` when the query has been planned and has not started."""
     with cluster.connect() as connection:
         for worker in cluster.workers:
             worker.pause()
+        # A process continues until one of its threads has received the signal.
+        wait_until(
+            lambda: all(is_stopped(worker.pid) for worker in cluster.workers), "the workers are paused"
+        )
         with run_in_background(connection, sql) as (query_id, future):
             try:
                 status_sql = f"""SELECT attempt_count > 0 OR wait_reason <> 'planning'

@@ -79,11 +79,11 @@ impl Namespace {
 }
 
 async fn record_hidden_table(tables: Arc<DataTables>, name: String, own_url: Option<String>) {
-    if let Ok(url) = find_hidden_table(&tables, &name, own_url.as_deref()).await {
-        let mut urls = tables.service.locations.hidden_tables.urls.lock();
-        match url {
-            Some(url) => urls.insert(name, url),
-            None => urls.remove(&name),
-        };
+    let outcome = find_hidden_table(&tables, &name, own_url.as_deref()).await;
+    let mut urls = tables.service.locations.hidden_tables.urls.lock();
+    match outcome {
+        Ok(Some(url)) => _ = urls.insert(name, url),
+        Err(error) if error.kind == ErrorKind::Io => {}
+        _ => _ = urls.remove(&name),
     }
 }

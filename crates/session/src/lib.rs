@@ -51,6 +51,7 @@ mod transaction;
 mod uploads;
 mod view_bindings;
 mod view_columns;
+mod widening;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -135,6 +136,7 @@ pub struct Session {
     statement_bytes: usize,
     /// The files that `COPY` has written so far.
     export_count: u64,
+    widened_query: Mutex<widening::WidenedQuery>,
     notices: mpsc::UnboundedSender<Notice>,
 }
 
@@ -166,6 +168,7 @@ impl Session {
             statement_start: SystemTime::now(),
             statement_bytes: 0,
             export_count: 0,
+            widened_query: Mutex::default(),
             notices,
         };
         session.reset_settings();

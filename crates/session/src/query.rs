@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Instant;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
@@ -28,12 +27,11 @@ use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
 use crate::rows::has_numeric_column;
 use crate::timeline::format_timeline;
+use crate::widening::Widening;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 
 /// The fraction of the sessions' pool that results which are not saved must leave free.
 const LOCAL_RESULT_HEADROOM: f64 = 0.5;
-/// Each run of a statement may find only the next wider type of a column.
-const MAX_RUN_COUNT: usize = 8;
 
 pub fn build_plan_rows(text: &str) -> Result<RowStream> {
     RowStream::from_text_columns(vec![("QUERY PLAN", text.lines().collect())])
@@ -56,7 +54,8 @@ enum Route {
 
 impl Session {
     pub(crate) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
-        let resolver = Resolver::new(self, Purpose::Describe)?;
+        let widening = Widening::new(self.list_widened_columns(query));
+        let resolver = Resolver::with_widening(self, Purpose::Describe, widening)?;
         let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Description).await?;
         if let Some(query_id) = query.whole_result_id {
             return Ok(self.read_manifest(query_id).await?.schema.clone());
@@ -78,46 +77,15 @@ impl Session {
         ))
     }
 
-    /// A statement that fails on the type of an unsampled file runs again as a new query, with that file in the sample.
-    pub(crate) async fn execute_data_statement(
+    pub(crate) async fn run_data_statement(
         &self,
         statement: &Statement,
         parameters: &[Parameter],
         interrupt: &Interrupt,
+        widening: &Arc<Widening>,
     ) -> Result<Response> {
-        use Command::*;
-        let is_repeatable = matches!(
-            statement.command,
-            Query(_)
-                | Explain { .. }
-                | CopyToClient { .. }
-                | CopyToFile { .. }
-                | CreateTable { .. }
-                | Insert(_)
-        );
-        let mut run_count = 1;
-        loop {
-            let start_time = Instant::now();
-            match self.run_data_statement(statement, parameters, interrupt).await {
-                Err(error)
-                    if is_repeatable
-                        && self.service.storage.extend_sample(&error, start_time)
-                        && run_count < MAX_RUN_COUNT =>
-                {
-                    run_count += 1
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    async fn run_data_statement(
-        &self,
-        statement: &Statement,
-        parameters: &[Parameter],
-        interrupt: &Interrupt,
-    ) -> Result<Response> {
-        let mut resolver = Resolver::new(self, Purpose::Run(None))?;
+        let create_resolver = || Resolver::with_widening(self, Purpose::Run(None), widening.clone());
+        let mut resolver = create_resolver()?;
         let route = match &statement.command {
             Command::Query(query) | Command::CopyToClient { query, .. } => {
                 interrupt.run(self.route_query(&resolver, query, parameters)).await
@@ -136,7 +104,7 @@ impl Session {
             let bound = if let Route::Cluster(bound) = route? { bound } else { None };
             if bound.is_none() {
                 // An attempt on the coordinator holds memory, and system tables that may be too large for a worker's plan.
-                resolver = Resolver::new(self, Purpose::Run(None))?;
+                resolver = create_resolver()?;
             }
             if !matches!(statement.command, Command::WriteBufferedRows(_)) {
                 self.send_notice(Notice::QueryStarted(handle.get_id()));
@@ -232,7 +200,8 @@ impl Execution<'_> {
         if outcome.is_ok() || !get_planning_budget(&self.resolver.state).has_starved() {
             return outcome;
         }
-        self.resolver = Resolver::new(self.session, Purpose::Run(None))?;
+        self.resolver =
+            Resolver::with_widening(self.session, Purpose::Run(None), self.resolver.widening.clone())?;
         self.resolver.set_query_id(self.handle.get_id());
         get_planning_budget(&self.resolver.state).reserve_ahead(usize::MAX).await?;
         Box::pin(self.run_command(command, None)).await

@@ -44,6 +44,7 @@ use crate::table_versions::{
     build_version_error, copy_version, evaluate_time, parse_revision, remove_version,
 };
 use crate::view_bindings::{check_bindings, check_earlier_labels, locate_dependencies};
+use crate::widening::Widening;
 use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 /// How often a relation is opened again for its columns, if one of its files is replaced meanwhile.
@@ -62,6 +63,7 @@ pub struct Resolver<'a> {
     session: &'a Session,
     pub purpose: Purpose,
     pub state: Arc<SessionState>,
+    pub widening: Arc<Widening>,
     namespace: OnceCell<Namespace>,
     schemas: Arc<MemoryCatalogProvider>,
     /// The relations that `system.columns` describes. The lock is held while a system table is built.
@@ -70,6 +72,10 @@ pub struct Resolver<'a> {
 
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
+        Self::with_widening(session, purpose, Arc::default())
+    }
+
+    pub fn with_widening(session: &'a Session, purpose: Purpose, widening: Arc<Widening>) -> Result<Self> {
         let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
         for name in BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]) {
             schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
@@ -100,6 +106,7 @@ impl<'a> Resolver<'a> {
             session,
             purpose,
             state: Arc::new(state),
+            widening,
             namespace: OnceCell::new(),
             schemas,
             described_relations,
@@ -533,11 +540,13 @@ impl<'a> Resolver<'a> {
         revision: Revision,
     ) -> Result<Arc<dyn TableProvider>> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
-        let declaration = Declaration { columns, has_column_list, time_zone };
-        self.build_provider(
-            Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?,
-        )
-        .await
+        let widened_columns = self.widening.columns.clone();
+        let declaration = Declaration { columns, has_column_list, time_zone, widened_columns };
+        let table = Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?;
+        if self.purpose != Purpose::Describe {
+            self.widening.record_table(&table);
+        }
+        self.build_provider(table).await
     }
 
     async fn build_provider(&self, table: Arc<Table>) -> Result<Arc<dyn TableProvider>> {

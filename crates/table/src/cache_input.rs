@@ -197,11 +197,6 @@ impl CacheInput {
     }
 
     fn create_selector(&self, columns: &[ScanColumn]) -> Result<Selector> {
-        Selector::new(
-            self.table.source.get_storage(),
-            &ScanSpec::from_columns(columns.into()),
-            None,
-            self.snapshot.definition.clone(),
-        )
+        Selector::new(&ScanSpec::from_columns(columns.into()), None, self.snapshot.definition.clone())
     }
 }

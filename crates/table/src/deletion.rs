@@ -144,8 +144,7 @@ async fn read_positions(storage: &MetadataStorage, file: File) -> Result<Arc<Pos
     let spec = ScanSpec::from_columns(
         columns.clone().map(|TableColumn { name, data_type, .. }| ScanColumn { name, data_type }).into(),
     );
-    let selector =
-        Selector::new(storage, &spec, None, TableDefinition::new(&file.url, columns.into()).into())?;
+    let selector = Selector::new(&spec, None, TableDefinition::new(&file.url, columns.into()).into())?;
     let footer = file.load_footer(storage).await?;
     let selected = selector.select_row_groups(&file, &footer)?;
     let row_groups = selected.iter().flat_map(|row_group| selector.describe_row_group(&file, row_group));

@@ -2,7 +2,6 @@
 
 use futures::{StreamExt, stream};
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::prune::{Domain, ValueSet, compare_scalars};
 
 use crate::MetadataStorage;
@@ -36,25 +35,21 @@ pub async fn prune_files(
     storage: &MetadataStorage,
     selector: &Selector,
     snapshot: TableSnapshot,
-) -> Result<TableSnapshot> {
+) -> TableSnapshot {
     let pruned = selector.prune_files(&snapshot);
     if pruned.get_file_count() == snapshot.get_file_count() {
-        return Ok(pruned);
+        return pruned;
     }
     let check_file = |(file, statistics): (crate::File, _)| async move {
-        match file.load_footer(storage).await {
-            Ok(footer) => Ok(selector.contradicts_statistics(&file, &footer, &statistics)),
-            Err(error) if error.kind == ErrorKind::Io => Err(error),
-            // A missing or damaged file fails only the scans that select it.
-            Err(_) => Ok(false),
-        }
+        let footer = storage.caches.optional_reads.try_read(&file.url, file.load_footer(storage)).await;
+        footer.is_some_and(|footer| selector.contradicts_statistics(&file, &footer, &statistics))
     };
     let sample = snapshot.sample_statistics(CHECKED_FILE_LIMIT);
     let mut checks = stream::iter(sample).map(check_file).buffer_unordered(CHECKED_FILE_LIMIT);
     while let Some(has_contradiction) = checks.next().await {
-        if has_contradiction? {
-            return Ok(snapshot);
+        if has_contradiction {
+            return snapshot;
         }
     }
-    Ok(pruned)
+    pruned
 }

@@ -172,22 +172,20 @@ impl TableColumn {
         }
     }
 
-    /// Returns the type of a leaf of `stored`, if this column's inferred type for it does not include that.
-    pub(crate) fn find_wider_type(&self, stored: &FileColumn) -> Option<DataType> {
+    /// Returns whether `stored` has a leaf whose type this column's inferred one for it does not include.
+    pub(crate) fn has_wider_leaf(&self, stored: &FileColumn) -> bool {
         if self.type_source != TypeSource::Files || stored.is_all_null {
-            return None;
+            return false;
         }
         if let Some(group) = self.match_group(stored) {
-            return self
-                .list_parts()
-                .iter()
-                .enumerate()
-                .find_map(|(index, part)| part.find_wider_type(part.find_in_group(group, index).ok()??));
+            return self.list_parts().iter().enumerate().any(|(index, part)| {
+                matches!(part.find_in_group(group, index), Ok(Some(stored)) if part.has_wider_leaf(stored))
+            });
         }
-        let stored_type = &stored.storage.as_ref().ok()?.1.stored_type;
-        get_engine_type(stored_type).ok().filter(|stored_type| {
-            *stored_type != self.data_type
-                && merge_types(&self.data_type, stored_type).as_ref() != Some(&self.data_type)
+        let stored_type =
+            stored.storage.as_ref().ok().and_then(|(_, format)| get_engine_type(&format.stored_type).ok());
+        stored_type.is_some_and(|stored_type| {
+            merge_types(&self.data_type, &stored_type).as_ref() != Some(&self.data_type)
         })
     }
 

@@ -21,16 +21,14 @@ use crate::file::{File, Origin};
 use crate::logged_statistics::is_contradicted;
 use crate::nested::{FieldColumn, StoredField};
 use crate::partition::{Partition, compare_stored_values, find_partition_text, parse_partition_value};
+use crate::record::FileStatistics;
 use crate::snapshot::TableSnapshot;
 use crate::splits::{attach_deleted_rows, divide_row_group};
-use crate::storage::Caches;
-use crate::{FileStatistics, MetadataStorage};
 use plimsoll_scan::prune::{Domain, Pruner, ValueSet};
 use plimsoll_scan::types::get_engine_type;
 use plimsoll_scan::{ChunkSummary, Conjunct, Footer, RowGroupSummary};
 
 pub struct Selector {
-    caches: Arc<Caches>,
     spec: ScanSpec,
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
@@ -93,7 +91,6 @@ impl SelectedColumn<'_> {
 
 impl Selector {
     pub fn new(
-        storage: &MetadataStorage,
         spec: &ScanSpec,
         runtime_predicate: Option<Expr>,
         definition: Arc<TableDefinition>,
@@ -119,7 +116,6 @@ impl Selector {
         };
         let column_indexes = spec.columns.iter().map(find_index).collect::<Result<_>>()?;
         Ok(Self {
-            caches: storage.caches.clone(),
             spec: spec.clone(),
             types,
             conjuncts,
@@ -275,22 +271,6 @@ impl Selector {
         })
     }
 
-    /// Notes each column of the scan whose inferred type would change if the sample had `file`.
-    fn record_wider_types(&self, file: &File, footer: &Footer) {
-        for &table_index in &self.column_indexes {
-            let column = self.get_table_column(table_index);
-            let Ok(StoredField { array, value: Some(stored) }) = self.find_stored_column(table_index, footer)
-            else {
-                continue;
-            };
-            let part = if array.is_some() { &column.parts[0] } else { column };
-            if let Some(data_type) = part.find_wider_type(stored) {
-                let additions = &self.caches.sample_additions;
-                additions.record_candidate(&self.definition.url, (column.name.clone(), data_type), file);
-            }
-        }
-    }
-
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
         let stored = self.find_stored_column(self.column_indexes[index], footer)?;
@@ -365,9 +345,6 @@ impl Selector {
         // A location that names one file reads it.
         if file.origin == Origin::External && *file.url != self.definition.url {
             check_committed_file(file, footer)?;
-        }
-        if self.definition.may_lack_columns && indexes.start == 0 {
-            self.record_wider_types(file, footer);
         }
         let placements = (0..self.spec.columns.len()).map(|index| self.place_column(index, file, footer));
         let placements =

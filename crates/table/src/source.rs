@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::ScanSpec;
+use plimsoll_protocol::{Error, Result};
 
-use crate::MetadataStorage;
 use crate::column::{NameUsage, TableDefinition};
 use crate::lake::AntiJoin;
 use crate::partition::PartitionFilter;
 use crate::snapshot::TableSnapshot;
+use crate::{MetadataStorage, WidenedColumn};
 
 /// A table that has been opened for one statement, whose names and types are resolved before its files are chosen.
 #[async_trait]
@@ -26,6 +26,11 @@ pub trait TableSource: Send + Sync {
     /// Returns whether `COPY TO` may have written all the sampled files.
     fn may_be_export(&self) -> bool {
         false
+    }
+
+    /// Returns the changes of inferred types with which a statement that has failed with `error` can read one more file.
+    async fn find_wider_columns(&self, _error: &Error) -> Vec<WidenedColumn> {
+        Vec::new()
     }
 
     /// Fails if any file has a column that the definition lacks, and that a natural join or an outer name of `usage`

@@ -12,8 +12,8 @@ use crate::deletion::DeletionCache;
 use crate::directory::SharedListings;
 use crate::footer::FooterCache;
 use crate::lake::{LogCache, MissingFiles};
+use crate::optional_reads::OptionalReads;
 use crate::row_sample::SampleCache;
-use crate::sample_additions::SampleAdditions;
 use crate::shared_failures::SharedFailures;
 use crate::snapshot::FileGroup;
 use crate::weak_map::WeakMap;
@@ -40,7 +40,7 @@ pub(crate) struct Caches {
     /// Those of footers and deletions by their file, and those of a log's file list by its table.
     pub failures: SharedFailures,
     pub samples: SampleCache,
-    pub sample_additions: SampleAdditions,
+    pub optional_reads: OptionalReads,
     pub logs: LogCache,
     /// The files from logs that were recently found to be missing, or whose deletions were.
     pub missing_files: MissingFiles,

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{RowGroup, ScanColumn, ScanSpec, Split};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Error, Result, bail};
 use plimsoll_storage::name_file;
 use tokio::sync::OnceCell;
 
@@ -29,7 +29,7 @@ use crate::selector::Selector;
 use crate::snapshot::TableSnapshot;
 use crate::source::{SnapshotRequest, TableSource};
 use crate::splits::{group_into_splits, list_row_group_ranges};
-use crate::{Declaration, MetadataStorage};
+use crate::{Declaration, MetadataStorage, WidenedColumn};
 
 pub struct Table {
     pub(crate) source: Arc<dyn TableSource>,
@@ -155,6 +155,11 @@ impl Table {
     /// See [`TableSource::may_be_export`].
     pub fn may_be_export(&self) -> bool {
         self.source.may_be_export()
+    }
+
+    /// See [`TableSource::find_wider_columns`].
+    pub async fn find_wider_columns(&self, error: &Error) -> Vec<WidenedColumn> {
+        self.source.find_wider_columns(error).await
     }
 
     /// Makes the statement fail if a column outside the schema could have changed how its names were resolved.
@@ -299,7 +304,7 @@ impl Table {
         runtime_predicate: Option<Expr>,
     ) -> Result<(Selector, TableSnapshot)> {
         let (selector, snapshot) = self.select_partitions(spec, runtime_predicate).await?;
-        let snapshot = prune_files(self.source.get_storage(), &selector, snapshot).await?;
+        let snapshot = prune_files(self.source.get_storage(), &selector, snapshot).await;
         Ok((selector, snapshot))
     }
 
@@ -319,6 +324,6 @@ impl Table {
     }
 
     fn create_selector(&self, spec: &ScanSpec, runtime_predicate: Option<Expr>) -> Result<Selector> {
-        Selector::new(self.source.get_storage(), spec, runtime_predicate, self.get_definition().clone())
+        Selector::new(spec, runtime_predicate, self.get_definition().clone())
     }
 }

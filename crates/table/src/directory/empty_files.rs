@@ -105,7 +105,7 @@ pub async fn remove_empty_files(
         // Hive and Trino number their files, and give them no extension.
         let is_numbered = !has_extensions && pattern.extension.is_none() && pattern.has_digit;
         let is_alone = is_leaf && patterns.is_empty();
-        (patterns.contains(&pattern) || (is_numbered || is_alone) && !pattern.has_marker_word)
+        (patterns.contains(&pattern) || is_numbered || is_alone && !pattern.has_marker_word)
             .then_some(Evidence::SimilarName)
     };
     let empty_names = files.iter().filter(|file| file.bytes == 0).map(|file| &file.name);

@@ -19,6 +19,7 @@ mod sample;
 mod shared_listings;
 mod stream_log;
 mod tree;
+mod widening;
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use std::sync::Arc;
 use arrow::datatypes::Field;
 use async_trait::async_trait;
 use plimsoll_protocol::scan::ScanSpec;
-use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 use plimsoll_scan::WriterKind;
 use plimsoll_storage::normalize_url;
 
@@ -39,8 +40,11 @@ use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
 pub(crate) use self::stream_log::describe_damaged_files;
 use self::tree::Directory;
+pub use self::widening::WidenedColumn;
 use crate::MetadataStorage;
-use crate::column::{NameUsage, TableDefinition, build_sample_error, is_same_name, list_sql_names};
+use crate::column::{
+    NameUsage, TableColumn, TableDefinition, build_sample_error, is_same_name, list_sql_names,
+};
 use crate::file::File;
 use crate::snapshot::TableSnapshot;
 use crate::source::{SnapshotRequest, TableSource};
@@ -56,11 +60,18 @@ pub struct Declaration {
     pub has_column_list: Option<bool>,
     /// The zone of a `timestamptz` partition value that has no offset.
     pub time_zone: String,
+    /// Those of all the statement's tables, in the order in which they apply.
+    pub widened_columns: Vec<WidenedColumn>,
 }
 
 impl Default for Declaration {
     fn default() -> Self {
-        Self { columns: Vec::new(), has_column_list: None, time_zone: "UTC".into() }
+        Self {
+            columns: Vec::new(),
+            has_column_list: None,
+            time_zone: "UTC".into(),
+            widened_columns: Vec::new(),
+        }
     }
 }
 
@@ -73,6 +84,8 @@ struct DirectorySource {
     definition: Arc<TableDefinition>,
     /// The declared columns that no sampled file has.
     unseen_names: Vec<String>,
+    /// The columns of which a partial sample has no value.
+    null_names: Vec<String>,
     estimated_row_count: f64,
     may_be_export: bool,
 }
@@ -119,7 +132,7 @@ fn has_column((file, footer): &SampledFile, name: &str) -> bool {
 impl DirectorySource {
     async fn open(storage: &MetadataStorage, url: &str, declaration: &Declaration) -> Result<Self> {
         let root = Directory::open_root(storage, url).await?;
-        let (mut sample, omissions) = take_sample(storage, &root).await?;
+        let (sample, omissions) = take_sample(storage, &root).await?;
         let is_partial = omissions.exceeds_limits || omissions.first_error.is_some();
         match omissions.first_error {
             Some(error) if sample.is_empty() => return Err(error),
@@ -130,11 +143,17 @@ impl DirectorySource {
         }
         let keys = partition_keys::infer_partition_columns(storage, &root, &sample).await?;
         let sampled_row_count: f64 = sample.iter().map(|(_, footer)| footer.get_row_count() as f64).sum();
-        let table_url = normalize_url(url)?;
-        if is_partial {
-            sample.extend(storage.load_sample_additions(&table_url).await?);
-        }
-        let definition = inference::build_definition(&table_url, &sample, is_partial, keys, declaration)?;
+        let mut definition =
+            inference::build_definition(&normalize_url(url)?, &sample, is_partial, keys, declaration)?;
+        widening::apply_widening(&mut definition, &declaration.widened_columns);
+        let has_no_values = |column: &&TableColumn| {
+            let mut stored = sample.iter().map(|(_, footer)| column.find_stored_column(footer));
+            is_partial
+                && stored
+                    .all(|stored| stored.is_ok_and(|stored| stored.is_none_or(|stored| stored.is_all_null)))
+        };
+        let null_names =
+            definition.columns.iter().filter(has_no_values).map(|column| column.name.clone()).collect();
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
         unseen_names.retain(|name| !sample.iter().any(|file| has_column(file, name)));
         Ok(Self {
@@ -144,6 +163,7 @@ impl DirectorySource {
             root,
             definition: definition.into(),
             unseen_names,
+            null_names,
             estimated_row_count: sampled_row_count * omissions.file_weight,
             may_be_export: sample.iter().all(|(_, footer)| footer.writer_kind == WriterKind::ParquetRs),
         })
@@ -191,6 +211,10 @@ impl TableSource for DirectorySource {
 
     fn may_be_export(&self) -> bool {
         self.may_be_export
+    }
+
+    async fn find_wider_columns(&self, error: &Error) -> Vec<WidenedColumn> {
+        self.widen_columns(error).await.unwrap_or_default()
     }
 
     async fn check_all_columns(&self, usage: &NameUsage) -> Result<()> {

@@ -105,10 +105,11 @@ pub fn check_hadoop_checksums(json: &[u8], checksums: &[u8]) -> Result<()> {
     let mut words = words.iter().map(|&word| u32::from_be_bytes(word));
     let Some(chunk_bytes @ 1..) = words.next() else { return Ok(()) };
     let mut chunks = json.chunks_exact(chunk_bytes as usize);
-    let has_whole_chunk = chunks.len() > 0;
-    if chunks.all(|chunk| words.next() == Some(crc32fast::hash(chunk)))
+    // Only a whole chunk shows that the checksums are this file's.
+    if chunks.len() > 0
+        && chunks.all(|chunk| words.next() == Some(crc32fast::hash(chunk)))
         && let Some(last_word) = words.next()
-        && (words.len() > 0 || has_whole_chunk && last_word != crc32fast::hash(chunks.remainder()))
+        && (words.len() > 0 || last_word != crc32fast::hash(chunks.remainder()))
     {
         bail!(DataCorrupted, "the commit is shorter than the hidden .crc file beside it describes");
     }

@@ -131,7 +131,13 @@ impl DeltaVersion {
         let snapshot = match (revision, &base) {
             (Revision::Latest, Some(base)) => base.read_later_snapshot(engine),
             (Revision::Latest, None) => Snapshot::builder_for(TABLE_ROOT).build(engine),
-            _ => Ok(read_earlier_snapshot(engine, revision)?),
+            _ => Ok(match read_earlier_snapshot(engine, revision) {
+                // A cleanup may have removed a checkpoint since the listing.
+                Err(error) if error.kind == ErrorKind::UndefinedObject => {
+                    read_earlier_snapshot(engine, revision)
+                }
+                outcome => outcome,
+            }?),
         };
         let snapshot = snapshot.map_err(|source| engine.convert_error(source))?;
         let segment = snapshot.log_segment();

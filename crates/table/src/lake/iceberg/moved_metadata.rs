@@ -3,7 +3,7 @@
 //! The commit that sets the property is already written to the new directory, so `metadata/` seldom has a trace of it.
 
 use futures::future::try_join_all;
-use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_protocol::Result;
 
 use super::METADATA_DIRECTORY;
 use super::metadata_files::parse_file_number;
@@ -24,10 +24,8 @@ pub async fn list_moved_files(
     let (metadata_url, data_url) =
         (&format!("{table_url}/{METADATA_DIRECTORY}"), format!("{table_url}/{DATA_DIRECTORY}"));
     let search_directory = |url: String| async move {
-        let preview = match storage.preview_directory(&url).await {
-            Err(error) if error.kind != ErrorKind::Io => None,
-            preview => preview?,
-        };
+        let preview =
+            storage.caches.optional_reads.try_read(&url, storage.preview_directory(&url)).await.flatten();
         let (mut names, mut file) = (preview.unwrap_or_default().names, None);
         if url != *metadata_url && names.iter().any(|name| name.ends_with(".avro") || name.contains(".json"))
         {

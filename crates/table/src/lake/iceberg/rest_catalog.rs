@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
 use iceberg_reqwest::StatusCode;
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -44,15 +45,18 @@ struct LoadedTable {
     metadata: Map<String, Value>,
 }
 
-/// Names are put in a URL's path without escaping them.
+const ESCAPED_CHARACTERS: &AsciiSet = &CONTROLS.add(b'%').add(b'#').add(b'?');
+
+/// A proxy may decode an escaped slash.
 fn is_path_segment(name: &str) -> bool {
     !name.trim_matches('.').is_empty()
         && name.trim() == name
-        && !name.contains(|character: char| "/\\?#%".contains(character) || character.is_control())
+        && !name.contains(|character: char| "/\\".contains(character) || character.is_control())
 }
 
 fn format_tables_path(schema_name: &str) -> String {
-    format!("namespaces/{}/tables", schema_name.replace('.', LEVEL_SEPARATOR))
+    let levels = schema_name.replace('.', LEVEL_SEPARATOR);
+    format!("namespaces/{}/tables", utf8_percent_encode(&levels, ESCAPED_CHARACTERS))
 }
 
 fn build_status_error(subject: &str, status: StatusCode) -> Error {
@@ -119,7 +123,8 @@ impl RestSession {
             }
             parent_name = Some(name);
         }
-        if status == StatusCode::FORBIDDEN {
+        // A denial would let a nested namespace, which no listing has, pass for an absent one.
+        if status == StatusCode::FORBIDDEN && !schema_name.contains('.') {
             bail!(PermissionDenied, "listing the tables of namespace \"{schema_name}\" is denied");
         }
         Err(build_status_error("the tables of a listed namespace", status))
@@ -127,7 +132,9 @@ impl RestSession {
 
     /// Returns `None` if the table does not exist.
     async fn load_table(&self, schema_name: &str, name: &str) -> Result<Option<LoadedTable>> {
-        let response = self.get_resource(&format!("{}/{name}", format_tables_path(schema_name)), &[]).await?;
+        let path =
+            format!("{}/{}", format_tables_path(schema_name), utf8_percent_encode(name, ESCAPED_CHARACTERS));
+        let response = self.get_resource(&path, &[]).await?;
         match response.status() {
             StatusCode::FORBIDDEN => {
                 bail!(PermissionDenied, "access to table \"{schema_name}.{name}\" is denied")

@@ -1,4 +1,4 @@
-"""An unsampled file with a wider type widens its column, as a sampled one does."""
+"""An unsampled file with a wider type widens its column for the statements that need that."""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
@@ -99,10 +99,30 @@ def test_incompatible_type_still_fails(cluster, table):
     assert cluster.fetch_value(f"SELECT sum(x) FROM {table.name} WHERE day < 10") == 10
 
 
-def test_replaced_file_leaves_the_sample(connection, table, readings):
-    connection.execute(f"TABLE {readings}")
-    write_day(table, UNSAMPLED_DAY, pa.array([0.5, 0.5], pa.float32()))
-    assert connection.execute(f"TABLE {readings}").description[0].type_display == "float4"
+def test_other_statements_and_columns_keep_their_types(connection, table):
+    for day in range(100):
+        (table / f"day={day}").mkdir(parents=True)
+        rows = {"x": [0.5], "n": [8.0], "extra": [1]} if day == UNSAMPLED_DAY else {"x": [1], "n": [7]}
+        pq.write_table(pa.table(rows), table / f"day={day}/0.parquet")
+    assert connection.execute(f"SELECT min(x), min(n / 2) FROM {table.name}").fetchall() == [(0.5, 3)]
+    assert connection.execute(f"SELECT x / 2, * FROM {table.name} WHERE day = 1").fetchall() == [(0, 1, 7, 1)]
+
+
+def test_wider_type_fails_no_other_parameter(connection, table):
+    write_days(table, [2**60 + 1], [0.5])
+    with raises_sqlstate("22000"):
+        connection.execute(f"SELECT max(x) FROM {table.name}")
+    for day, expected in [(1, 2**60 + 1), (UNSAMPLED_DAY, 0.5)] * 2:
+        cursor = connection.execute(f"SELECT x FROM {table.name} WHERE day = %s", [day], prepare=False)
+        assert cursor.fetchall() == [(expected,)]
+
+
+def test_many_columns_are_widened_at_once(cluster, table):
+    for day in range(100):
+        (table / f"day={day}").mkdir(parents=True)
+        rows = {f"note_{index}": ["a" if day == UNSAMPLED_DAY else None] for index in range(20)}
+        pq.write_table(pa.table(rows), table / f"day={day}/0.parquet")
+    assert cluster.fetch_rows(f"TABLE {table.name} ORDER BY 1 LIMIT 1") == [(*"a" * 20, UNSAMPLED_DAY)]
 
 
 @pytest.mark.parametrize(
