@@ -81,6 +81,14 @@ impl SpeedMonitor {
         is_due
     }
 
+    /// A spill disk whose probe has given no sample was too fast for one, and has the nominal rate.
+    fn find_recent_rate(&self, index: usize, now: Duration) -> Option<f64> {
+        let probe =
+            self.disk_probe_time.filter(|_| index == SPILL_DISK_INDEX).map(|time| (NOMINAL_DISK_RATE, time));
+        let mut samples = [self.rates[index], probe].into_iter().flatten();
+        samples.find(|(_, time)| now < *time + FAULT_TIMEOUT).map(|(rate, _)| rate)
+    }
+
     /// Updates the weight. While the worker is an outlier, every few samples return that.
     pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<Outlier> {
         // A worker that was idle, for example while it was excluded, may have been fast meanwhile.
@@ -133,9 +141,8 @@ pub fn compute_median_rates<'a>(
     now: Duration,
 ) -> Rates {
     std::array::from_fn(|index| {
-        let samples = monitors.clone().filter_map(|monitor| monitor.rates[index]);
         let mut rates =
-            Vec::from_iter(samples.filter(|(_, time)| now < *time + FAULT_TIMEOUT).map(|(rate, _)| rate));
+            Vec::from_iter(monitors.clone().filter_map(|monitor| monitor.find_recent_rate(index, now)));
         rates.sort_unstable_by(f64::total_cmp);
         let is_incomparable = DISK_INDEXES.contains(&index) && 2 * rates.len() <= monitors.clone().count();
         let min_median = if is_incomparable { NOMINAL_DISK_RATE } else { 0.0 };
@@ -188,6 +195,22 @@ mod tests {
                 outlier_count > 0,
                 is_expected,
                 "{spilling_count} of {worker_count} workers at {rate}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_probed_disk_without_a_sample_counts_as_fast() {
+        for (rates, expected_median) in [([1e6, 1e6, 1e8], NOMINAL_DISK_RATE), ([1e6; 3], 1e6)] {
+            let mut monitors = Vec::from_iter((0..4).map(|_| SpeedMonitor::default()));
+            assert!(monitors[2..].iter_mut().all(|monitor| monitor.begin_disk_probe(Duration::ZERO)));
+            for (monitor, rate) in monitors.iter_mut().zip(rates) {
+                let speeds = [None, Some(Speed { rate, is_saturated: false }), None, None];
+                monitor.record_speeds(speeds, Rates::default(), Duration::ZERO);
+            }
+            assert_eq!(
+                compute_median_rates(monitors.iter(), Duration::ZERO)[SPILL_DISK_INDEX],
+                expected_median
             );
         }
     }

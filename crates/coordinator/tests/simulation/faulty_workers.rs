@@ -124,6 +124,19 @@ fn a_cut_rack_fails_no_narrow_query() {
 }
 
 #[test]
+fn workers_without_the_tables_fail_no_narrow_query() {
+    for width in [1, 4, 8] {
+        let mut world = start_world(1, 24);
+        (0..24).step_by(2).for_each(|worker| world.inject_fault(Fault::UnmountTables(worker), HOUR));
+        for _ in 0..20 {
+            submit_queries(&mut world, 1, "ann", Statement { width, ..WIDE });
+            world.run_until_answered();
+        }
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
 fn writers_without_the_store_that_each_attempt_reveals_singly_fail_no_long_query() {
     for (worker_count, faulty_count) in [(3, 2), (12, 11)] {
         let mut world = start_world(1, worker_count);

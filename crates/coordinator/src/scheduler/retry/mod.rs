@@ -454,7 +454,7 @@ impl History {
 
     /// Returns the workers with a denial, an error of their own spill disk, two errors of shared storage on this snapshot, or
     /// [`MAX_CHANGE_REPORT_COUNT`] reports of a changed file. From the third error on, one failed access of shared storage
-    /// suffices too. The errors before a shortage on the other workers do not count.
+    /// suffices too, and after as many new snapshots one report of a change, if at most half of the workers made one. The errors before a shortage on the other workers do not count.
     fn list_failed_workers(&self) -> BTreeSet<WorkerId> {
         let snapshot_offset = self.snapshot_offsets.last().copied().unwrap_or(0);
         let first_index = self.find_narrowing_offset();
@@ -479,6 +479,14 @@ impl History {
                     failed_ids.insert(worker_id);
                 }
             }
+        }
+        // A narrow query seldom returns to a worker, so it would use up its snapshots before any had made enough reports.
+        change_counts.retain(|_, count| *count > 0);
+        let healthy_worker_count = self.interruptions.iter().map(|entry| entry.healthy_worker_count).max();
+        if self.snapshot_offsets.len() >= MAX_CHANGE_REPORT_COUNT
+            && Some(2 * change_counts.len()) <= healthy_worker_count
+        {
+            failed_ids.extend(change_counts.into_keys());
         }
         failed_ids
     }
