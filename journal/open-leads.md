@@ -13,6 +13,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - While the Iceberg catalog hangs and a view reads it, a listing of columns fails after two timeouts, or 48 s. One took 75 s, which six such queries did not repeat.
 - A data file on S3 whose every response is cut failed its query only after 82 to 120 s.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
+- On a slow link, reservations outlasted a cancelled query by 12 s.
 - Scans on a hung mount can delay other queries for the first 15 s.
 - At 1,000 workers on tiny data, workers used 31 to 34 CPU seconds against edab888's 27 to 29, in an incremental build.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.

@@ -283,10 +283,7 @@ impl Execution {
             is_shared: self.unit.is_shared(),
             member_count,
             worker_count: self.connections.len(),
-            is_narrowed: self.requirements.halving_count > 0
-                || !self.requirements.failed_worker_ids.is_empty()
-                || !self.requirements.unstable_worker_ids.is_empty()
-                || self.requirements.link_failure_time.is_some(),
+            is_narrowed: self.requirements.is_narrowed(),
             is_quarantined: self.is_quarantined(),
             cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),
             duration: self.run.as_ref().map_or(Duration::ZERO, |run| run.get_duration(now)),

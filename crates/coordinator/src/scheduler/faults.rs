@@ -85,7 +85,7 @@ impl FaultLog {
         self.insert_fault((worker_id, Component::Connectivity), None, now);
     }
 
-    /// Records a failed access to shared storage, which is the worker's fault only if `query_ids` succeed without it.
+    /// Records a failed access to shared storage, or a full spill disk, which is the worker's fault only if `query_ids` succeed without it.
     pub fn record_report(
         &mut self,
         worker_id: WorkerId,

@@ -74,6 +74,8 @@ pub struct Requirements {
     pub denied_worker_ids: BTreeSet<WorkerId>,
     /// The worker of each loss, silence or hung spill disk that has interrupted the query, once there are three.
     pub unstable_worker_ids: Vec<WorkerId>,
+    /// Whether the query has lacked memory or spill quota on a part of the workers, and so uses occupied ones too.
+    pub needs_all_workers: bool,
     /// Whether several workers may have a storage fault, so that an attempt waits a tick for further reports after its first.
     pub collects_storage_errors: bool,
     /// When a link between two workers first failed for the query. The faults of links since then exclude workers from it after
@@ -96,6 +98,7 @@ impl Default for Requirements {
             failed_worker_ids: BTreeSet::new(),
             denied_worker_ids: BTreeSet::new(),
             unstable_worker_ids: Vec::new(),
+            needs_all_workers: false,
             collects_storage_errors: false,
             link_failure_time: None,
             halving_count: 0,
@@ -111,7 +114,16 @@ impl Requirements {
             || !self.unstable_worker_ids.is_empty()
             || self.link_failure_time.is_some()
             || self.halving_count > 0
+            || self.needs_all_workers
             || self.quarantine_cpu_time.is_some()
+    }
+
+    /// Whether earlier faults keep the query off workers that it could use.
+    pub fn is_narrowed(&self) -> bool {
+        self.halving_count > 0
+            || !self.failed_worker_ids.is_empty()
+            || !self.unstable_worker_ids.is_empty()
+            || self.link_failure_time.is_some()
     }
 
     /// Whether a request may have to wait for as long as another query runs, although later ones could start.
@@ -160,6 +172,7 @@ impl Candidates {
         let is_free = |connection: &ConnectionId| !membership[*connection].registration.status.is_occupied;
         // A quarantined query occupies its own workers.
         if requirements.quarantine_cpu_time.is_none()
+            && !requirements.needs_all_workers
             && connections.iter().copied().filter(is_free).count() * 2 >= connections.len()
         {
             connections.retain(is_free);

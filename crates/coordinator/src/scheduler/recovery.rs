@@ -209,7 +209,7 @@ impl Scheduler {
         let failure = error.get_failure().expect("a storage error has a failure");
         if 2 * other_reporters.len() < self.membership.count_healthy_workers() {
             for &other in &other_reporters {
-                self.record_storage_fault(execution_id, MemberSet::MAX, other, failure.resource, now);
+                self.record_storage_fault(execution_id, MemberSet::MAX, other, failure, now);
             }
         }
         let symptom = self.record_failure(execution_id, MemberSet::MAX, reporter, failure, now);
@@ -345,6 +345,28 @@ impl Scheduler {
         (!self.has_worker_wait_expired(&requirements, Duration::MAX)).then_some(insufficient)
     }
 
+    /// A narrowed execution tries all workers again, rather than wait for a larger one that it cannot use now.
+    fn describe_shortage(
+        &self,
+        execution: &Execution,
+        scratch: ScratchDemand,
+        insufficient: Capacity,
+    ) -> Symptom {
+        let requirements = &execution.requirements;
+        let has_usable_worker = self.membership.iterate_members().any(|(_, member)| {
+            member.is_healthy()
+                && member.meets_requirements(requirements)
+                && member.get_capacity().exceeds_all(&[insufficient])
+                && !requirements.failed_worker_ids.contains(&member.get_id())
+        });
+        let may_wait =
+            has_usable_worker || !requirements.is_narrowed() || scratch != ScratchDemand::default();
+        Symptom::Shortage(
+            scratch,
+            self.check_larger_worker(&execution.unit, insufficient).filter(|_| may_wait),
+        )
+    }
+
     /// Answers [`super::Directive::Plan`] for `shape`. The planner has its own retries, so only a changed file is retried.
     pub fn fail_planning(&mut self, query_id: QueryId, shape: ClusterShape, error: Error, now: Duration) {
         if self.workload.queries.get(&query_id).is_some_and(|query| query.phase == Phase::Planning(shape)) {
@@ -448,7 +470,7 @@ impl Scheduler {
                 let capacities =
                     execution.connections.iter().map(|worker| self.membership[*worker].get_capacity());
                 let insufficient = Capacity::infer_from_memory(member.get_capacity(), capacities);
-                return Symptom::Shortage(scratch, self.check_larger_worker(&execution.unit, insufficient));
+                return self.describe_shortage(execution, scratch, insufficient);
             }
             // The cache may have concentrated rows on one worker that an exchange would spread.
             (_, Cause::QuotaExceeded)
@@ -458,15 +480,12 @@ impl Scheduler {
             }
             (_, Cause::QuotaExceeded) => {
                 let insufficient = Capacity::infer_from_spill_quota(member.get_capacity());
-                return Symptom::Shortage(
-                    ScratchDemand::default(),
-                    self.check_larger_worker(&execution.unit, insufficient),
-                );
+                return self.describe_shortage(execution, ScratchDemand::default(), insufficient);
             }
             _ => {}
         }
         let (mut requirements, reporter_id) = (execution.requirements.clone(), member.get_id());
-        self.record_storage_fault(execution_id, owners, reporter, resource, now);
+        self.record_storage_fault(execution_id, owners, reporter, failure, now);
         requirements.denied_worker_ids.extend((cause == Cause::Denied).then_some(reporter_id));
         let is_avoidable = is_avoidable(&self.membership, &self.health, &requirements, &[reporter]);
         Symptom::Storage { resource, cause, reporter_id: Some(reporter_id), is_avoidable }
@@ -477,12 +496,14 @@ impl Scheduler {
         execution_id: ExecutionId,
         owners: MemberSet,
         reporter: ConnectionId,
-        resource: Resource,
+        Failure { resource, cause, .. }: Failure,
         now: Duration,
     ) {
         let reporter_id = self.membership[reporter].get_id();
-        if let Resource::Store | Resource::Location(_) = resource {
-            let query_ids = self.workload.executions[&execution_id].unit.select_members(owners);
+        let query_ids = self.workload.executions[&execution_id].unit.select_members(owners);
+        // A query may fill any disk by itself. A fill is not retried, and so could confirm no report.
+        let has_retry = query_ids.iter().any(|query_id| !self.workload.queries[query_id].cache.is_fill);
+        if matches!(resource, Resource::Store | Resource::Location(_)) || cause == Cause::Full && has_retry {
             self.health.faults.record_report(reporter_id, resource, query_ids, now);
         } else {
             self.health.faults.record_fault(reporter_id, Component::Resource(resource), now);

@@ -85,6 +85,30 @@ fn a_storage_fault_of_all_workers_fails_a_query_soon() {
 }
 
 #[test]
+fn a_query_that_fills_every_disk_leaves_no_worker_excluded() {
+    let mut world = start_world(1, 16);
+    (0..16).for_each(|worker| world.inject_fault(Fault::FillDisk(worker), HOUR));
+    let query_id = submit_queries(&mut world, 1, "ann", Statement { width: 1, ..WIDE })[0];
+    world.run_until_answered();
+    get_error_message(&world.records[&query_id], ErrorKind::DiskFull);
+    assert_eq!(count_excluded(&world), 0);
+}
+
+#[test]
+fn a_narrowed_query_returns_to_all_workers_rather_than_wait_for_a_lost_larger_one() {
+    let mut world = start_world(1, 3);
+    (0..2).for_each(|worker| world.inject_fault(Fault::ShrinkSpillQuota(worker), HOUR));
+    world.inject_fault(Fault::CrashWorker(2), HOUR);
+    world.run_for(Duration::from_secs(2));
+    world.inject_fault(Fault::FillDisk(0), Duration::from_secs(12));
+    world.inject_fault(Fault::StallDisk(1), Duration::from_secs(1));
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(9))[0];
+    world.run_for(Duration::from_secs(40));
+    let widths = Vec::from_iter(world.records[&query_id].starts.iter().map(|(_, workers)| workers.len()));
+    assert_eq!(widths, [2, 1, 2]);
+}
+
+#[test]
 fn a_cut_rack_is_excluded_at_once_and_the_receiver_only_briefly() {
     for (worker_count, cut_count, seconds) in [(16, 2, 20), (24, 8, 1), (24, 8, 150), (100, 40, 20)] {
         let mut world = start_world(1, worker_count);

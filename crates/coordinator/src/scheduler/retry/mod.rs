@@ -443,7 +443,8 @@ impl History {
         let denials = self.iterate_storage_errors().filter(|entry| entry.error.has_cause(Cause::Denied));
         requirements.denied_worker_ids = denials.flat_map(Interruption::iterate_storage_reporters).collect();
         requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
-        if !self.interruptions.iter().any(Interruption::needs_all_workers) {
+        requirements.needs_all_workers = self.interruptions.iter().any(Interruption::needs_all_workers);
+        if !requirements.needs_all_workers {
             let loss_count = self
                 .count_entries(Interruption::is_crash)
                 .max(self.count_entries(|entry| entry.symptom == Symptom::Drain));
