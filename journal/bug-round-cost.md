@@ -28,4 +28,4 @@ S3, Delta and Iceberg were not timed, and most added requests are there.
 | 400 workers, seconds | 9.13, 5.85, 5.95 | 6.36, 6.38, 6.28 |
 | Their network threads, CPU seconds | 65, 44, 45 | 64, 64, 63 |
 
-Apart from the first run, which was slow in every stage, **400 workers take 8% longer, and their network threads 44% more CPU time.** The probable cause is the probe of idle links that notices a cut in time; that was not traced. Probes now start after 10 s, so a query of that length has none. The effect has not been measured.
+Apart from the first run, which was slow in every stage, **400 workers take 8% longer, and their network threads 44% more CPU time.** The probable cause is the probe of idle links that notices a cut in time; that was not traced.

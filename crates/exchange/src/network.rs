@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::TransportConfig;
 use crate::connection::{DeliveryMonitor, convert_error, run_connection};
-use crate::endpoint::{ConnectionHandle, ConnectionId, TIMEOUT_TICK_COUNT};
+use crate::endpoint::{ConnectionHandle, ConnectionId, Endpoint, TIMEOUT_TICK_COUNT};
 use crate::outbox::OutboxCore;
 use crate::shared_endpoint::SharedEndpoint;
 use crate::wire::HandshakeResponse;
@@ -92,13 +92,8 @@ impl Network {
 
     async fn run_timer(self: Arc<Self>) {
         loop {
-            let tick_duration = self.compute_peer_timeout() / TIMEOUT_TICK_COUNT;
-            tokio::time::sleep(tick_duration).await;
-            self.endpoint.update_state(|endpoint| {
-                // A query that is shorter than the longest timeout notices a cut in time without probes.
-                endpoint.probe_tick_count = self.peer_timeout.div_duration_f64(tick_duration).round() as u32;
-                endpoint.handle_tick();
-            });
+            tokio::time::sleep(self.compute_peer_timeout() / TIMEOUT_TICK_COUNT).await;
+            self.endpoint.update_state(Endpoint::handle_tick);
         }
     }
 

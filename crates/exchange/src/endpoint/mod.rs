@@ -280,8 +280,6 @@ pub(crate) struct Endpoint {
     recent_senders: VecDeque<WorkerId>,
     /// The driver sets it before each call. Only the metrics depend on it.
     pub(crate) now: Duration,
-    /// The ticks between an outbox's probes. The driver sets it, since the length of a tick varies.
-    pub(crate) probe_tick_count: u32,
     effects: Effects,
 }
 
@@ -301,7 +299,6 @@ impl Endpoint {
             metrics: TransportMetrics::default(),
             recent_senders: VecDeque::with_capacity(receiving::RECENT_SENDER_COUNT),
             now: Duration::ZERO,
-            probe_tick_count: TIMEOUT_TICK_COUNT,
             effects: Effects::default(),
         }
     }

@@ -28,9 +28,8 @@ pub(super) struct OutboxState {
     /// See [`Self::piggyback_announcement`].
     staged_pages: Option<Weak<dyn StagedPages>>,
     traffic: Traffic,
-    /// The ticks since it was opened, or last probed its destinations.
+    /// The ticks since it was opened.
     tick_count: u32,
-    has_probed: bool,
 }
 
 impl OutboxState {
@@ -119,7 +118,6 @@ impl Endpoint {
                 staged_pages: None,
                 traffic: Traffic::default(),
                 tick_count: 0,
-                has_probed: false,
             },
         );
         Ok(())
@@ -183,16 +181,16 @@ impl Endpoint {
         is_new.then(|| self.try_add_connection(connection_id, ConnectionPhase::Queued)).flatten()
     }
 
-    /// Once in [`Endpoint::probe_tick_count`] ticks, pings those destinations of an outbox from which nothing has arrived for a timeout. A cut is
+    /// Once in each timeout, pings those destinations of an outbox from which nothing has arrived for a timeout. A cut is
     /// thus noticed although the outbox has no rows for them yet.
     pub(super) fn probe_destinations(&mut self) {
         let mut peers = Vec::new();
         for outbox in self.outboxes.values_mut() {
             outbox.tick_count += 1;
-            if outbox.tick_count < self.probe_tick_count || outbox.status.failure.get().is_some() {
+            if !outbox.tick_count.is_multiple_of(TIMEOUT_TICK_COUNT) || outbox.status.failure.get().is_some()
+            {
                 continue;
             }
-            (outbox.tick_count, outbox.has_probed) = (0, true);
             for index in rotate_indexes(outbox.channels.len(), self.worker_id.0 as usize) {
                 let channel = &outbox.channels[index];
                 let connection_id = channel.get_connection_id();
@@ -313,7 +311,7 @@ impl Endpoint {
     ) {
         let mut repeated_ids = Vec::new();
         for (&exchange_id, outbox) in &mut self.outboxes {
-            let has_probed = connection.is_probed && outbox.has_probed;
+            let has_probed = connection.is_probed && outbox.tick_count >= TIMEOUT_TICK_COUNT;
             for (destination, channel) in outbox.iterate_destinations().zip(&mut outbox.channels) {
                 if channel.get_connection_id() != connection_id
                     || channel.count_open_frames() == 0 && !has_probed
