@@ -6,3 +6,5 @@
 - **Fix.** An error of storage, credentials or memory fails the change.
 - **Cost.** If a source of such a view is gone for good, the view must be dropped before its tables are replaced or altered.
 - **Test.** `test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage` in `tests/store/test_view_bindings.py`, which failed without the fix.
+- **Open,** found by the tester of this fix (a model): a source that is absent (42P01) or denied (42501) still counts as an invalid view. Failing on those too would block the usual repair of a view whose table is gone
+  for good, and was not built for lack of time to test that. The test is `test_earlier_view_keeps_its_meaning_despite_an_absent_source` in `tests/known_bugs/test_store_issues.py`.

@@ -6,6 +6,8 @@ from contextlib import closing, suppress
 from dataclasses import replace
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from known_issues import (
     check_equal,
@@ -17,8 +19,9 @@ from known_issues import (
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.memory_bucket import MemoryBucket
-from harness.process import wait_until
+from harness.process import REPOSITORY_ROOT, wait_until
 from harness.session import run_in_background
+from harness.store_documents import decode_document, encode_document
 
 
 @pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
@@ -126,3 +129,51 @@ def test_added_nulls_leave_a_row_readable(tmp_path):
         if fetch_rows_or_sqlstate(connection, "ALTER TABLE notes ADD COLUMN author bigint") != "54000":
             rows = fetch_rows_or_sqlstate(connection, "SELECT length(body), author FROM notes")
             check_equal(rows, [(length, None)])
+
+
+def append_transaction(store, edit_changes):
+    """Commit what `edit_changes` returns for the changes of the last transaction."""
+    path = max(store.glob("catalog/*"))
+    last = decode_document(path.read_bytes())
+    transaction = {"nonce": 1, "parent_nonce": last["nonce"], "changes": edit_changes(last["changes"])}
+    (store / "staging").write_bytes(encode_document("catalog", transaction, 2))
+    (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
+
+
+@deterministic_issue
+def test_copy_of_an_abandoned_store_is_refused(tmp_path):
+    config, store, abandoned = ClusterConfig(worker_count=0), tmp_path / "store", tmp_path / "abandoned"
+    for directory in (store, abandoned):
+        shutil.copytree(REPOSITORY_ROOT / "tests/store/released_store_3760657", directory)
+    append_transaction(abandoned, lambda _: [])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute("CREATE VIEW confirmed AS SELECT 1")
+        wait_until(
+            lambda: any('"log_tail":{' in path.read_text() for path in tmp_path.glob(".stores/*/record")),
+            "the log is recorded",
+        )
+    shutil.rmtree(store)
+    shutil.copytree(abandoned, store)
+    os.utime(store / "probe", (later_time := (tmp_path / "store").stat().st_ctime + 60, later_time))
+    check_equal(is_start_refused(config, tmp_path), True)
+
+
+@deterministic_issue
+def test_earlier_view_keeps_its_meaning_despite_an_absent_source(tmp_path):
+    def remove_bindings(changes):
+        del changes[-1]["relation"]["definition"]["bindings"]
+        return changes
+
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"price": [500], "weight": [5]}), data / "archive.parquet")
+    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
+        connection.execute("CREATE VIEW parcels AS SELECT * FROM archive UNION ALL SELECT * FROM recent")
+        append_transaction(tmp_path / "store", remove_bindings)
+        (data / "archive.parquet").rename(tmp_path / "archive.parquet")
+        fetch_rows_or_sqlstate(
+            connection, "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
+        )
+        (tmp_path / "archive.parquet").rename(data / "archive.parquet")
+        if (outcome := fetch_rows_or_sqlstate(connection, "SELECT sum(price) FROM parcels")) != "42703":
+            check_equal(outcome, [(600,)])

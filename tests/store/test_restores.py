@@ -146,11 +146,11 @@ def write_later_probe(store, document):
     wait_until(lambda: write_probe() >= start_time + 2, "the store's clock has advanced")
 
 
-def append_released_version(store, format_version):
+def append_released_version(store, format_version, store_url=None):
     """Commit an empty transaction, as 0.4.0 and 0.5.0 do when they start on a backup."""
     key = max(store.list_keys("catalog"))
     version, parent = int(key.partition("/")[2]) + 1, decode_document(store.read_object(key))
-    transaction = {"nonce": 7, "parent_nonce": parent["nonce"], "changes": []}
+    transaction = {"nonce": 7, "parent_nonce": parent["nonce"], "store_url": store_url, "changes": []}
     store.write_object(f"catalog/{version:020}", encode_document("catalog", transaction, format_version))
     store.write_object("catalog_head", encode_document("head", {"version": version, "nonce": 7}))
 
@@ -211,6 +211,15 @@ def test_copy_of_an_earlier_version_is_no_rollback(store, tmp_path, is_first_coo
         run_statements(store, tmp_path / "first")
     try_upgrade(store, tmp_path)
     write_released_store(store, "released_store_3760657")
+    write_later_probe(store, {})
+    check_start_refused(build_config(store), tmp_path)
+
+
+def test_copy_of_a_backup_that_was_tested_elsewhere_is_no_rollback(store, tmp_path):
+    write_released_store(store, "released_store_3760657")
+    try_upgrade(store, tmp_path)
+    write_released_store(store, "released_store_3760657")
+    append_released_version(store, 2, "file:///tested")
     write_later_probe(store, {})
     check_start_refused(build_config(store), tmp_path)
 

@@ -118,8 +118,14 @@ impl Store {
         let Some(&version) = self.list_versions_after(first_version.saturating_sub(1)).await?.last() else {
             return Ok(false);
         };
+        // A backup that was tested at another location has a version of its own too.
+        let last = self.read_transaction(version).await?;
+        let Some(last) = last.filter(|last| last.store_url.as_deref().is_none_or(|url| *url == *self.url))
+        else {
+            return Ok(false);
+        };
         Ok(match log_tail.get(&version) {
-            Some(&nonce) => self.read_transaction(version).await?.is_some_and(|found| found.nonce != nonce),
+            Some(&nonce) => last.nonce != nonce,
             None => log_tail.keys().all(|&known_version| known_version < version),
         })
     }
