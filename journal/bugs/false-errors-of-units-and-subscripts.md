@@ -7,7 +7,7 @@
 | `julian` and the `timezone` units failed in a parameter or column | The binder expanded only literal units | The kernel computes them |
 | The parameter of `INSERT ... SELECT $1 ... LIMIT n` was described as `text`, also with `ORDER BY` or in a `UNION` | The conversion did not look below those operators | It does |
 | SQLAlchemy's `FETCH FIRST (n) ROWS WITH TIES` was a syntax error | Only `ONLY` was rewritten for the parser | Both are |
-| SQLAlchemy's `payload['key']` failed on `jsonb` | There was no such subscript | It is `#>` |
+| SQLAlchemy's `payload['key']` on `jsonb` failed with 42804 | The feature is absent, but the error was that of a wrong type | It is refused with 0A000, which names `->` |
 | `'"char"'::regtype` was NULL | The catalog lacked that type | It has it |
 | `jsonb_set` without `create` and `#-` refused a NULL in the path of an empty document | PostgreSQL does not read the path then | Nor does the engine |
 

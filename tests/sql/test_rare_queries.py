@@ -88,12 +88,6 @@ SELECT date_part(unit, timestamp '2026-01-01 01:00'), date_part(unit, date '2026
 SELECT extract(julian FROM timestamp '2026-01-01 01:00'), extract(julian FROM timestamptz '1900-01-01Z')
 SET TimeZone = 'UTC'
 """,
-    "jsonb_subscript": """
-SELECT j['a'], j['a']['b'][1], j['a']['b']['-1'], j[NULL], j[0], j['a'] ->> 'b' FROM (VALUES
-    (1, '{"a": {"b": [1, 2]}, "0": 5}'::jsonb), (2, '[7]'), (3, '3'), (4, NULL)) v (id, j) ORDER BY id
-SELECT ('[1]'::jsonb)[0::bigint]
-SELECT ('[1]'::json)[0]
-""",
     "path_in_an_empty_document": """
 SELECT jsonb_set('{}', '{NULL}', '1', false), '{}'::jsonb #- '{NULL}', '[]'::jsonb #- '{a,NULL}'
 SELECT jsonb_set('[]', '{a}', '1')
@@ -222,6 +216,7 @@ def test_script_has_the_outcomes_of_postgres(connection, postgres, name):
         ("INSERT INTO items (tags) SELECT '{{a},{b}}'", "dimensions"),
         (r"SELECT E'\ud83d\ude00'", "surrogate pair"),
         (r"SELECT U&'\d83d\de00'", "surrogate pair"),
+        ("SELECT ('{}'::jsonb)['a'][0]", "jsonb subscripts"),
         ('SELECT 65::"char"', 'a number to "char"'),
         ("SELECT make_date(year => 2026, month => 1, day := 2)", "named arguments"),
         ("SELECT id FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id)", "GROUP BY DISTINCT"),

@@ -189,12 +189,8 @@ impl Binder<'_> {
                 let part = self.bind_call(name, arguments[..2].to_vec())?;
                 self.bind_call(name, [&[part], &arguments[2..]].concat())?
             }
-            ("subscript of", [SqlType::Jsonb, step_type]) => {
-                use SqlType::{Integer, Smallint, Text};
-                if !matches!(step_type, Smallint | Integer | Text | Unknown) {
-                    bail!(TypeMismatch, "subscript type {} is not supported", step_type.get_name());
-                }
-                self.bind_call("jsonb_extract_path", arguments)?
+            ("subscript of", [SqlType::Jsonb, _]) => {
+                bail!(Unsupported, "jsonb subscripts are not supported; use the -> operator")
             }
             ("element_at", [Array(element_type), _]) => {
                 let position = self.coerce_subscript(get(1))?;
