@@ -65,6 +65,27 @@ def test_guarded_references_share_one_copy_of_a_subquery(connection, postgres, t
     assert sum("Scan scans" in line for (line,) in connection.execute(f"EXPLAIN {sql}")) == 1
 
 
+def test_copy_of_a_limited_subquery_reads_no_other_columns(connection):
+    sql = """SELECT sum(CASE WHEN divisor > 0 THEN x END)
+        FROM (SELECT *, (SELECT weight / divisor FROM scans ORDER BY weight LIMIT 1) AS x FROM items) q"""
+    [scan] = [line for (line,) in connection.execute(f"EXPLAIN {sql}") if "Scan scans" in line]
+    assert "[weight]" in scan
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "SELECT scaled FROM outputs WHERE id = 1 OR x > 1 ORDER BY 1",
+        """SELECT scaled FROM (SELECT scaled, CASE WHEN id > 1 THEN x ELSE 2 END AS y FROM outputs) q
+            WHERE y > 1 ORDER BY 1""",
+    ],
+)
+def test_condition_on_a_guarded_subquery_protects_the_other_outputs(connection, postgres, reader):
+    sql = f"""WITH outputs AS (SELECT *, big * 10 AS scaled,
+        (SELECT max(weight / i.id) FROM scans s WHERE s.id = i.id) AS x FROM items i) {reader}"""
+    assert_rows_of_postgres(connection, postgres, sql)
+
+
 def test_copies_of_a_limited_subquery_choose_the_same_row(empty_cluster):
     sql = """SELECT count(*) FROM (SELECT n, x, CASE WHEN n > 1 THEN x END AS copy FROM (
         SELECT n, (SELECT m / n

@@ -83,7 +83,7 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
     };
     let mut binder = create_binder(HashSet::new());
     let mut bound = binder.bind_plan(plan)?;
-    // Breaking ties reads all columns, so it is limited to the subqueries that a guard needs a copy of.
+    // Breaking ties adds sort keys, so it is limited to the subqueries that a guard needs a copy of.
     if !binder.unrepeatable_outputs.is_empty() {
         binder = create_binder(binder.unrepeatable_outputs);
         bound = binder.bind_plan(plan)?;

@@ -13,13 +13,14 @@ use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::window::break_ties;
-use super::{Binder, Scope};
+use super::{Binder, Bound, Scope};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
     build_null, build_predicate, collect_columns, decode_identity, encode_identity, is_speculatable,
     negate_function, split_conjuncts,
 };
 use crate::guard::{apply_guard, is_partial};
+use crate::optimize::prune_relation;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::sql::get_subquery;
 
@@ -77,6 +78,10 @@ impl Binder<'_> {
     ) -> Result<()> {
         let (nested, plain): (Vec<_>, Vec<_>) =
             split_conjunction(predicate).into_iter().partition(|term| has_subquery(term));
+        // The copy of a subquery is joined above the other outputs of its view.
+        if self.reads_inlined_subquery(predicate, scope) {
+            self.inline_arithmetic(&scope.columns);
+        }
         let mut predicates = Vec::new();
         for term in plain {
             self.join_subquery_copies(std::slice::from_ref(term), scope, input)?;
@@ -213,23 +218,27 @@ impl Binder<'_> {
         self.is_in_guarded_subquery = was_guarded;
         self.outer_scopes.pop();
         self.partial_subquery_count += usize::from(self.has_partial_exprs(&bound.relation));
-        self.unrepeatable_subquery_count +=
-            usize::from(!self.ensure_repeatable(&mut bound.relation, shared_count));
+        self.unrepeatable_subquery_count += usize::from(!self.ensure_repeatable(&mut bound, shared_count));
         let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
         Ok((bound.relation, value))
     }
 
     /// Returns whether binding `subquery` again would give the same rows, after breaking its ties if `is_breaking_ties` is set.
     /// The shared relations from `first_shared_index` on are part of it.
-    fn ensure_repeatable(&mut self, subquery: &mut Relation, first_shared_index: usize) -> bool {
-        let mut ensure = |relation: &mut Relation, shared: &[Relation]| {
+    fn ensure_repeatable(&mut self, subquery: &mut Bound, first_shared_index: usize) -> bool {
+        let is_repeatable = |relation: &Relation| {
             relation.has_only(&|operator| operator.is_barrier() || operator.is_deterministic())
-                || self.is_breaking_ties && break_ties(relation, shared, &mut self.types)
         };
-        (first_shared_index..self.shared.len()).all(|index| {
-            let (earlier, later) = self.shared.split_at_mut(index);
-            ensure(&mut later[0], earlier)
-        }) && ensure(subquery, &self.shared)
+        if !self.shared[first_shared_index..].iter().all(is_repeatable) {
+            return false;
+        }
+        if is_repeatable(&subquery.relation) || !self.is_breaking_ties {
+            return is_repeatable(&subquery.relation);
+        }
+        // An unread column cannot tell two results apart, and reading it could fail.
+        let mut required: ColumnSet = subquery.columns.iter().copied().collect();
+        prune_relation(&mut subquery.relation, &mut required, &mut vec![ColumnSet::new(); self.shared.len()]);
+        break_ties(&mut subquery.relation, &self.shared, &mut self.types)
     }
 
     fn bind_quantified(

@@ -15,11 +15,7 @@ pub fn prune_columns(query: &mut Query) -> Vec<ColumnSet> {
 }
 
 /// `required` only grows. That is precise, because only the operators above a column can read it.
-pub(super) fn prune_relation(
-    relation: &mut Relation,
-    required: &mut ColumnSet,
-    shared_columns: &mut [ColumnSet],
-) {
+pub fn prune_relation(relation: &mut Relation, required: &mut ColumnSet, shared_columns: &mut [ColumnSet]) {
     let is_redundant = match &mut relation.operator {
         Operator::Scan(scan) => {
             let filtered = collect_columns(&scan.predicates);

@@ -18,6 +18,7 @@ use datafusion::execution::SessionState;
 use plimsoll_protocol::Result;
 use tokio::runtime::Handle;
 
+pub use self::columns::prune_relation;
 pub use self::join_order::reduce_duplicates;
 use self::rewriter::Rewriter;
 use crate::cost::CostModel;
