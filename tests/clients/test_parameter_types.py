@@ -188,6 +188,10 @@ def test_char_ignores_spaces_in_a_function_of_a_varchar_array_parameter(connecti
     assert connection.pgconn.exec_params(sql, [b'{"b "}'], [array_type.array_oid]).get_value(0, 0) == b"t"
 
 
+def test_parameter_beside_a_pruned_catalog_output_is_described(connection):
+    assert describe_parameters(connection, "SELECT c.relpages * $1 FROM pg_inherits, pg_class c")
+
+
 def test_parameters_are_quoted_literals_if_their_types_cannot_be_inferred(connection):
     query_id, _ = fetch_with_id(connection, "TABLE shipments")
     sql = """SELECT id, jsonb_build_object('id', id) || %(patch)s FROM query_result(%(query_id)s)

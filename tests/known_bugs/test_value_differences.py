@@ -32,6 +32,26 @@ def test_subquery_output_is_not_computed_for_excluded_rows(connection, sql):
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(2,)])
 
 
+def test_no_overflow_in_an_aggregated_row_that_the_join_drops(connection):
+    sql = """SELECT sum(x) FROM (SELECT id, id * 2000000000 AS x FROM items) q
+        JOIN (VALUES (1), (3)) v (id) USING (id)"""
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(2_000_000_000,)])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT max((SELECT max(x)
+            FROM (SELECT 1 / divisor AS x, divisor FROM items UNION ALL SELECT 0, 1) u
+            WHERE u.divisor = i.id)) FROM items i""",
+        """SELECT x FROM (VALUES (1, 1), (2, 0), (3, 1), (4, 1)) v (id, divisor),
+            LATERAL (SELECT 1 / divisor AS x WHERE id <> 2) q WHERE (id IN (SELECT id FROM items))::int = x""",
+    ],
+)
+def test_correlated_condition_protects_an_output(connection, sql):
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(1,)])
+
+
 def test_guard_protects_a_long_output_at_every_reference(connection):
     total = " + ".join(f"{number} / divisor" for number in range(50))
     sums = ", ".join(f"sum(x) FILTER (WHERE divisor > {number})" for number in range(40))

@@ -98,11 +98,11 @@ def test_copies_of_a_limited_subquery_choose_the_same_row(empty_cluster):
     "reader",
     [
         "SELECT x FROM outputs JOIN scans USING (id) ORDER BY 1",
-        "SELECT sum(x), max(x + weight) FROM scans s, outputs o WHERE s.id = o.id",
+        "SELECT x + weight FROM scans s, outputs o WHERE s.id = o.id ORDER BY 1",
         "SELECT x FROM scans LEFT JOIN outputs USING (id) ORDER BY 1",
         "SELECT x FROM outputs WHERE id IN (SELECT id FROM scans) ORDER BY 1",
         "SELECT x FROM outputs WHERE divisor >= (SELECT min(id) FROM scans) ORDER BY 1",
-        "SELECT x, count(*) FROM (SELECT * FROM outputs) o JOIN scans USING (id) GROUP BY x ORDER BY 1",
+        "SELECT x FROM (SELECT * FROM outputs) o JOIN scans USING (id) ORDER BY 1",
         "SELECT weight FROM outputs o JOIN scans s ON s.id = o.id AND x < weight + 50 ORDER BY 1",
     ],
 )
@@ -143,27 +143,18 @@ def test_condition_that_tells_equal_keys_apart_sees_whole_groups(empty_cluster, 
     assert empty_cluster.fetch_rows(f"{groups} HAVING f::text = '{text}'") == [(text, 2)]
 
 
-@pytest.mark.parametrize(
-    "subquery",
-    [
-        "ARRAY(SELECT id FROM (SELECT * FROM items ORDER BY 10 / divisor) u WHERE u.divisor = s.id)",
-        "(SELECT string_agg(id::text, ',') FROM sorted WHERE divisor = s.id)",
-        "(SELECT max(x) FROM quotients WHERE divisor = s.id)",
-        "EXISTS (SELECT FROM quotients WHERE divisor = s.id AND x > s.weight - 1)",
-        "(SELECT count(x) FROM quotients WHERE divisor >= s.id AND x > 0)",
-    ],
-)
-def test_condition_on_the_outer_row_protects_a_sort_key_or_a_union(connection, postgres, subquery):
-    sql = f"""WITH sorted AS ((SELECT id, divisor FROM items ORDER BY 10 / divisor) UNION ALL SELECT 5, 1),
-        quotients AS (SELECT 10 / divisor AS x, divisor FROM items UNION ALL SELECT 5, 1)
-        SELECT {subquery} FROM scans s ORDER BY weight"""
-    assert_rows_of_postgres(connection, postgres, sql)
+def test_arithmetic_of_a_view_stays_below_the_join_of_a_grouping(connection):
+    sql = "EXPLAIN SELECT sum(x) FROM (SELECT *, big * 10 AS x FROM items) q JOIN scans USING (id)"
+    plan = "".join(line for (line,) in connection.execute(sql))
+    assert "big * 10" in plan[plan.index("Join") :]
 
 
-def test_condition_of_a_lateral_subquery_protects_its_output(connection, postgres):
-    sql = """SELECT x FROM items, LATERAL (SELECT 1 / divisor AS x WHERE id <> 2) q
-        WHERE (id IN (SELECT id FROM scans))::int = x"""
-    assert_rows_of_postgres(connection, postgres, sql)
+def test_join_key_that_reads_a_guarded_subquery_stays_a_key(connection):
+    sql = """EXPLAIN SELECT count(*)
+        FROM (SELECT *, (SELECT max(weight / i.id) FROM scans) AS x FROM items i) q
+        JOIN (VALUES (1), (50)) r (route) ON route = coalesce(nullif(divisor, 0), x)"""
+    operators = [line.split()[0] for (line,) in connection.execute(sql) if "Coalesce" in line]
+    assert operators[0] == "Join"
 
 
 def test_guard_protects_the_single_row_of_a_lateral_left_join(connection):

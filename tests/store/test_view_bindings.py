@@ -170,6 +170,7 @@ def write_item(path, item):
         ("SELECT rank() OVER (ORDER BY item) FROM {0}", True),
         ("SELECT array_agg(1 ORDER BY item) FROM {0}", True),
         ("SELECT item < items[1] FROM {0}", True),
+        ("SELECT item >= ALL (SELECT item FROM {0}) FROM {0}", True),
         ("SELECT item >= ALL (items) FROM {0}", True),
         ("SELECT (item).qty FROM {0} ORDER BY (item).sku", False),
         ("SELECT count(DISTINCT item) FROM {0} GROUP BY items", False),
@@ -244,6 +245,13 @@ def test_merged_column_is_not_replaced_by_one_of_another_letter_case(
     else:
         with raises_sqlstate("42703", "redefine"):
             connection.execute("TABLE matches")
+
+
+def test_appended_field_keeps_the_order_of_a_nested_struct(connection, directory):
+    write_item(directory / "latest_items.parquet", {"sku": 7001})
+    connection.execute("CREATE TEMPORARY VIEW latest AS SELECT (max_by(item, 1)).sku FROM latest_items")
+    write_item(directory / "latest_items.parquet", {"sku": 7001, "qty": 2})
+    assert connection.execute("TABLE latest").fetchall() == [(7001,)]
 
 
 def test_new_file_does_not_shift_a_position(connection, directory):

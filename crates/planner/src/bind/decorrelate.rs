@@ -34,9 +34,6 @@ impl Binder<'_> {
         mut conditions: Vec<Expr>,
     ) -> Result<()> {
         let outer_columns = outer.collect_columns();
-        let required =
-            if kind.emits_pairs() { subquery.collect_columns() } else { collect_columns(&conditions) };
-        self.push_correlated_filters(&mut subquery, &outer_columns, &required)?;
         self.delay_partial_predicates(&mut subquery, &outer_columns);
         if subquery.has_only(&Operator::has_deterministic_exprs) {
             pull_predicates(&mut subquery, &outer_columns, &mut conditions, &self.types);
@@ -74,9 +71,7 @@ impl Binder<'_> {
 
     /// Like [`Self::join_single_row`], for a `subquery` that has been through [`Self::skip_if_unreached`].
     pub(super) fn join_protected_row(&mut self, outer: &mut Relation, mut subquery: Relation) -> Result<()> {
-        let (outer_columns, outputs) = (outer.collect_columns(), subquery.collect_columns());
-        self.push_correlated_filters(&mut subquery, &outer_columns, &outputs)?;
-        self.delay_partial_predicates(&mut subquery, &outer_columns);
+        self.delay_partial_predicates(&mut subquery, &outer.collect_columns());
         if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
             let columns = decorrelator.group_by_parameters(&mut subquery)?;
             let conditions = decorrelator.build_conditions(&columns);

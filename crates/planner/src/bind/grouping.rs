@@ -178,6 +178,7 @@ impl Binder<'_> {
     pub(super) fn bind_aggregate(&mut self, plan: &logical::Aggregate) -> Result<Bound> {
         let (bound, scope) = self.bind_input(&plan.input)?;
         let (input_order, mut input) = (bound.get_full_order(), bound.relation);
+        self.stop_inlining_arithmetic(&scope.columns);
         let key_exprs = grouping_set_to_exprlist(&plan.group_expr).map_err(convert_error)?;
         let sets = list_grouping_sets(&plan.group_expr, &key_exprs);
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;

@@ -18,7 +18,7 @@ use super::protection::is_possible_key;
 use super::subquery::has_subquery;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_null, collect_columns, count_nodes, reads_any, rename_columns};
+use crate::expression::{build_null, collect_columns, count_nodes, rename_columns};
 use crate::guard::{apply_guard, is_partial, split_operands};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 use crate::simplify::simplify_expr;
@@ -57,7 +57,7 @@ fn is_self_contained(expr: &logical::Expr, scope: &Scope) -> bool {
 }
 
 /// PostgreSQL computes the outputs of such a query for all its rows.
-pub(super) fn follows_aggregation(relation: &Relation) -> bool {
+fn follows_aggregation(relation: &Relation) -> bool {
     match relation.operator {
         Operator::Map(_) | Operator::Filter(_) => follows_aggregation(&relation.inputs[0]),
         _ => matches!(relation.operator, Operator::Aggregate { .. } | Operator::Window { .. }),
@@ -119,12 +119,13 @@ impl Binder<'_> {
         }
     }
 
-    /// Returns whether one of `outputs` is inlined as a partial expression that reads any of `columns`.
-    pub(super) fn has_partial_reader(&self, outputs: &[ColumnId], columns: &ColumnSet) -> bool {
-        let mut inlined = outputs.iter().filter_map(|output| self.inlined_columns.get(output));
-        inlined.any(|InlinedColumn { definition, .. }| {
-            reads_any(definition, columns) && is_partial(definition, &self.types)
-        })
+    /// Undoes [`Self::inline_arithmetic`] for a grouping, which could not precede the join if its arguments could fail.
+    pub(super) fn stop_inlining_arithmetic(&mut self, columns: &[ColumnId]) {
+        for column in columns {
+            if let Some(inlined) = self.inlined_columns.get_mut(column) {
+                inlined.is_always_inlined = is_partial(&inlined.definition, &self.types);
+            }
+        }
     }
 
     /// Binds the `exprs` of a projection, and records those that have a partial subquery.

@@ -110,13 +110,8 @@ impl Binder<'_> {
         if matches_every_row {
             self.join_single_row(&mut left, right)?;
         } else if is_lateral {
-            let needs_barrier = self.has_partial_reader(&right_scope.columns, &left.collect_columns());
             if !try_expand_laterally(&mut left, kind, &mut right, &right_scope.columns, &conditions) {
                 self.join_subquery(&mut left, kind, right, conditions)?;
-            }
-            // A condition on such an output reads the left side, to whose rows the subquery's guards have not been applied.
-            if needs_barrier {
-                left.add_barrier();
             }
         } else {
             left.add_join(kind, right, conditions);

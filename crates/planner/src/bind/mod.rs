@@ -3,7 +3,6 @@
 mod aggregate;
 mod as_of;
 mod constant;
-mod correlated_filters;
 mod decorrelate;
 mod exact_aggregate;
 mod expression;

@@ -171,7 +171,7 @@ impl Binder<'_> {
     }
 
     /// Gives a reader of a deterministic shared relation with partial expressions a copy of its own.
-    pub(super) fn inline_partial_reader(&mut self, reader: &mut Relation) -> Result<()> {
+    fn inline_partial_reader(&mut self, reader: &mut Relation) -> Result<()> {
         while let Operator::ReadShared { index, .. } = reader.operator
             && self.partial_shared_indexes.contains(&index)
             && let (earlier, [body, ..]) = self.shared.split_at_mut(index)

@@ -68,6 +68,14 @@ pub fn is_single_row(relation: &Relation) -> bool {
     }
 }
 
+fn ends_with_inner_join(relation: &Relation) -> bool {
+    match relation.operator {
+        Operator::Join { kind: JoinKind::Inner, .. } => true,
+        Operator::Join { .. } | Operator::Filter(_) => ends_with_inner_join(&relation.inputs[0]),
+        _ => false,
+    }
+}
+
 impl Binder<'_> {
     /// Filters `input`. A conjunct that is a quantified subquery becomes a semi or anti join.
     pub(super) fn bind_filter(
@@ -82,11 +90,15 @@ impl Binder<'_> {
         if self.reads_inlined_subquery(predicate, scope) {
             self.inline_arithmetic(&scope.columns);
         }
+        // A term that read a copy above an inner join could be neither a key of that join nor a filter of its input.
+        let withheld_count =
+            if ends_with_inner_join(input) { std::mem::take(&mut self.remaining_subquery_count) } else { 0 };
         let mut predicates = Vec::new();
         for term in plain {
             self.join_subquery_copies(std::slice::from_ref(term), scope, input)?;
             predicates.extend(self.bind_conditions(term, scope, &mut [input])?);
         }
+        self.remaining_subquery_count += withheld_count;
         input.add_filter(predicates);
         for term in nested {
             self.inline_arithmetic(&scope.columns);

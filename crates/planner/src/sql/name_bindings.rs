@@ -442,8 +442,11 @@ impl Planner<'_> {
             let paths = sql_type.as_ref().map(list_field_paths).unwrap_or_default();
             if !paths.is_empty() {
                 let construct = recording.number_construct("struct ordering");
-                for (path, position) in paths.iter().zip(1..) {
-                    recording.add_binding(&format!("field {position} of {construct}"), path);
+                let mut counts = HashMap::new();
+                for path in &paths {
+                    let (parent, name) = path.rsplit_once('.').unwrap_or(("", path));
+                    let position = counts.entry(parent).and_modify(|count| *count += 1).or_insert(1);
+                    recording.add_binding(&format!("field {position} of \"{parent}\" in {construct}"), name);
                 }
             }
         });

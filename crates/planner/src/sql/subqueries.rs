@@ -127,6 +127,7 @@ impl Planner<'_> {
             }
         };
         self.record_paired_operands(&planned);
+        self.record_ordered_operands(&planned);
         resolve_char_operands(planned).map(Some).map_err(convert_error)
     }
 

@@ -108,6 +108,12 @@ impl Scopes {
                 build_call("nullif", [expr.clone(), expr.clone()])
             }
             Expr::Cast { .. } | Expr::TypedString(_) => build_null(find_stated_type(expr)?),
+            // No type was inferred for a parameter in a pruned output, so it is `text`.
+            Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right }
+                if [left, right].iter().any(|operand| find_stated_type(operand) == Some(DataType::Text)) =>
+            {
+                return None;
+            }
             Expr::BinaryOp { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right } => {
                 let [left, right] = [left, right].map(|operand| self.build_typed_null(operand).map(Box::new));
                 Expr::Nested(Box::new(Expr::BinaryOp { left: left?, op: op.clone(), right: right? }))
