@@ -35,3 +35,6 @@ A pandas range index of a split or appended frame is no bug: no file says which 
 **Daft's zoned partitions** have a space before the offset, so they were text, and time filters compared strings. The clients tester (a model) found that. They are now `timestamptz`.
 
 **Tests.** `tests/tables/test_directory_ambiguity.py`.
+
+**A regression,** found by a later tester (a model). A rewritten marker such as `done_20270110` beside partition directories counted as a numbered data file. A name with a marker's word now does so only in a directory
+without subdirectories: `test_dated_marker_fails_no_partitioned_table`.

@@ -42,3 +42,6 @@ The tests of the fixes failed without them: those of Spark's commits, Hadoop's c
 `test_delta_bounds_that_contradict_their_file_lose_no_row` in `tests/lake/test_logged_values.py`. Those of what remains are in `tests/known_bugs/test_table_issues.py`.
 
 **Tests.** `tests/lake/test_version_choice.py`. The other tests of `tests/lake/` now set the option, since pyiceberg writes no hint.
+
+**Still open,** found by a later tester (a model). So that an unrelated object fails no query, a footer or listing that fails or takes 5 s is left out of the checks of bounds and of moved metadata for a minute.
+So that a stale `.crc` file fails no short commit, one that is truncated within its first 512 bytes passes. Neither is worse than without the checks. The tests are in `tests/known_bugs/test_lake_issues.py`.

@@ -249,3 +249,12 @@ def test_described_statement_runs_with_its_value(cluster, sql, value, expected):
         "CREATE OR REPLACE TABLE fees (id int, fee numeric(6,2)); INSERT INTO fees VALUES (1, 1.5)"
     )
     assert asyncio.run(fetch_value()) == expected
+
+
+@pytest.mark.parametrize(
+    ("cast", "text"), [("date[]", '{"2020-01-01 12:00"}'), ("timestamp[]", '{"2020-01-01 02:00+02"}')]
+)
+def test_from_clause_types_an_array_before_the_select_list(connection, reference, cast, text):
+    source = "SELECT * FROM (VALUES (timestamptz '2020-01-01 00:00+00')) v (instant) WHERE instant = ANY ($1)"
+    arguments = f"SELECT cardinality($1::{cast}) FROM ({source}) s", [(None, text)]
+    assert fetch_text_or_sqlstate(connection, *arguments) == fetch_text_or_sqlstate(reference, *arguments)

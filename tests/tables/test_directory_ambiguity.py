@@ -255,3 +255,12 @@ def test_export_or_empty_directory_disables_no_stored_table(tmp_path):
 def test_partition_may_have_a_space_before_its_offset(cluster, table):
     write_file(table / "hour=2026-03-01%2009%3A00%3A00%20%2B01%3A00/0.parquet", id=[1])
     assert cluster.fetch_rows(f"SELECT id FROM {table.name} WHERE hour = '2026-03-01T08:00Z'") == [(1,)]
+
+
+def test_dated_marker_fails_no_partitioned_table(cluster, data):
+    (partition := data / "dated_marker/day=1").mkdir(parents=True)
+    pq.write_table(pa.table({"x": [7]}), partition / "0.parquet")
+    (marker := partition.parent / "done_20270110").write_bytes(b"")
+    # These are the times of a file that was truncated a second after its creation.
+    os.utime(marker, (marker.stat().st_atime, marker.stat().st_mtime + 1))
+    assert cluster.fetch_value("SELECT count(*) FROM dated_marker") == 1

@@ -1,11 +1,10 @@
 """An unsampled file with a wider type widens its column for the statements that need that."""
 
-import asyncio
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime
 from decimal import Decimal
 
-import asyncpg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -143,15 +142,12 @@ def test_concurrent_statements_all_run_again(cluster, readings):
         assert list(executor.map(fetch_minimum, range(8))) == [0.1] * 8
 
 
-def test_client_that_has_described_the_statement_prepares_it_again(cluster, readings):
-    async def fetch_minimum():
-        connection = await asyncpg.connect(host="127.0.0.1", port=cluster.port, user="analyst")
-        try:
-            return await connection.fetchval(f"SELECT min(x) FROM {readings}")
-        finally:
-            await connection.close()
-
-    assert asyncio.run(fetch_minimum()) == 0.1
+def test_wider_type_does_not_outlast_its_file(connection, table):
+    write_days(table, [7], [0.5])
+    sql = f"SELECT count(*) FROM {table.name} WHERE x / 2 = 3"
+    assert connection.execute(sql).fetchall() == [(0,)]
+    shutil.rmtree(table / f"day={UNSAMPLED_DAY}")
+    assert connection.execute(sql).fetchall() == [(99,)]
 
 
 def test_flight_sql_returns_the_result_of_the_last_run(cluster, readings):

@@ -192,6 +192,7 @@ impl BindingContext {
             context: self,
             untyped_arrays: HashMap::new(),
             kept_numbers: HashSet::new(),
+            bound_from_clauses: Vec::new(),
             bound_bytes: 0,
             has_relations: false,
             reads_catalog: false,
@@ -339,6 +340,8 @@ struct Binder<'a> {
     untyped_arrays: HashMap<usize, bool>,
     /// Those of the placeholders that have been kept so far.
     kept_numbers: HashSet<usize>,
+    /// One for each SELECT whose other clauses are being visited.
+    bound_from_clauses: Vec<Vec<ast::TableWithJoins>>,
     bound_bytes: usize,
     has_relations: bool,
     reads_catalog: bool,
@@ -349,8 +352,17 @@ struct Binder<'a> {
 impl VisitorMut for Binder<'_> {
     type Break = Error;
 
+    /// As in PostgreSQL, a parameter's use in FROM precedes those in the other clauses.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         self.name_columns(select);
+        let mut from_clause = std::mem::take(&mut select.from);
+        from_clause.visit(self)?;
+        self.bound_from_clauses.push(from_clause);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        select.from = self.bound_from_clauses.pop().expect("pre_visit_select has pushed it");
         ControlFlow::Continue(())
     }
 

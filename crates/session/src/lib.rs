@@ -136,7 +136,6 @@ pub struct Session {
     statement_bytes: usize,
     /// The files that `COPY` has written so far.
     export_count: u64,
-    widened_query: Mutex<widening::WidenedQuery>,
     notices: mpsc::UnboundedSender<Notice>,
 }
 
@@ -168,7 +167,6 @@ impl Session {
             statement_start: SystemTime::now(),
             statement_bytes: 0,
             export_count: 0,
-            widened_query: Mutex::default(),
             notices,
         };
         session.reset_settings();

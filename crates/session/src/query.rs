@@ -54,8 +54,7 @@ enum Route {
 
 impl Session {
     pub(crate) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
-        let widening = Widening::new(self.list_widened_columns(query));
-        let resolver = Resolver::with_widening(self, Purpose::Describe, widening)?;
+        let resolver = Resolver::new(self, Purpose::Describe)?;
         let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Description).await?;
         if let Some(query_id) = query.whole_result_id {
             return Ok(self.read_manifest(query_id).await?.schema.clone());

@@ -104,9 +104,11 @@ pub async fn remove_empty_files(
         let pattern = NamePattern::from_name(name);
         // Hive and Trino number their files, and give them no extension.
         let is_numbered = !has_extensions && pattern.extension.is_none() && pattern.has_digit;
-        let is_alone = is_leaf && patterns.is_empty();
-        (patterns.contains(&pattern) || is_numbered || is_alone && !pattern.has_marker_word)
-            .then_some(Evidence::SimilarName)
+        let is_plausible = match pattern.has_marker_word {
+            true => is_leaf && is_numbered,
+            false => is_numbered || is_leaf && patterns.is_empty(),
+        };
+        (patterns.contains(&pattern) || is_plausible).then_some(Evidence::SimilarName)
     };
     let empty_names = files.iter().filter(|file| file.bytes == 0).map(|file| &file.name);
     let mut suspects =
