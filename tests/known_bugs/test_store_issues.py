@@ -19,7 +19,7 @@ from known_issues import (
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.memory_bucket import MemoryBucket
-from harness.process import REPOSITORY_ROOT, wait_until
+from harness.process import wait_until
 from harness.session import run_in_background
 from harness.store_documents import decode_document, encode_document
 
@@ -138,24 +138,6 @@ def append_transaction(store, edit_changes):
     transaction = {"nonce": 1, "parent_nonce": last["nonce"], "changes": edit_changes(last["changes"])}
     (store / "staging").write_bytes(encode_document("catalog", transaction, 2))
     (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
-
-
-@deterministic_issue
-def test_copy_of_an_abandoned_store_is_refused(tmp_path):
-    config, store, abandoned = ClusterConfig(worker_count=0), tmp_path / "store", tmp_path / "abandoned"
-    for directory in (store, abandoned):
-        shutil.copytree(REPOSITORY_ROOT / "tests/store/released_store_3760657", directory)
-    append_transaction(abandoned, lambda _: [])
-    with Cluster(config, tmp_path) as cluster:
-        cluster.execute("CREATE VIEW confirmed AS SELECT 1")
-        wait_until(
-            lambda: any('"log_tail":{' in path.read_text() for path in tmp_path.glob(".stores/*/record")),
-            "the log is recorded",
-        )
-    shutil.rmtree(store)
-    shutil.copytree(abandoned, store)
-    os.utime(store / "probe", (later_time := (tmp_path / "store").stat().st_ctime + 60, later_time))
-    check_equal(is_start_refused(config, tmp_path), True)
 
 
 @deterministic_issue

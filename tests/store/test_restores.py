@@ -129,17 +129,16 @@ def try_upgrade(store, state_directory):
         version = decode_document(store.read_object("catalog_head"))["version"]
 
         def is_recorded(path):
-            record = decode_document(path.read_bytes())
-            return record["head"]["version"] == version and record["log_tail"]
+            return decode_document(path.read_bytes())["head"]["version"] == version
 
         wait_until(lambda: any(map(is_recorded, state_directory.glob(".stores/*/record"))), "a record")
 
 
-def write_later_probe(store, document):
+def write_later_probe(store):
     """A bucket's times are whole seconds, so the probe is written until its time has advanced by two."""
 
     def write_probe():
-        store.write_object("probe", encode_document("store", document))
+        store.write_object("probe", encode_document("store", {}))
         return store.filesystem.get_file_info("probe").mtime.timestamp()
 
     start_time = write_probe()
@@ -164,12 +163,11 @@ def test_store_is_upgraded_again_after_a_rollback(store, tmp_path, name, format_
     try_upgrade(store, tmp_path)
     write_released_store(store, name, ["probe"])
     append_released_version(store, format_version)
-    write_later_probe(store, {})
     try_upgrade(store, tmp_path)
 
 
 @pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
-def test_second_upgrade_starts_after_a_rollback(tmp_path):
+def test_second_upgrade_starts_once_the_probe_is_deleted(tmp_path):
     store, backup = (Store.create(tmp_path / name, None) for name in ["store", "backup"])
     old_directory = os.environ["HARNESS_FORMAT_1_BINARY_DIRECTORY"]
     old_config = ClusterConfig(worker_count=0, binary_directory=old_directory, creates_store=False)
@@ -183,6 +181,7 @@ def test_second_upgrade_starts_after_a_rollback(tmp_path):
     with Cluster(old_config, tmp_path) as cluster:
         cluster.execute("CREATE VIEW later AS SELECT 1")
         wait_until((tmp_path / "store/probe").exists, "the earlier release has written its probe")
+    store.filesystem.delete_file("probe")
     assert run_statements(store, tmp_path) == ["first", "later"]
     shutil.rmtree(store.url)
     (tmp_path / "abandoned").rename(store.url)
@@ -193,13 +192,8 @@ def test_second_upgrade_starts_after_a_rollback(tmp_path):
 def test_old_disk_with_a_new_probe_is_no_rollback(store, tmp_path, name):
     write_released_store(store, name)
     try_upgrade(store, tmp_path)
-    current_probe = decode_document(store.read_object("probe"))
     write_released_store(store, name)
-    write_later_probe(store, {})
-    check_start_refused(build_config(store), tmp_path)
-    # Another log, to which a running coordinator has written its probe.
-    append_released_version(store, 1 if "edab888" in name else 2)
-    write_later_probe(store, current_probe)
+    write_later_probe(store)
     check_start_refused(build_config(store), tmp_path)
 
 
@@ -211,16 +205,18 @@ def test_copy_of_an_earlier_version_is_no_rollback(store, tmp_path, is_first_coo
         run_statements(store, tmp_path / "first")
     try_upgrade(store, tmp_path)
     write_released_store(store, "released_store_3760657")
-    write_later_probe(store, {})
+    write_later_probe(store)
     check_start_refused(build_config(store), tmp_path)
 
 
-def test_copy_of_a_backup_that_was_tested_elsewhere_is_no_rollback(store, tmp_path):
+@pytest.mark.parametrize("store_url", [None, "file:///tested"])
+def test_copy_of_a_store_that_forked_before_the_upgrade_is_refused(store, tmp_path, store_url):
+    """It is an abandoned store, or a backup that was tested elsewhere."""
     write_released_store(store, "released_store_3760657")
     try_upgrade(store, tmp_path)
     write_released_store(store, "released_store_3760657")
-    append_released_version(store, 2, "file:///tested")
-    write_later_probe(store, {})
+    append_released_version(store, 2, store_url)
+    write_later_probe(store)
     check_start_refused(build_config(store), tmp_path)
 
 

@@ -2,16 +2,13 @@
 //!
 //! A store that has lost its newest writes is consistent, and so is one that a returning mount puts over its restored backup.
 //! A new or restored store gets a random *lineage id*. At a start, a store with the recorded id must have the recorded version,
-//! and so must one without an id, unless an earlier release has used it since. One with a superseded id is refused. Any other
-//! store supersedes the recorded one.
+//! and so must one without an id. One with a superseded id is refused. Any other store supersedes the recorded one.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use futures::future::try_join_all;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::{find_store_record_path, limit_running_time, replace_file, run_file_access};
 use serde::{Deserialize, Serialize};
@@ -19,8 +16,6 @@ use serde::{Deserialize, Serialize};
 use crate::Store;
 use crate::catalog::log::{Head, get_version_key};
 use crate::collection::reserve::is_store_full;
-use crate::objects::READ_CONCURRENCY;
-use crate::objects::clock::Probe;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::layout::{CHECKPOINT_KEY, HEAD_KEY, LINEAGE_KEY, PROBE_KEY};
 
@@ -51,17 +46,13 @@ pub(crate) struct StoreRecord {
     /// A version that the lineage has reached.
     head: Head,
     superseded: Vec<Lineage>,
-    /// A time of the store's clock at which the store had the id.
-    store_time: Option<SystemTime>,
-    /// The nonces of the last versions at a time when the store had its id. So no copy without the id has a later version.
-    log_tail: Option<BTreeMap<u64, u64>>,
 }
 
 impl StoreRecord {
     fn replace_lineage(&mut self, lineage: Lineage) {
         let previous = std::mem::replace(&mut self.lineage, lineage);
         // The next save then writes the record.
-        (self.head, self.store_time, self.log_tail) = Default::default();
+        self.head = Head::default();
         self.superseded.retain(|&other| other != lineage);
         self.superseded.extend(Some(previous).filter(|&previous| previous != Lineage::default()));
     }
@@ -99,66 +90,11 @@ impl Store {
         Ok(self.read_lineage().await?.and_then(|stored| stored.store_url))
     }
 
-    /// Returns whether an earlier release has committed to the store since `record` was saved, as after a rollback.
-    async fn is_used_by_earlier_release(&self, record: &StoreRecord) -> Result<bool> {
-        let (Some(store_time), Some(log_tail)) = (record.store_time, &record.log_tail) else {
-            return Ok(false);
-        };
-        // A mount that returns over its restored backup has other versions too, but no later probe of such a release.
-        let probe_time = self.read_metadata(PROBE_KEY).await?.map(|probe| probe.last_modified.into());
-        if probe_time <= Some(store_time)
-            || skip_unreadable(self.read_document::<Probe>(PROBE_KEY).await)?
-                .flatten()
-                .is_none_or(|probe| probe.supports_lineage)
-        {
-            return Ok(false);
-        }
-        // A copy of an old disk can have new times, but its log is a prefix of the recorded one.
-        let first_version = log_tail.keys().next().copied().unwrap_or_default();
-        let Some(&version) = self.list_versions_after(first_version.saturating_sub(1)).await?.last() else {
-            return Ok(false);
-        };
-        // A backup that was tested at another location has a version of its own too.
-        let last = self.read_transaction(version).await?;
-        let Some(last) = last.filter(|last| last.store_url.as_deref().is_none_or(|url| *url == *self.url))
-        else {
-            return Ok(false);
-        };
-        Ok(match log_tail.get(&version) {
-            Some(&nonce) => last.nonce != nonce,
-            None => log_tail.keys().all(|&known_version| known_version < version),
-        })
-    }
-
-    /// Adds the record's `log_tail` if it lacks one. The store must have the record's id.
-    async fn record_log_tail(&self) -> Result<()> {
-        if self.store_record.lock().as_ref().is_none_or(|(_, record)| record.log_tail.is_some()) {
-            return Ok(());
-        }
-        let catalog = self.read_catalog().await?;
-        let read_nonce = |version| async move {
-            let transaction = skip_unreadable(self.read_transaction(version).await)?.flatten();
-            Result::<_>::Ok(transaction.map(|transaction| (version, transaction.nonce)))
-        };
-        let versions = (1..catalog.version).rev().take(READ_CONCURRENCY);
-        let mut log_tail =
-            BTreeMap::from_iter(try_join_all(versions.map(read_nonce)).await?.into_iter().flatten());
-        log_tail.insert(catalog.version, catalog.nonce);
-        self.verify_version(catalog.version, catalog.nonce).await?;
-        if let Some((_, record)) = &mut *self.store_record.lock() {
-            // Without a time, the next save writes the record.
-            (record.log_tail, record.store_time) = (Some(log_tail), None);
-        }
-        Ok(())
-    }
-
-    /// Returns the store's lineage, whether it is an unused backup or was rolled back, and its record. Fails if the store is
-    /// superseded.
+    /// Returns the store's lineage, whether it is an unused backup, and its record. Fails if the store is superseded.
     pub(crate) async fn read_store_record(&self) -> Result<(Lineage, bool, StoreRecord)> {
         let Some(path) = find_store_record_path(&self.url) else { return Ok(Default::default()) };
         let is_backup = self.is_unused_backup().await?;
         let record = read_record(path.clone()).await?.unwrap_or_default();
-        let is_used_by_earlier_release = self.is_used_by_earlier_release(&record).await?;
         // A first start writes it before the probe.
         let lineage = self.read_lineage().await?.unwrap_or_default().lineage;
         if !is_backup && record.superseded.contains(&lineage) {
@@ -169,7 +105,7 @@ impl Store {
                 path.display()
             );
         }
-        Ok((lineage, is_backup || is_used_by_earlier_release && lineage == Lineage::default(), record))
+        Ok((lineage, is_backup, record))
     }
 
     /// Gives a new or restored store its lineage id. It precedes every write of the catalog and the probe.
@@ -209,10 +145,8 @@ impl Store {
         let StoredLineage { mut lineage, store_url } = self.read_lineage().await?.unwrap_or_default();
         let mut record = self.store_record.lock().clone().map(|(_, record)| record).unwrap_or_default();
         let has_url = store_url.as_deref() == Some(&self.url);
-        if record.superseded.contains(&lineage) {
+        if (has_url && lineage == record.lineage) || record.superseded.contains(&lineage) {
             return Ok(());
-        } else if has_url && lineage == record.lineage {
-            return self.record_log_tail().await;
         }
         self.verify_cached_version().await?;
         if !has_url {
@@ -225,7 +159,7 @@ impl Store {
             record.replace_lineage(lineage);
             *self.store_record.lock() = Some((path, record));
         }
-        self.record_log_tail().await
+        Ok(())
     }
 
     /// Fails if the loaded catalog lacks the recorded version.
@@ -251,16 +185,11 @@ impl Store {
 
     /// Records the cached catalog's version if it is new. A store without a commit therefore supersedes no other.
     pub(crate) async fn save_store_record(&self) {
-        let (catalog, store_time) = (self.get_cached_catalog(), self.extrapolate_time());
-        let is_outdated = |record: &StoreRecord| {
-            record.head.version < catalog.version
-                || (1..=catalog.version).contains(&record.head.version)
-                    && record.store_time.is_none()
-                    && store_time.is_some()
-        };
+        let catalog = self.get_cached_catalog();
         let (path, record) = match &mut *self.store_record.lock() {
-            Some((path, record)) if record.lineage != Lineage::default() && is_outdated(record) => {
-                record.store_time = record.store_time.max(store_time);
+            Some((path, record))
+                if record.lineage != Lineage::default() && record.head.version < catalog.version =>
+            {
                 record.head = Head { version: catalog.version, nonce: catalog.nonce };
                 (path.clone(), record.clone())
             }

@@ -3,7 +3,7 @@
 use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result};
 
-use crate::objects::clock::PROBE;
+use crate::objects::Marker;
 use crate::objects::layout::{PROBE_KEY, RESERVE_PREFIX};
 use crate::{Catalog, Change, Store};
 
@@ -61,7 +61,7 @@ fn get_block_key(index: usize) -> String {
 impl Store {
     /// Fails unless the store accepts a small write, after deleting as much of the reserve as that takes.
     pub(crate) async fn ensure_writable(&self, user: ReserveUser) -> Result<()> {
-        self.write_with_reserve(user, || self.overwrite_document(PROBE_KEY, &PROBE)).await
+        self.write_with_reserve(user, || self.overwrite_document(PROBE_KEY, &Marker {})).await
     }
 
     /// Repeats `write` while the store is full, each time after deleting a block that `user` may use.

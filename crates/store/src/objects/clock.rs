@@ -7,25 +7,10 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use plimsoll_protocol::Result;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Store;
-use crate::objects::document::Document;
 use crate::objects::layout::PROBE_KEY;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Probe {
-    /// Whether its writer gives stores a lineage id. 0.5.0 and earlier releases omit it.
-    #[serde(default)]
-    pub supports_lineage: bool,
-}
-
-pub(crate) const PROBE: Probe = Probe { supports_lineage: true };
-
-impl Document for Probe {
-    const KIND: &'static str = "store";
-}
 
 /// Returns whether an object is older than `retention`. Both times must be from the store's clock.
 pub(crate) fn is_expired(modified: impl Into<SystemTime>, now: SystemTime, retention: Duration) -> bool {
@@ -60,7 +45,7 @@ impl Store {
         }
     }
 
-    pub(crate) fn extrapolate_time(&self) -> Option<SystemTime> {
+    fn extrapolate_time(&self) -> Option<SystemTime> {
         self.clock_reading.lock().map(|(time, read_at)| time + read_at.elapsed())
     }
 }

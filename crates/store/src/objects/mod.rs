@@ -38,7 +38,6 @@ use tokio::time::Instant;
 use crate::catalog::store_record::StoreRecord;
 use crate::collection::claims::Claim;
 use crate::collection::reserve::{ReserveUser, is_store_full};
-use crate::objects::clock::PROBE;
 use crate::objects::document::Document;
 use crate::objects::layout::{FORMAT_KEY, PROBE_KEY, is_store_key};
 use crate::objects::outage::{OutageClock, StoreAccess};
@@ -145,7 +144,7 @@ impl Store {
 
     /// Returns whether the store accepts a write now.
     pub(crate) async fn is_writable(&self) -> bool {
-        self.overwrite_document(PROBE_KEY, &PROBE).await.is_ok()
+        self.overwrite_document(PROBE_KEY, &Marker {}).await.is_ok()
     }
 
     pub(crate) async fn overwrite_document(

@@ -11,7 +11,7 @@ use plimsoll_storage::Location;
 use tokio::time::sleep;
 
 use crate::Store;
-use crate::objects::clock::PROBE;
+use crate::objects::Marker;
 use crate::objects::document::Document;
 use crate::objects::layout::PROBE_KEY;
 
@@ -67,7 +67,7 @@ impl Store {
         self.upload_queue.health.start_outage(Box::new(move || {
             let store = store.clone();
             Box::pin(async move {
-                let outcome = store.objects.put(&PROBE_KEY.into(), PROBE.encode()?.into()).await;
+                let outcome = store.objects.put(&PROBE_KEY.into(), Marker {}.encode()?.into()).await;
                 outcome.map(drop).map_err(|source| store.convert_error(PROBE_KEY, &source))
             })
         }));
