@@ -65,6 +65,12 @@ def test_guarded_references_share_one_copy_of_a_subquery(connection, postgres, t
     assert sum("Scan scans" in line for (line,) in connection.execute(f"EXPLAIN {sql}")) == 1
 
 
+def test_guard_of_a_shared_copy_does_not_read_the_original(connection, postgres):
+    sql = """SELECT sum(y) FILTER (WHERE divisor = 1 AND y > 0), sum(y) FILTER (WHERE divisor = 2 AND y > 0)
+        FROM (SELECT *, (SELECT max(weight / divisor) FROM scans) * 100 AS y FROM items) q"""
+    assert_rows_of_postgres(connection, postgres, sql)
+
+
 def test_copy_of_a_limited_subquery_reads_no_other_columns(connection):
     sql = """SELECT sum(CASE WHEN divisor > 0 THEN x END)
         FROM (SELECT *, (SELECT weight / divisor FROM scans ORDER BY weight LIMIT 1) AS x FROM items) q"""

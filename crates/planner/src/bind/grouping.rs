@@ -201,6 +201,7 @@ impl Binder<'_> {
                 )?;
                 match sets {
                     Some(_) => mask,
+                    None if !self.has_partial_exprs(&input) => mask,
                     // A condition on a constant would move below the grouping, and below the joins that guard its keys.
                     None => calls.plain.add(&mut self.types, AggregateFunction::Max, Some(mask)),
                 }

@@ -114,7 +114,10 @@ impl Binder<'_> {
     pub(super) fn inline_arithmetic(&mut self, columns: &[ColumnId]) {
         for column in columns {
             if let Some(inlined) = self.inlined_columns.get_mut(column) {
-                inlined.is_always_inlined |= has_fallible_arithmetic(&inlined.definition, &self.types);
+                // Work on a string would be repeated for each pair of the join.
+                let mut inputs = collect_columns([&inlined.definition]).into_iter();
+                inlined.is_always_inlined |= has_fallible_arithmetic(&inlined.definition, &self.types)
+                    && !inputs.any(|input| plimsoll_page::Strings::is_string_type(&self.types[input]));
             }
         }
     }
@@ -231,7 +234,7 @@ impl Binder<'_> {
         }
         if let Some(references) = &mut self.reference_guards {
             references.entry(column).or_default().push(self.guard.clone());
-            return Ok(None);
+            return Ok(Some(Expr::Column(column)));
         }
         if self.remaining_subquery_count == 0 {
             return Ok(None);
