@@ -30,6 +30,7 @@ use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::search_path::VisibleSchemas;
+use crate::search_path::needs_whole_search_path;
 use crate::table_versions::{bind_table_version, remove_unbound_version};
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
@@ -140,6 +141,11 @@ impl Session {
         let needs_fresh_catalog = matches!(mode, BindingMode::Query | BindingMode::Description);
         if needs_fresh_catalog && !self.has_default_search_path() {
             self.service.refresh_catalog_briefly().await;
+            self.refresh_search_path(sql).await?;
+        } else if matches!(mode, BindingMode::View)
+            && !self.has_default_search_path()
+            && needs_whole_search_path(sql)
+        {
             self.refresh_search_path(sql).await?;
         }
         // The name of a schema is checked against the cached catalog.

@@ -18,6 +18,11 @@ pub struct VisibleSchemas {
     pub all: Vec<String>,
 }
 
+pub(crate) fn needs_whole_search_path(sql: &str) -> bool {
+    let sql = sql.to_ascii_lowercase();
+    sql.contains("current_schemas") || sql.contains("regnamespace")
+}
+
 impl Session {
     /// Returns the distinct names in `search_path`, whether or not such schemas exist.
     pub(crate) fn list_search_path(&self) -> Vec<String> {
@@ -43,10 +48,10 @@ impl Session {
     }
 
     /// Asks `--iceberg-catalog` for the names in `search_path` that are not known as schemas, and that precede the current
-    /// schema. Only `current_schemas` in `sql` depends on the later ones, since relations are resolved without this.
+    /// schema. Only some `sql` [depends on the later ones](needs_whole_search_path), since relations are resolved without this.
     pub(crate) async fn refresh_search_path(&self, sql: &str) -> Result<()> {
         let known_names = self.list_visible_schemas(&self.get_cached_catalog()).search_path;
-        let needs_all_names = sql.to_ascii_lowercase().contains("current_schemas");
+        let needs_all_names = needs_whole_search_path(sql);
         for name in self.list_search_path() {
             let exists = known_names.contains(&name)
                 || name != self.identity.user_name && self.service.iceberg_schemas.has_schema(&name).await?;
