@@ -28,3 +28,6 @@ was fixed, a namespace that was created during the outage still did it. A coordi
 | The same | A name with `%`, `#` or `?` was 42P01 | Names were not escaped in URLs, so those were not requested | They are escaped |
 
 **Tests.** `tests/lake/test_rest_catalog.py`: `test_every_statement_finds_a_namespace_that_was_never_listed`, `test_no_failed_request_changes_what_a_name_means`, and those of nested namespaces, `LIKE`, `CREATE SCHEMA`, outages, and denied and slow listings.
+
+**A regression of the shorter search,** found by its tester (a model). A view with `current_schemas`, and a cast to `regnamespace`, missed a namespace that followed the current schema. Both now ask for the whole path:
+`test_later_namespace_of_search_path_is_known_to_its_first_statement`.

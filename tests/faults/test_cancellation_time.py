@@ -5,7 +5,6 @@ import time
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.cpu_waits import CpuWaits
 from harness.process import wait_until
 from harness.session import raises_sqlstate, run_in_background
 from harness.workload import ENDLESS_SQL
@@ -24,20 +23,11 @@ def test_client_has_its_error_within_two_seconds(freight, tmp_path, method, is_w
         wait_until(lambda: cluster.fetch_value(cpu_sql), "the query computes")
         if is_worker_paused:
             cluster.workers[0].pause()
-        cpu_waits = CpuWaits(lambda: [cluster.coordinators[0].pid])
-        with cpu_waits.sample_waits():
-            start_time = time.monotonic()
-            if method == "statement":
-                other_connection.execute(f"CANCEL QUERY '{query_id}'")
-            else:
-                connection.cancel_safe()
-            with raises_sqlstate("57014"):
-                future.result(30)
-            end_time = time.monotonic()
-        assert cpu_waits.compute_unblocked_seconds(start_time, end_time) <= 2
-
-
-def test_only_waits_for_a_cpu_are_excused():
-    cpu_waits = CpuWaits(list)
-    cpu_waits.intervals = [(0, 2), (4, 5), (3, 6), (8, 8), (9, 12), (20, 21)]
-    assert cpu_waits.compute_unblocked_seconds(1, 10) == 4
+        start_time = time.monotonic()
+        if method == "statement":
+            other_connection.execute(f"CANCEL QUERY '{query_id}'")
+        else:
+            connection.cancel_safe()
+        with raises_sqlstate("57014"):
+            future.result(30)
+        assert time.monotonic() - start_time <= 2

@@ -21,7 +21,7 @@ from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems")
-SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02"]
+SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02", "--exclude-cpu-waits"]
 
 
 def run_fault_check(directory, *options):

@@ -140,12 +140,13 @@ def append_transaction(store, edit_changes):
     (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
 
 
+def remove_bindings(changes):
+    del changes[-1]["relation"]["definition"]["bindings"]
+    return changes
+
+
 @deterministic_issue
 def test_earlier_view_keeps_its_meaning_despite_an_absent_source(tmp_path):
-    def remove_bindings(changes):
-        del changes[-1]["relation"]["definition"]["bindings"]
-        return changes
-
     (data := tmp_path / "data").mkdir()
     pq.write_table(pa.table({"price": [500], "weight": [5]}), data / "archive.parquet")
     with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, cluster.connect() as connection:
@@ -159,3 +160,52 @@ def test_earlier_view_keeps_its_meaning_despite_an_absent_source(tmp_path):
         (tmp_path / "archive.parquet").rename(data / "archive.parquet")
         if (outcome := fetch_rows_or_sqlstate(connection, "SELECT sum(price) FROM parcels")) != "42703":
             check_equal(outcome, [(600,)])
+
+
+@deterministic_issue
+def test_earlier_view_keeps_its_column_list_over_a_nested_table(tmp_path):
+    def remove_checks(changes):
+        changes[-1]["relation"]["definition"]["renamed_columns"] = []
+        changes[-1]["relation"]["definition"].pop("bindings", None)
+        return changes
+
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE base AS SELECT 1 AS weight, 2 AS price")
+        connection.execute("CREATE VIEW named (grams, cents) AS (TABLE base) LIMIT 1")
+        append_transaction(tmp_path / "store", remove_checks)
+        connection.execute("CREATE OR REPLACE TABLE base AS SELECT price, weight FROM base")
+        if (outcome := fetch_rows_or_sqlstate(connection, "SELECT cents FROM named")) != "42703":
+            check_equal(outcome, [(2,)])
+
+
+@deterministic_issue
+def test_earlier_view_blocks_no_repair_of_its_table(tmp_path):
+    lake = tmp_path / "lake"
+    for name in ["damaged", "copy"]:
+        (lake / name).mkdir(parents=True)
+        pq.write_table(pa.table({"price": [500]}), lake / name / "0.parquet")
+    config = ClusterConfig(worker_count=1, coordinator_arguments=[f"--external-location={lake}"])
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute(f"CREATE EXTERNAL TABLE fees LOCATION '{lake}/damaged'")
+        connection.execute("CREATE VIEW report AS SELECT sum(price) FROM fees")
+        append_transaction(tmp_path / "store", remove_bindings)
+        (lake / "damaged/0.parquet").write_bytes(b"PAR1" + bytes(100))
+        repair = f"CREATE OR REPLACE EXTERNAL TABLE fees LOCATION '{lake}/copy'"
+        check_equal(fetch_rows_or_sqlstate(connection, repair), None)
+
+
+@deterministic_issue
+def test_temporary_table_fails_no_drop_on_a_full_store(bucket, tmp_path):
+    def count_blocks():
+        return len(bucket.list_keys("store/reserve/"))
+
+    def refuse_write(method, *_):
+        return (400, "XMinioAdminBucketQuotaExceeded") if method == "PUT" and count_blocks() > 2 else None
+
+    config = ClusterConfig(worker_count=1, store="s3://bucket/store", environment=bucket.client_environment)
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE archive AS SELECT md5(n::text) FROM generate_series(1, 100000) n")
+        wait_until(lambda: count_blocks() == 6, "the reserve is complete")
+        connection.execute("BEGIN; CREATE TEMP TABLE kept AS TABLE archive LIMIT 5; DROP TABLE archive")
+        bucket.intercept_request = refuse_write
+        check_equal(fetch_rows_or_sqlstate(connection, "COMMIT"), None)

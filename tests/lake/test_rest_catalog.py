@@ -502,3 +502,12 @@ def test_nested_namespace_whose_listing_is_denied_is_not_absent(cluster, catalog
     server.edit_response = edit_response
     with raises_sqlstate("58030"):
         cluster.execute('CREATE SCHEMA "sales.eu"')
+
+
+@pytest.mark.parametrize("is_view", [False, True])
+def test_later_namespace_of_search_path_is_known_to_its_first_statement(connection, catalog, is_view):
+    connection.execute("CREATE VIEW last_schema AS SELECT (current_schemas(false))[2]::text")
+    create_orders(catalog, "later")
+    connection.execute("SET search_path = public, later")
+    sql = "TABLE last_schema" if is_view else "SELECT 'later'::regnamespace::text"
+    assert connection.execute(sql).fetchall() == [("later",)]

@@ -364,12 +364,12 @@ class Checker:
             if request.query_id not in ended_ids:
                 self.report_violation(f"a lost coordinator's query is not in the history: {request}")
 
-    def check_cancellations(self, max_seconds: float) -> None:
-        """`max_seconds` excludes the waits of the clients and the coordinators for a CPU."""
+    def check_cancellations(self, max_seconds: float, excludes_cpu_waits: bool) -> None:
+        """`excludes_cpu_waits` subtracts the waits of the clients and the coordinators for a CPU."""
         for request in self.clients.requests:
             if (seconds := rules.compute_cancellation_seconds(request, self.faults)) <= max_seconds:
                 continue
             start_time = request.cancellation_time
             unblocked_seconds = self.cpu_waits.compute_unblocked_seconds(start_time, start_time + seconds)
-            if unblocked_seconds > max_seconds or seconds > release.RELEASE_SECONDS:
+            if not excludes_cpu_waits or unblocked_seconds > max_seconds or seconds > release.RELEASE_SECONDS:
                 self.report_violation(f"a cancellation took {seconds:.1f} s: {request}")

@@ -41,10 +41,10 @@ class CpuWaits:
                 sampling.result()
 
     def sample_until(self, is_stopped: Event) -> None:
-        previous: dict[str, float] = {}
+        previous = read_wait_seconds([os.getpid(), *self.list_pids()])
         previous_time, is_last = time.monotonic(), False
         while not is_last:
-            is_last = bool(previous) and is_stopped.wait(SAMPLE_SECONDS)
+            is_last = is_stopped.wait(SAMPLE_SECONDS)
             current, now = read_wait_seconds([os.getpid(), *self.list_pids()]), time.monotonic()
             queue_seconds = sum(
                 seconds - previous.get(thread, seconds) for thread, seconds in current.items()
