@@ -29,3 +29,14 @@ S3, Delta and Iceberg were not timed, and most added requests are there.
 | Their network threads, CPU seconds | 65, 44, 45 | 64, 64, 63 |
 
 Apart from the first run, which was slow in every stage, **400 workers take 8% longer, and their network threads 44% more CPU time.** The probable cause is the probe of idle links that notices a cut in time; that was not traced.
+
+## After 6c920124
+
+No benchmark has run. Testers measured these on a loaded machine:
+
+| Fix | Cost |
+|---|---|
+| A later table of `--data` is noticed | A one-row query of a stored table took 71 ms instead of 12 ms, with `--data` in a mock bucket of 50 ms latency |
+| Several faulty workers fail no query | An error that every worker has ends a query after 29 s instead of 11 s |
+
+Probing idle links only every 10 s was tried against the 8% above, and undone untimed: it loosened a documented bound.

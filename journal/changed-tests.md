@@ -234,8 +234,21 @@ The server fixer (a model) wrote none of these, and read each diff.
 | L4, L5 and the damage before checksums | Deleted | Restored as expected failures, in `test_operation_issues.py` |
 | The running coordinator of edab888 | Skipped in CI | Restored: `.ci/run` builds it |
 
-**Restored by the same fixer.** Nobody else has checked these.
+## Tests that changed with the third fixes after 0.5.0
 
-- The eight modules that ran only without the partition cache now run with it, which is the default. Their assertions are the same. The other 13 run both ways.
-- The fault check allows a cancellation 2 s again in CI, not 30 s. It and `test_cancellation_time.py` subtract the time in which the kernel shows a thread of the client or of a coordinator waiting for a CPU, or the client waits for Python's lock.
-  A sleep or a wait for a worker is not subtracted, and 30 s remain the limit in all. At a load of 150, the longest of 35 cancellations took 0.6 s, and a coordinator that was paused for 3 s failed the test. An earlier attempt failed at a load of 150, because it required cancelled queries and all had finished first; `test_cancellation_time.py` cancels an endless one.
+Five testers and a reviewer (models), who wrote neither the tests nor the changes, read the diffs. Tests that they found as strict or stricter are summarized in the first row.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `--compound`; `crash_until_failed`; the larger worker; the gradual shutdown; evicted members; the short query beside a quarantine; the gzipped metadata's RSS; `stalled_delivery`; the scanner's scratch; known bugs that became regular tests | Restored: 15 s and no error, four attempts, real processes, a cached join, 5 s | As strict or stricter |
+| `hung_spill_disks_are_faults_but_no_spill_errors_of_a_query` | Still the 16th fault, not the fourth | Unchanged since 3760657. A hung disk interrupts every query of its worker, so four would let four faulty workers fail a query |
+| Eight modules of `tests/execution` | They run with the partition cache instead of without it. The other 13 run both ways | As strict, since no assertion changed. They no longer cover the cache being off |
+| The 2 s of a cancellation | A fixer subtracted waits for a CPU, to check 2 s in CI's fault check | **Weaker**: under load, a sleep of 5 s counted as 0.2 s. **Undone.** `test_cancellation_time.py` and `scripts/check-faults` have 2 s of wall time, and CI's fault check 30 s |
+| `test_snapshot_whose_head_lags_keeps_every_commit` | It expects a refusal, applies its remedy, and checks the same rows | **Weaker**, and justified: its input equals a backup that was copied over its store |
+| `test_stored_table_hides_no_later_directory` | It repeats the query until 42P07 | **Weaker** in timing, stricter in outcome |
+| `sql_fuzz.scopes` | It draws an unknown name again if an earlier output has it | **Slightly weaker**, and justified: that is a documented extension |
+| `test_31_queries_run_at_once_on_the_partition_cache`, which is new | Scale 0.01 became 0.002 | **Weaker** workload, with no recorded reason |
+| New tests of Flight SQL's parameter types, `join_drops`, correlated conditions, `jsonb` subscripts and a numbered marker | Cases went with the parts of their fixes that were undone | **Weaker** than their first forms. The first three are known issues, and the subscripts were a feature |
+
+**Nobody else has checked these,** which went with two undone fixes. `test_store_is_upgraded_again_after_a_rollback` omits `probe` again, and the test with a real edab888 deletes it: both now check the remedy of
+`after_a_rollback`. `test_old_disk_with_a_new_probe_is_no_rollback` lost its half about a field that no longer exists. The asyncpg test of a widened column became the known issue `widened_column`.

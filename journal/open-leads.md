@@ -6,7 +6,7 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- The REST catalog was not fuzzed, or tried over HTTPS.
+- The REST catalog was not fuzzed, and has met no real server.
 
 ## Hangs and failures
 
@@ -50,8 +50,8 @@ None has a test. Most come from reading the code, or were seen once.
 | Area | Lead |
 |---|---|
 | Store | A running 0.5.0 probably serves dropped users once the catalog has the new fields |
-| Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. Not tested: the REST catalog under faults |
-| Clients | Not tried: Arrow's Java driver, and pgbouncer 1.21 |
+| Faults | A slow upload counts as an outage at 55 s. No input is known that reaches the limit of 64 retries, so only a unit test does. |
+| Clients | Not tried: Arrow's Java driver |
 
 ## From the testers of the second fixes after 0.5.0
 
@@ -61,3 +61,14 @@ None has a test. Each was seen once, or comes from reading the code.
 |---|---|
 | Store | Deletes are bulk requests, which are not sent again early. Writers can still take all that a dropped table frees before the reserve's last block is rewritten |
 | SQL | `DISTINCT` on floats took 1.2 to 2 times as long on a loaded machine |
+
+## From the testers of the third fixes after 0.5.0
+
+None has a test. Each was seen once, or comes from reading the code.
+
+| Area | Lead |
+|---|---|
+| Faults | An even split of 24 workers failed one of five narrow queries with 08006. Each recurrence of an isolation seems to cost a gather three attempts. Not tested: the connectivity check on hundreds of workers, and probes of hung disks |
+| Lake | `+` and `;` are not escaped in the catalog's URLs, so a Java server might return another table. Commits of real Spark have not met the new checks of counts. Polars' files without a log are read as a directory |
+| Lake | An unsampled duration is never widened. With an all-NULL sample, the type may depend on which file fails first. Any error of `--data` but an I/O error clears a 42P07 |
+| Clients | The history keeps the last word of `SELECT (1) SET PASSWD = word`. `x = ANY($1) AND x IN (SELECT unnest($1))` is 42883 unless `x` is text. `executemany` of small inserts took 1.6 to 2.4 times the CPU time of 6c920124 on a loaded machine |

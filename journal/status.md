@@ -1,76 +1,82 @@
 # Status
 
-The bug round, after submission 2 of 4. CI refused submission 1 (c218ada8) for [a race in one test](bugs/slow-link-test-race.md), so this one carries both.
+The bug round, after submission 3 of 4. Submission 2 (6c920124) landed.
 [Known issues](../README.md#known-issues) has the open bugs, [leads](open-leads.md) the untested ones, and [status-0.5.0.md](status-0.5.0.md) the earlier results. Testers are models that wrote none of what they tested.
 
 The tree continues 3760657. Its parent, 1ca152b, has features for a later round; only fixes were ported from it. The submission that was refused after 3760657 is gone: no copy of its commits survived.
 
 ## Next
 
-1. **A new tester for everything after 939f0436,** which had none: the fixes of the testers' regressions, the views' bindings, the release of a pass's member, the commit of `COPY (INSERT ...)`, and the Iceberg catalog's outages.
-2. Three regressions are open, each with a test: `after_a_rollback`, `another_address` and `equally_slow`. So is [a cost of 8% on 400 workers](bug-round-cost.md).
-3. Losses and wrong answers with a fix left to try: `another_path` (drop the URL's comparison in `has_later_change`), `without_a_checkpoint`, `later_directory` and `unusual_name` (one attempt each was undone), and `char_ignores`.
-   The journal argues that the README's others have no fix; no one has checked those arguments.
-4. `four_faulty`: four faulty workers fail a query, which issue 44 forbids.
-5. The five seeds at which `sql_fuzz.scopes` differs from PostgreSQL ([leads](open-leads.md)) may be wrong answers.
-6. The fix of a rack's cut during a long scan (5e7e8363) has no test in the repository. Its finder's script passed once.
-7. Issue 45's remainder and issue 46's final checks, below.
+1. **New testers for what had none:** the fault fixes after b6ee54f5 other than the spill's cancellation and the wait for fills, the planner's fixes after 3aa178a6, 292d3f1a, and everything after c5ba830b.
+2. **Issue 46's final checks,** none of which has run on this code. The README's speed figures are to come from them.
+3. Open regressions, each with a test: `blocks_no_repair`, `fails_no_drop`, `confirmed_commit`, `having_min`, `empty_input`, `after_a_rollback` and `another_address`. The journal has an idea for most of the first four.
+4. Wrong answers with a fix left to try: `absent_source`, `column_list_over`, `char_ignores`, `joined_to_an_empty`, and the minute after an outage of `moved_iceberg_metadata` and `checked_after_an_outage`.
 
+**Fixes at the edges now cause about as many bugs as they remove,** above all the guards in the planner and the checks of table formats. Prefer small fixes, and undo one whose regression is worse.
 **The catalog's one change of format is spent** (`bindings` and `original_id`). The bindings depend on the planner, so never regenerate `tests/store/view_bindings.json`.
+
+## The open bugs
+
+| State | Known issues |
+|---|---|
+| A second model checked the argument that no safe fix exists | `acknowledges_early`, `without_a_state`, `old_backup_over`, `damage_before_checksums`, `old_coordinator`, `full_bucket`, `very_slow`, `old_backup_relocates` |
+| Narrowed; the rest shows no sign, or only its fixer argues so | `truncated_delta_commit`, `first_checksum_chunk`, `moved_iceberg_metadata`, `unusual_name`, `later_export`, `failed_first`, `contradict_their`, `unmarked_utf16`, `empty_input`, `another_address`, `unrelated_crash` |
+| Tried, and undone for a worse regression | `after_a_rollback` (three attempts), `correlated_condition`, `join_drops`, `widened_column`, `time_parameter` |
+| It needs speed work | `exclude_a_hot_key`, `after_a_file_is_removed`, `narrow_range` |
+| No time | The others |
 
 ## The known bugs' scripts
 
-On c218ada8, 131 of 144 passed. **They were not all run again before this was written.** Since then, their tests in the repository pass for all that failed, but these:
+On 6c920124, 141 of 144 passed. They had not run on this code when this was written.
 
-| Script | State |
+| Script | Why it fails |
 |---|---|
 | `old_coordinator_serves_dropped_user` | The login is in the old binary ([no fix](bugs/old-coordinator-serves-dropped-user.md)) |
-| `shared_join_hot_key` | Failed narrowly, at 20.9 s of 20.6: the fill costs more than it saves |
-| `copy_over_used_destination` | 0.5.0's procedure now gets a refusal with a remedy, which the script does not expect. A replacement passed, and [was checked](changed-tests.md); it is not in the repository |
-| `failed_iceberg_commit_is_read` | It does not yet accept the refusal that was decided |
+| `copy_over_used_destination` | 0.5.0's procedure now gets a refusal with a remedy, which the script does not expect. `test_restored_tables_have_the_rows_of_the_backup` follows the new one |
+| `failed_iceberg_commit_is_read` | It does not accept the refusal that was decided. The repository's test does |
 
 ## 42. Losses, security and CI: open
 
 | Required | Result |
 |---|---|
 | The scripts pass | **Missed**: see above |
-| Each fix has a test that was seen to fail | Met for most end-to-end tests. **Not for the new Rust tests,** nor those of throttling, lost replies, the last Delta fix and the Iceberg catalog's outage |
-| 30 minutes of a new tester for each group | Met for the six groups up to 939f0436. **Missed after it** |
+| Each fix has a test that was seen to fail | Met for most. **Not for** submission 2's Rust tests and late tests, the last fault fixes, JSON's unescaping, or the undoing of the rollback's fix. Four fixes have no test: the occupied worker's retry, a shared scan's grouping, and two plans in the last planner commit |
+| 30 minutes of a new tester for each group | Met up to 6c920124, and for the first batch of each fixer since. Two later batches had under 15 minutes, and item 1 above had none |
 | The S3 fault test 10 of 10, and the other five 20 of 20 | Met on c218ada8, and not repeated |
 | Four released stores open whole | Met, in CI |
-| The main job | `scripts/bench solo` and the `varied` burst were exact and under the cap on c218ada8, and `route_day` on 16 and 400 workers at 939f0436 |
-| Every open bug has a test and a line | One line has no test (†). The observations in the leads have neither |
+| The main job | Exact and under the cap on c218ada8 and 939f0436 |
+| Every open bug has a test and a line | Met. The leads have neither |
 
 ## 43. Wrong answers: open
 
-The README lists seven. The tests of whole kinds are `test_failed_requests`, `test_random_interleavings`, `test_column_case`, `test_ignored_syntax`, `test_expression_paths` and `test_filter_agreement`; their authors saw each fail on 3760657.
-[The costs](bug-round-cost.md) are timed for directories only. The project's own REST client and Avro decoder have met only mocks.
+The tests of whole kinds are `test_failed_requests`, `test_random_interleavings`, `test_column_case`, `test_ignored_syntax`, `test_expression_paths` and `test_filter_agreement`; their authors saw each fail on 3760657.
+[The costs](bug-round-cost.md) are timed for directories only, and not after 939f0436. The project's own REST client and Avro decoder have met only mocks.
 
 ## 44. Hangs and promises: open
 
 | Required | Result |
 |---|---|
-| Total bounds | A throttled commit has 30 s again, and lost replies 30 s in total. History H5 did not reproduce. Retries that other queries' memory causes have no limit, as at 3760657 |
-| Memory | `python -m bench.memory` has 16 inputs within their limits, also at ten times the size ([figures](../docs/memory.md)) |
-| A few faulty workers | **Missed** for four |
-| The fault check's new cases | `scripts/check-faults --compound`: over 30 cases without a wrong answer or hang. Only the missing bucket is in CI. One of its limits [was raised after a failure](changed-tests.md) |
-| No looser limit | [Weaker promises](weaker-promises.md) covers the faults and the cache. New limits are in the changelog's upgrade steps. An outage of the Iceberg catalog [fails more statements](bugs/iceberg-names.md) than in 0.5.0 |
+| Total bounds | Met, but for two [leads](open-leads.md) of 75 to 120 s. Retries that other queries' memory causes have no limit, as at 3760657 |
+| Memory | `python -m bench.memory` had 16 inputs within their limits, also at ten times the size ([figures](../docs/memory.md)) |
+| A few faulty workers | Met for the tested faults of up to four, and for cut racks. **Missed** for hung mounts on 10 of 24 workers |
+| The fault check's new cases | `scripts/check-faults --compound` has its 15 s again and permits no error; 23 cases passed, before the last fixes. Only the missing bucket is in CI |
+| No looser limit | **Missed**: a storage error can take 16 attempts instead of four, a shutdown 20 s more, and a hung upload 8 s more. [Weaker promises](weaker-promises.md) has the reasons, and the changelog the new limits |
 
 ## 45. Checks, promises and errors: open
 
-Restored: the 2 s of a cancellation (in a test of its own), 13 modules with the partition cache, and the running coordinator of edab888. About a dozen false errors became refusals by name.
-Not done: the other weakened tests of the history's section 4, the weaker promises outside faults and the cache, the README's speed figures, and [several verdicts](changed-tests.md).
+All weakened tests of the history are restored or explained, with [verdicts](changed-tests.md). CI's fault check still allows a cancellation 30 s; a test of its own checks the 2 s.
+[Weaker promises](weaker-promises.md) covers all but the guards' gaps and B6. Not done: the README's speed figures, and the verdicts on the last changes.
 
 ## 46. New bugs: open
 
-| Testers | Code | Found | Open |
-|---|---|---|---|
-| The record: 37,684 statements under 334 faults, on both stores and up to 18 workers; no loss | c218ada8 | 5, with three wrong answers on Delta | 0 |
-| The operator's tools | c218ada8 | 5, with three losses on old disks | 1 |
-| Clients and SQL | c218ada8 | 6, with five wrong answers | 0 |
-| Six testers of the fixes | 371699ae, 939f0436 | 31, of which 23 were regressions, with losses and wrong answers among them | The three regressions above, and four others |
+| Testers | Code | Found |
+|---|---|---|
+| The record: 43,668 statements under 137 faults, on both stores and up to 24 workers. No wrong answer, loss or exceeded cap | 6c920124 | 3 broken promises, all fixed |
+| The operator's tools: 7 loaded upgrades from 0.5.0 and 39 live backups to the other kind of store, with 4,890 confirmed writes and none lost | 6c920124 | 4, with two wrong answers |
+| Clients and SQL | 6c920124 | 9, with three wrong answers and one regression |
+| Seven testers of the fixes | b6ee54f5 to c5ba830b | 50, mostly regressions, among them two losses and several wrong answers and hangs |
 
-The first three had an hour each. The final checks are due by submission 4.
+The first three had an hour each. What stays open of these finds is in the known issues.
 
 ## 48. Where the time goes
 

@@ -13,6 +13,7 @@ The brief promises a retry or an error within 60 s of a crash, pause or cut, and
 | Queries leave a slow worker after 3 to 8 s | After their own run time and 13 or 27 s, or 40 s for a disk | Passing noise restarts nothing. New queries still avoid the worker within seconds, and the bucket map's delay keeps the partition cache complete | Yes: a slow worker is not among its faults |
 | Silent storage is hung after 15 s | About 21 s | A request whose reply is lost can time out and be repeated first. The time counts toward the 55 s | Yes |
 | Storage fails a query at its fourth error | Also after hangs on two workers, if it is blocked at the deadline | Four hangs in turn took over 60 s | Yes: it keeps the 60 s |
+| A query fails at its fourth storage or spill error | Errors that rule out their worker count only toward the 16 faults. **This is also looser than 0.5.0** | Four faulty workers no longer fail a query. An error that every worker has took 29 s instead of 11 s | Yes: each retry starts within 60 s |
 | Suspects take turns on each worker | A quarantine on half of the workers | A crashing query costs four workers, not seven or more. Restored: other queries run beside it on a single worker | Yes. [An unrelated fourth crash](bugs/unrelated-crash-in-a-quarantine.md) is an error within 60 s |
 | Two causes of preemption | Four | The new ones start a quarantined query in time, and keep underestimated queries from blocking short ones. None fails a query | Yes |
 | A drained query is retried elsewhere | From the third drain, on half as many workers | A query that is longer than the interval of a rolling restart ends during it | Yes |
@@ -29,7 +30,7 @@ The brief promises that every completed result matches a single-node reference. 
 |---|---|---|---|
 | T3, 0.4.0: any name is read, except `_*`, `.*` and `a.parquet#1` | `.tmp`, `.bak`, `~` and other staging suffixes are skipped. `a.parquet.1` beside `a.parquet`, and a link into a second partition, are 0A000 | A copy in progress or a backup no longer doubles rows or fails queries. What may be either is an error that names the remedy. Checksum files such as `a.parquet.md5` are skipped too | Yes |
 | T8 and T16, 0.4.0: a partition key that files also store prunes directories without listing | A filter on it lists every directory and reads every footer | [A filter finds the rows that a file stores under another value](table-inference.md#files-that-store-their-partition-key), which it missed. Only the footer shows those, so the pruning cannot be restored. Tables without the stored key keep it | Yes |
-| T14, 0.4.0: an unsampled file's type converts if that is exact | The same, and otherwise the statement runs again with the wider type | [Restored and exceeded](bugs/unsampled-file-widens.md): more decimals, a wider float or integer, `timestamp` for `date` and an untyped sample all work | Yes |
+| T14, 0.4.0: an unsampled file's type converts if that is exact | The same, and otherwise the statement runs again with the wider type | [Restored](bugs/unsampled-file-widens.md), unless a client has described the query and its result has that column | Yes |
 | T15, 0.3.0: any writer's bounds of signed integers prune | Only those of listed writers | [fastparquet's are wrong for categoricals](parquet-writers.md), and a filter lost rows. An unlisted writer costs time, never rows | Yes |
 | T19, 0.3.0: an S3 request times out after 20 s in total | After 10 s of silence; an upload gets up to 32 s more | A slow link no longer fails a transfer that advances. A silent read is still hung after about 21 s, and an upload after 42 s | Yes: both are within 60 s |
 | M9, 0.4.0: footers, samples and file lists are outside `--memory-budget` | Also Delta's and Iceberg's lists of latest versions (3 GiB and one larger list) and deleted positions (256 MiB) | 0.4.0 refused those tables. [The lists of `AS OF` versions](bugs/earlier-file-lists-unbounded.md), of which clients could name any number, are now limited to twice the budget | Yes: its cap is the workers' |

@@ -21,3 +21,5 @@
   The limit of 4,096 nodes keeps nested views from growing exponentially.
 - **Not bugs.** Seeds 303255, 303780 and 306692 name an earlier output in the `SELECT` list, an extension that the generator now avoids.
   `IN` lists of mixed types that are nested 14 deep in their left operand time out in PostgreSQL too.
+- **The last regressions** of that tester: string functions ran for each pair of a join, `grouping()` prevented aggregation before a join, and a guard kept the unguarded subquery alive. These are fixed, but only the third has a test.
+  `HAVING min(key)` on a float key still moves below a join (`test_having_min_of_a_float_key_fails_on_no_dropped_row`), and a guard in a condition beside a join protects no subquery output, as in 0.5.0.

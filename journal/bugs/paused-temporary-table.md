@@ -11,3 +11,4 @@
 - **Limit.** A pause cannot be told from an exit, so one of over `--result-retention` still loses them, with an error.
 - **Cost.** One write for each commit that adds temporary files. An uncommitted table's files stay 10 s longer. Those of a killed coordinator stay for an hour by default.
 - **Tests.** `tests/store/test_temporary_claims.py`. `test_temporary_table_lasts_as_long_as_its_session` restarts its killed coordinator with a retention of 3 s.
+- **Open,** a regression that the tester of the fix (a model) found, with no time left. The claim's write uses no reserve, so on a full store it fails a transaction that also drops a table (`test_temporary_table_fails_no_drop_on_a_full_store`).

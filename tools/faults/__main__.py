@@ -47,7 +47,6 @@ def parse_options() -> argparse.Namespace:
         default=2,
         help="the limit for a cancellation, which needs idle cores (default: 2)",
     )
-    add("--exclude-cpu-waits", action="store_true", help="from a cancellation's time, on shared cores")
     add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
     add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
 
@@ -167,7 +166,7 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
         checker.check_collection()
         checker.check_bucket_map()
         checker.check_lost_queries()
-        checker.check_cancellations(options.cancellation_seconds, options.exclude_cpu_waits)
+        checker.check_cancellations(options.cancellation_seconds)
         print(json.dumps(summarize_run(checker)))
         return len(checker.violations)
 

@@ -24,7 +24,6 @@ from faults.statements import FAILING_SQL
 from faults.testbed import Testbed
 from faults.worker_faults import select_worker_faults
 from harness.cluster import Coordinator
-from harness.cpu_waits import CpuWaits
 from harness.process import Process, wait_until
 from harness.sharing import SEPARATION_REASON, list_merge_failures, list_pass_errors
 from harness.store_documents import decode_document
@@ -75,7 +74,6 @@ class Checker:
         self.release_seconds = 0.0
         self.statistics_lock = threading.Lock()
         self.stale_files: set[tuple[str, float]] = set()
-        self.cpu_waits = CpuWaits(lambda: [coordinator.pid for coordinator in self.cluster.coordinators])
 
     def report_violation(self, message: str) -> None:
         self.violations.append(message)
@@ -86,7 +84,6 @@ class Checker:
         actions: list[Callable[[], None]] = [
             partial(self.poll_statistics, coordinator) for coordinator in self.cluster.coordinators
         ]
-        stack.enter_context(self.cpu_waits.sample_waits())
         for action in [*actions, self.check_spill_file_owners]:
             next(stack.enter_context(closing(injection.repeat_action(action, None, POLL_SECONDS))))
 
@@ -364,12 +361,7 @@ class Checker:
             if request.query_id not in ended_ids:
                 self.report_violation(f"a lost coordinator's query is not in the history: {request}")
 
-    def check_cancellations(self, max_seconds: float, excludes_cpu_waits: bool) -> None:
-        """`excludes_cpu_waits` subtracts the waits of the clients and the coordinators for a CPU."""
+    def check_cancellations(self, max_seconds: float) -> None:
         for request in self.clients.requests:
-            if (seconds := rules.compute_cancellation_seconds(request, self.faults)) <= max_seconds:
-                continue
-            start_time = request.cancellation_time
-            unblocked_seconds = self.cpu_waits.compute_unblocked_seconds(start_time, start_time + seconds)
-            if not excludes_cpu_waits or unblocked_seconds > max_seconds or seconds > release.RELEASE_SECONDS:
+            if (seconds := rules.compute_cancellation_seconds(request, self.faults)) > max_seconds:
                 self.report_violation(f"a cancellation took {seconds:.1f} s: {request}")
