@@ -3,6 +3,8 @@
 import pytest
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
 
+from harness.postgres import fetch_text_or_sqlstate
+
 pytestmark = deterministic_issue
 
 
@@ -71,3 +73,10 @@ def test_guard_in_a_condition_beside_a_join_protects_a_subquery_output(connectio
     view = "SELECT *, (SELECT max(j.id / i.divisor) FROM items j) AS x FROM items i"
     sql = f"SELECT q.id FROM ({view}) q JOIN items o USING (id) WHERE CASE WHEN q.divisor > 0 THEN x END = 2"
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(1,)])
+
+
+def test_char_ignores_spaces_after_an_earlier_varchar_cast(connection):
+    sql = "SELECT id FROM items WHERE $1::varchar[] IS NULL OR id::char(4) = ANY ({})"
+    parameters = [(None, '{"1  "}')]
+    assert fetch_text_or_sqlstate(connection, sql.format("$1::varchar[]"), parameters) == [[b"1"]]
+    check_equal(fetch_text_or_sqlstate(connection, sql.format("$1"), parameters), [[b"1"]])
