@@ -73,5 +73,5 @@ None has a test. Each was seen once, or comes from reading the code.
 | Lake | An unsampled duration is never widened. With an all-NULL sample, the type may depend on which file fails first. Any error of `--data` but an I/O error clears a 42P07 |
 | Clients | The history keeps the last word of `SELECT (1) SET PASSWD = word`. `x = ANY($1) AND x IN (SELECT unnest($1))` is 42883 unless `x` is text. `executemany` of small inserts took 1.6 to 2.4 times the CPU time of 6c920124 on a loaded machine |
 | Store | If a full bucket answers 507, each block of the reserve seems to cost 11 s, so a drop that needed four failed with 40003. A collector might overwrite a temporary table's new claim, which a second long pause would turn into a loss |
-| SQL | The planner panicked once in `lower_hot_branch`, and no query failed, in `python -m sql_fuzz --queries 6000 --seed 8800000 --clients 2`. A bare `SELECT * FROM query_result(...)` of 0.4.0 pads scales. `FETCH FIRST (NULL) ROWS WITH TIES` returns all rows |
+| SQL | A bare `SELECT * FROM query_result(...)` of 0.4.0 pads scales. `FETCH FIRST (NULL) ROWS WITH TIES` returns all rows |
 | SQL | JSON with many escapes is 1.5 to 2.5 times slower than in 6c920124. Views with column lists, nested 30 deep, plan in 5.2 s instead of 3.2 s |

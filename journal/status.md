@@ -27,7 +27,7 @@ The tree continues 3760657. Its parent, 1ca152b, has features for a later round;
 
 ## The known bugs' scripts
 
-On 6c920124, 141 of 144 passed. They had not run on this code when this was written.
+141 of 144 pass on the binaries of 529d395b, the last commit that changed Rust code.
 
 | Script | Why it fails |
 |---|---|
@@ -74,7 +74,7 @@ All weakened tests of the history are restored or explained, with [verdicts](cha
 | The record: 43,668 statements under 137 faults, on both stores and up to 24 workers. No wrong answer, loss or exceeded cap | 6c920124 | 3 broken promises, all fixed |
 | The operator's tools: 7 loaded upgrades from 0.5.0 and 39 live backups to the other kind of store, with 4,890 confirmed writes and none lost | 6c920124 | 4, with two wrong answers |
 | Clients and SQL | 6c920124 | 9, with three wrong answers and one regression |
-| Seven testers of the fixes | b6ee54f5 to c5ba830b | 50, mostly regressions, among them two losses and several wrong answers and hangs |
+| Seven testers of the fixes | b6ee54f5 and later | 51, mostly regressions, among them two losses and several wrong answers and hangs |
 
 The first three had an hour each. What stays open of these finds is in the known issues.
 
