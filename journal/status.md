@@ -22,7 +22,7 @@ The tree continues 3760657. Its parent, 1ca152b, has features for a later round;
 | A second model checked the argument that no safe fix exists | `acknowledges_early`, `without_a_state`, `old_backup_over`, `damage_before_checksums`, `old_coordinator`, `full_bucket`, `very_slow`, `old_backup_relocates` |
 | Narrowed; the rest shows no sign, or only its fixer argues so | `truncated_delta_commit`, `first_checksum_chunk`, `moved_iceberg_metadata`, `unusual_name`, `later_export`, `failed_first`, `contradict_their`, `unmarked_utf16`, `empty_input`, `another_address`, `unrelated_crash` |
 | Tried, and undone for a worse regression | `after_a_rollback` (three attempts), `correlated_condition`, `join_drops`, `widened_column`, `time_parameter` |
-| It needs speed work | `exclude_a_hot_key`, `after_a_file_is_removed`, `narrow_range` |
+| It needs speed work | `exclude_a_hot_key`, `after_a_file_is_removed`, `narrow_range`, `similar_orders` |
 | No time | The others |
 
 ## The known bugs' scripts
