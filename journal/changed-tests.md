@@ -250,7 +250,7 @@ Five testers and a reviewer (models), who wrote neither the tests nor the change
 | `test_31_queries_run_at_once_on_the_partition_cache`, which is new | Scale 0.01 became 0.002 | **Weaker** workload, with no recorded reason |
 | New tests of Flight SQL's parameter types, `join_drops`, correlated conditions, `jsonb` subscripts and a numbered marker | Cases went with the parts of their fixes that were undone | **Weaker** than their first forms. The first three are known issues, and the subscripts were a feature |
 
-`test_cache_is_exact_and_is_used_only_for_similar_orders` [changed after a failure](bugs/join-cache-hits-depend-on-timing.md): stricter with one thread, and **weaker** with two.
+`test_cache_is_exact_and_is_used_only_for_similar_orders` [changed after a failure](bugs/join-cache-hits-depend-on-timing.md). A reviewer (a model) found it stricter with one thread, and **not as strict** with two, where even no hits pass, so step 5 is unmet.
 
 **Nobody else has checked these,** which went with two undone fixes. `test_store_is_upgraded_again_after_a_rollback` omits `probe` again, and the test with a real edab888 deletes it: both now check the remedy of
 `after_a_rollback`. `test_old_disk_with_a_new_probe_is_no_rollback` lost its half about a field that no longer exists. The asyncpg test of a widened column became the known issue `widened_column`.
