@@ -3,13 +3,9 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import check_equal, deterministic_issue
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.reference import connect_duckdb
 from harness.session import fetch_with_id
-from sql_fuzz.comparison import compare_queries
-from sql_fuzz.tables import write_tables
 
 
 def measure_shuffled_bytes(cluster):
@@ -46,13 +42,3 @@ def test_a_join_with_a_narrow_range_of_keys_does_not_read_the_whole_cache(tmp_pa
             usage_sql = f"SELECT partition_cache_read_bytes FROM system.queries WHERE query_id = '{query_id}'"
             read_bytes.append(cluster.fetch_value(usage_sql))
     assert read_bytes[1] < read_bytes[0] / 2
-
-
-@deterministic_issue
-def test_hot_branch_is_planned_without_a_panic(tmp_path):
-    write_tables(tmp_path / "tables", seed=0)
-    with Cluster(ClusterConfig(tmp_path / "tables", 3), tmp_path / "state") as cluster:
-        seeds = range(8805597, 8805598)
-        report = compare_queries(cluster, connect_duckdb(tmp_path / "tables"), seeds, 1, ["force"])
-    assert all("hot_branch.rs" in difference for difference in report.differences)
-    check_equal(report.differences, [])

@@ -44,6 +44,15 @@ def test_random_queries_equal_duckdb_over_the_partition_cache(tmp_path):
     assert report.differences == []
 
 
+def test_hot_branch_is_planned_without_a_panic(tmp_path):
+    """The seed's query replicates an anti join on a float key, which itself reads the cache."""
+    write_tables(tmp_path / "tables", seed=0)
+    with Cluster(ClusterConfig(tmp_path / "tables", 3), tmp_path / "state") as cluster:
+        report = compare_queries(cluster, connect_duckdb(tmp_path / "tables"), [8805597], 1, ["force"])
+    assert report.differences == []
+    assert report.outcome_counts[Outcome.EQUAL] == 1
+
+
 def test_quick_form_uses_every_feature():
     def list_features(query_count):
         return {feature for seed in range(query_count) for feature in next(generate_queries(seed)).features}

@@ -127,7 +127,9 @@ impl Distributor<'_> {
         region.root.visit(&mut |operator| read_columns.extend(operator.collect_references()));
         let body = replace_relations(region.root, &mut |relation| {
             let is_replicated = region.replicated.iter().any(|other| std::ptr::eq(*other, relation));
-            is_replicated.then(|| self.replicate_relation(relation, &read_columns))
+            // `read_columns` also has columns that `relation` reads but does not emit, such as a semi join's right keys.
+            is_replicated
+                .then(|| self.replicate_relation(relation, &(&read_columns & &relation.collect_columns())))
         });
         self.branch = Some(Branch { rows: CachedRows::Ordinary, inputs: inputs.clone() });
         let ordinary = self.lower_ordinary_branch(&body, required);
