@@ -6,3 +6,4 @@
 - **Fix.** The result is read as a table of format 1 is.
 - **Cost.** Such a result is copied to a temporary file, even if it is small.
 - **Test.** `test_saved_result_of_format_1_keeps_the_scale_of_each_value` in `tests/store/test_store_upgrade.py`.
+- **Not a bug.** A bare `SELECT *` streams the stored rows, and so keeps the padding. edab888 delivered them padded, and `query_result` promises the delivered rows.
