@@ -6,8 +6,6 @@ from contextlib import closing, suppress
 from dataclasses import replace
 
 import psycopg
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from known_issues import (
     check_equal,
@@ -21,7 +19,6 @@ from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.memory_bucket import MemoryBucket
 from harness.process import wait_until
 from harness.session import run_in_background
-from harness.store_documents import decode_document, encode_document
 
 
 @pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
@@ -129,83 +126,3 @@ def test_added_nulls_leave_a_row_readable(tmp_path):
         if fetch_rows_or_sqlstate(connection, "ALTER TABLE notes ADD COLUMN author bigint") != "54000":
             rows = fetch_rows_or_sqlstate(connection, "SELECT length(body), author FROM notes")
             check_equal(rows, [(length, None)])
-
-
-def append_transaction(store, edit_changes):
-    """Commit what `edit_changes` returns for the changes of the last transaction."""
-    path = max(store.glob("catalog/*"))
-    last = decode_document(path.read_bytes())
-    transaction = {"nonce": 1, "parent_nonce": last["nonce"], "changes": edit_changes(last["changes"])}
-    (store / "staging").write_bytes(encode_document("catalog", transaction, 2))
-    (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
-
-
-def remove_bindings(changes):
-    del changes[-1]["relation"]["definition"]["bindings"]
-    return changes
-
-
-@deterministic_issue
-def test_earlier_view_keeps_its_meaning_despite_an_absent_source(tmp_path):
-    (data := tmp_path / "data").mkdir()
-    pq.write_table(pa.table({"price": [500], "weight": [5]}), data / "archive.parquet")
-    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
-        connection.execute("CREATE VIEW parcels AS SELECT * FROM archive UNION ALL SELECT * FROM recent")
-        append_transaction(tmp_path / "store", remove_bindings)
-        (data / "archive.parquet").rename(tmp_path / "archive.parquet")
-        fetch_rows_or_sqlstate(
-            connection, "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
-        )
-        (tmp_path / "archive.parquet").rename(data / "archive.parquet")
-        if (outcome := fetch_rows_or_sqlstate(connection, "SELECT sum(price) FROM parcels")) != "42703":
-            check_equal(outcome, [(600,)])
-
-
-@deterministic_issue
-def test_earlier_view_keeps_its_column_list_over_a_nested_table(tmp_path):
-    def remove_checks(changes):
-        changes[-1]["relation"]["definition"]["renamed_columns"] = []
-        changes[-1]["relation"]["definition"].pop("bindings", None)
-        return changes
-
-    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("CREATE TABLE base AS SELECT 1 AS weight, 2 AS price")
-        connection.execute("CREATE VIEW named (grams, cents) AS (TABLE base) LIMIT 1")
-        append_transaction(tmp_path / "store", remove_checks)
-        connection.execute("CREATE OR REPLACE TABLE base AS SELECT price, weight FROM base")
-        if (outcome := fetch_rows_or_sqlstate(connection, "SELECT cents FROM named")) != "42703":
-            check_equal(outcome, [(2,)])
-
-
-@deterministic_issue
-def test_earlier_view_blocks_no_repair_of_its_table(tmp_path):
-    lake = tmp_path / "lake"
-    for name in ["damaged", "copy"]:
-        (lake / name).mkdir(parents=True)
-        pq.write_table(pa.table({"price": [500]}), lake / name / "0.parquet")
-    config = ClusterConfig(worker_count=1, coordinator_arguments=[f"--external-location={lake}"])
-    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute(f"CREATE EXTERNAL TABLE fees LOCATION '{lake}/damaged'")
-        connection.execute("CREATE VIEW report AS SELECT sum(price) FROM fees")
-        append_transaction(tmp_path / "store", remove_bindings)
-        (lake / "damaged/0.parquet").write_bytes(b"PAR1" + bytes(100))
-        repair = f"CREATE OR REPLACE EXTERNAL TABLE fees LOCATION '{lake}/copy'"
-        check_equal(fetch_rows_or_sqlstate(connection, repair), None)
-
-
-@deterministic_issue
-def test_temporary_table_fails_no_drop_on_a_full_store(bucket, tmp_path):
-    def count_blocks():
-        return len(bucket.list_keys("store/reserve/"))
-
-    def refuse_write(method, *_):
-        return (400, "XMinioAdminBucketQuotaExceeded") if method == "PUT" and count_blocks() > 2 else None
-
-    config = ClusterConfig(worker_count=1, store="s3://bucket/store", environment=bucket.client_environment)
-    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
-        connection.execute("CREATE TABLE archive AS SELECT md5(n::text) FROM generate_series(1, 100000) n")
-        wait_until(lambda: count_blocks() == 6, "the reserve is complete")
-        connection.execute("BEGIN; CREATE TEMP TABLE kept AS TABLE archive LIMIT 5; DROP TABLE archive")
-        bucket.intercept_request = refuse_write
-        check_equal(fetch_rows_or_sqlstate(connection, "COMMIT"), None)

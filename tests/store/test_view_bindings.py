@@ -293,11 +293,12 @@ def test_view_of_an_earlier_release_keeps_its_meaning(start_cluster, store):
         assert cluster.fetch_value("SELECT number FROM sales.latest") == "ham"
 
 
-def remove_bindings(store):
-    """Commit the last transaction's view again, as 0.5.0 stored it."""
+def remove_bindings(store, **fields):
+    """Commit the last transaction's view again, as 0.5.0 stored it, with other values of `fields`."""
     path = max(store.glob("catalog/*"))
     last = decode_document(path.read_bytes())
     del last["changes"][-1]["relation"]["definition"]["bindings"]
+    last["changes"][-1]["relation"]["definition"].update(fields)
     content = encode_document("catalog", {**last, "nonce": 1, "parent_nonce": last["nonce"]}, 2)
     (store / "staging").write_bytes(content)
     (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
@@ -323,6 +324,121 @@ def test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage(tmp_
             cluster.execute(replacement)
             with raises_sqlstate("42703"):
                 cluster.execute("SELECT sum(price) FROM parcels")
+
+
+@pytest.fixture
+def lake(tmp_path):
+    for name, columns in [
+        ("archive", ["price", "weight"]),
+        ("copy", ["price", "weight"]),
+        ("reordered", ["weight", "price"]),
+    ]:
+        (tmp_path / "lake" / name).mkdir(parents=True)
+        table = pa.table({"price": [500], "weight": [5]}).select(columns)
+        pq.write_table(table, tmp_path / "lake" / name / "0.parquet")
+    return tmp_path / "lake"
+
+
+@pytest.fixture
+def lake_cluster(lake, tmp_path):
+    with Cluster(ClusterConfig(lake, 1), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
+        cluster.execute(f"CREATE EXTERNAL TABLE fees LOCATION '{lake}/archive'")
+        yield cluster
+
+
+def create_earlier_view(cluster, tmp_path, definition, **fields):
+    cluster.execute(f"CREATE VIEW {definition}")
+    remove_bindings(tmp_path / "store", **fields)
+
+
+@pytest.mark.parametrize(
+    ("source", "fault", "sqlstate"),
+    [
+        ("archive", "absent", "42P01"),
+        ("archive", "ambiguous", "42P07"),
+        ("fees", "denied", "42501"),
+        ("nested", "absent", "42P01"),
+    ],
+)
+def test_earlier_view_keeps_its_meaning_despite_an_unavailable_source(
+    lake_cluster, lake, tmp_path, source, fault, sqlstate
+):
+    lake_cluster.execute("CREATE VIEW nested AS TABLE archive")
+    create_earlier_view(lake_cluster, tmp_path, f"parcels AS TABLE {source} UNION ALL TABLE recent")
+    (lake / "archive").rename(tmp_path / "archive")
+    if fault == "denied":
+        (lake / "archive").symlink_to(tmp_path / "archive")
+    if fault == "ambiguous":
+        shutil.copytree(tmp_path / "archive", lake / "archive")
+        shutil.copy(lake / "archive/0.parquet", lake / "archive.parquet")
+    replacement = "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
+    with raises_sqlstate(sqlstate, 'view "parcels"'):
+        lake_cluster.execute(replacement)
+    (lake / "archive.parquet").unlink(missing_ok=True)
+    if fault == "denied":
+        (lake / "archive").unlink()
+    if fault != "ambiguous":
+        (tmp_path / "archive").rename(lake / "archive")
+    assert lake_cluster.fetch_value("SELECT sum(price) FROM parcels") == 600
+    lake_cluster.execute(replacement)
+    with raises_sqlstate("42703"):
+        lake_cluster.execute("SELECT sum(price) FROM parcels")
+
+
+def test_earlier_view_keeps_its_column_list_over_a_nested_table(lake_cluster, tmp_path):
+    definition = "named (cents, grams) AS (TABLE recent) LIMIT 1"
+    create_earlier_view(lake_cluster, tmp_path, definition, renamed_columns=[])
+    replacement = "CREATE OR REPLACE TABLE recent AS SELECT {} FROM recent"
+    lake_cluster.execute(replacement.format("weight, price"))
+    with raises_sqlstate("42703", "renames"):
+        lake_cluster.execute("SELECT cents FROM named")
+    lake_cluster.execute(replacement.format("price, weight"))
+    assert lake_cluster.fetch_rows("SELECT cents FROM named") == [(100,)]
+
+
+def test_earlier_view_keeps_its_column_list_over_explicit_outputs(lake_cluster, tmp_path):
+    definition = "named (cents, total) AS SELECT price, price + weight FROM recent"
+    create_earlier_view(lake_cluster, tmp_path, definition, renamed_columns=[])
+    lake_cluster.execute("CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent")
+    assert lake_cluster.fetch_rows("TABLE named") == [(100, 101)]
+
+
+@pytest.mark.parametrize("fault", ["damaged", "lost"])
+def test_earlier_view_blocks_no_repair_of_its_table(lake_cluster, lake, tmp_path, fault):
+    definition = "report AS SELECT sum(price) FROM (TABLE recent UNION ALL TABLE fees) u"
+    create_earlier_view(lake_cluster, tmp_path, definition)
+    if fault == "damaged":
+        (lake / "archive/0.parquet").write_bytes(b"PAR1" + bytes(100))
+    else:
+        shutil.rmtree(lake / "archive")
+    with lake_cluster.connect() as connection:
+        messages = []
+        connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
+        connection.execute(f"CREATE OR REPLACE EXTERNAL TABLE fees LOCATION '{lake}/reordered'")
+        assert any("must be redefined" in message for message in messages)
+    assert lake_cluster.fetch_value("SELECT price FROM fees") == 500
+    with raises_sqlstate("42703", "redefine"):
+        lake_cluster.execute("TABLE report")
+    lake_cluster.execute(f"CREATE OR REPLACE EXTERNAL TABLE fees LOCATION '{lake}/copy'")
+    lake_cluster.execute(f"CREATE OR REPLACE VIEW {definition}")
+    assert lake_cluster.fetch_value("TABLE report") == 600
+
+
+def test_earlier_view_fails_after_the_repair_of_a_view_that_it_reads(lake_cluster, lake, tmp_path):
+    lake_cluster.execute("CREATE VIEW nested AS TABLE archive")
+    create_earlier_view(lake_cluster, tmp_path, "parcels AS TABLE recent UNION ALL TABLE nested")
+    shutil.rmtree(lake / "archive")
+    lake_cluster.execute("CREATE OR REPLACE VIEW nested AS TABLE reordered")
+    with raises_sqlstate("42703", "redefine"):
+        lake_cluster.execute("SELECT sum(price) FROM parcels")
+
+
+def test_earlier_view_with_a_missing_column_recovers_with_its_table(lake_cluster, tmp_path):
+    sql = "SELECT height FROM recent"
+    create_earlier_view(lake_cluster, tmp_path, "heights AS SELECT price FROM recent", sql=sql)
+    lake_cluster.execute("CREATE OR REPLACE TABLE recent AS SELECT 7 AS height")
+    assert lake_cluster.fetch_value("TABLE heights") == 7
 
 
 def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):

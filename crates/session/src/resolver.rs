@@ -3,6 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -35,6 +37,7 @@ use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
+use crate::definition::is_view;
 use crate::equality_deletes::plan_anti_join;
 use crate::iceberg_schemas::is_reserved_name;
 use crate::namespace::{BUILTIN_SCHEMAS, CATALOG_NAME, Namespace, RelationName, SYSTEM_SCHEMA, USER_SCHEMA};
@@ -68,6 +71,7 @@ pub struct Resolver<'a> {
     schemas: Arc<MemoryCatalogProvider>,
     /// The relations that `system.columns` describes. The lock is held while a system table is built.
     described_relations: Mutex<Vec<RelationPattern>>,
+    has_table_error: AtomicBool,
 }
 
 impl<'a> Resolver<'a> {
@@ -110,7 +114,17 @@ impl<'a> Resolver<'a> {
             namespace: OnceCell::new(),
             schemas,
             described_relations,
+            has_table_error: AtomicBool::new(false),
         })
+    }
+
+    /// Returns whether a table has failed to open. An error in the text of a query or a view does not count.
+    pub fn has_table_error(&self) -> bool {
+        self.has_table_error.load(Relaxed)
+    }
+
+    fn record_table_error<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|_| self.has_table_error.store(true, Relaxed))
     }
 
     /// Gives the statement its id. The time spent on listing then goes to its timeline.
@@ -243,15 +257,20 @@ impl<'a> Resolver<'a> {
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
-        let name = &key.name;
         if let Some(relation) = namespace.catalog.get_relation(key) {
             if self.purpose != Purpose::Describe {
                 namespace.record_read(key, relation);
                 let committed = self.session.service.store.get_cached_catalog();
                 self.session.catalog_transaction.lock().validate_relation(&committed, key, relation.id)?;
             }
-            return self.open_definition(key, relation, revision, depth).await;
+            let outcome = self.open_definition(key, relation, revision, depth).await;
+            return if is_view(&relation.definition) { outcome } else { self.record_table_error(outcome) };
         }
+        self.record_table_error(self.open_data_table(key, revision).await)
+    }
+
+    async fn open_data_table(&self, key: &RelationKey, revision: Revision) -> Result<Arc<dyn TableProvider>> {
+        let (namespace, name) = (self.get_namespace().await?, &key.name);
         let urls =
             if key.schema_id == SchemaId::PUBLIC { namespace.find_data_table(name).await? } else { None };
         let urls = urls.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
@@ -420,7 +439,9 @@ impl<'a> Resolver<'a> {
         let name = RelationName::from_reference(reference);
         let key = match &query.dependencies {
             Some(dependencies) if let Some(key) = name.find_dependency(dependencies) => Some(key),
-            Some(_) => self.check_iceberg_schema_visible(&name).await.map(|()| None)?,
+            Some(_) => {
+                self.record_table_error(self.check_iceberg_schema_visible(&name).await).map(|()| None)?
+            }
             None if name.schema.is_some()
                 || self.session.has_default_search_path()
                 || pg_catalog::find_view_sql(reference).is_some() =>
@@ -491,13 +512,9 @@ impl<'a> Resolver<'a> {
                 self.open_relation(&key, revision, depth).await?
             }
             _ if may_be_iceberg => {
-                self.build_provider(
-                    self.session
-                        .service
-                        .open_iceberg_table(schema_name, remove_version(name), revision)
-                        .await?,
-                )
-                .await?
+                let opening =
+                    self.session.service.open_iceberg_table(schema_name, remove_version(name), revision);
+                self.build_provider(self.record_table_error(opening.await)?).await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);

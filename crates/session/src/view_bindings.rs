@@ -8,12 +8,23 @@ use plimsoll_planner::{BindingRecorder, NameBindings, RESPELLED_LABEL};
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::{Catalog, Change, Column, Definition, Dependency, Relation, RelationKey, SchemaId};
 
-use crate::Session;
 use crate::definition::{find_dependents, get_dependencies};
 use crate::resolver::{Purpose, Resolver};
+use crate::{Notice, Session};
+
+/// The only part in the bindings of an earlier release's view, if a relation that it reads was replaced while unreadable.
+/// The relation's name takes the position of the column.
+const UNREADABLE_RELATION: &str = "unreadable relation";
 
 /// Fails if a part of the view's text has none of its `recorded` columns in `current`.
 pub fn check_bindings(view_name: &str, recorded: &NameBindings, current: &NameBindings) -> Result<()> {
+    if let Some((_, relation_name)) = recorded.iter().find(|(part, _)| part == UNREADABLE_RELATION) {
+        bail!(
+            UndefinedColumn,
+            "relation \"{relation_name}\" was replaced while it was unreadable, so view \"{view_name}\" of an earlier \
+             release might read other columns; redefine the view"
+        );
+    }
     let current_parts = BTreeSet::from_iter(current.iter().map(|(part, _)| part));
     let kept_parts = BTreeSet::from_iter(recorded.intersection(current).map(|(part, _)| part));
     match recorded.iter().find(|(part, _)| current_parts.contains(part) && !kept_parts.contains(part)) {
@@ -129,43 +140,88 @@ impl ViewUpgrades {
 }
 
 impl Session {
-    /// Call it before the columns of the relation at `key` change. A view that already fails gets no bindings. If it
-    /// may only have an outage, this fails, since the view could afterwards read other columns.
+    /// Call it before the columns of the relation at `key` change. A view whose text is already invalid gets no bindings.
+    ///
+    /// A view that has an unreadable table could afterwards read other columns. So this fails, unless the relation at
+    /// `key` is itself unreadable. Its replacement is then a repair, after which the views fail until they are redefined.
     pub(crate) async fn prepare_view_upgrades(
         &self,
         catalog: &Catalog,
         key: &RelationKey,
     ) -> Result<ViewUpgrades> {
+        let dependents = find_dependents(catalog, [key.clone()].into());
+        let views = Vec::from_iter(catalog.list_relations().filter(|(view_key, view)| {
+            view_key != key
+                && dependents.contains(view_key)
+                && matches!(view.definition, Definition::View { bindings: None, .. })
+        }));
+        let is_repair = !views.is_empty() && self.is_relation_unreadable(key).await?;
+        if is_repair && self.get_settings().are_warnings_enabled() {
+            self.send_notice(Notice::Warning(
+                "the replaced relation is unreadable, so the views of 0.5.0 or earlier that read it must be redefined",
+            ));
+        }
         let mut upgrades = Vec::new();
-        for view_key in
-            find_dependents(catalog, [key.clone()].into()).into_iter().filter(|other| other != key)
-        {
-            let Some(view) = catalog.get_relation(&view_key) else { continue };
-            let mut upgraded = Relation::clone(view);
-            let Definition::View { bindings: bindings @ None, .. } = &mut upgraded.definition else {
-                continue;
-            };
-            let (resolver, recorder) =
-                (Resolver::new(self, Purpose::Describe)?, Arc::<BindingRecorder>::default());
-            let opening = resolver.open_stored_view(&view_key, &view.definition, 0, Some(recorder.clone()));
-            if let Err(error) = Box::pin(opening).await {
-                use ErrorKind::{InvalidAuthorization, Io, OutOfMemory, SourceChanged};
-                if !matches!(error.kind, Io | SourceChanged | OutOfMemory | InvalidAuthorization)
-                    && error.get_failure().is_none()
-                {
-                    continue;
+        for (view_key, view) in views {
+            let record = match is_repair {
+                true => {
+                    Some((NameBindings::from([(UNREADABLE_RELATION.into(), key.name.clone())]), Vec::new()))
                 }
-                return Err(error.with_context(format_args!(
-                    "cannot record the columns that view \"{}\" reads; try again, or drop the view",
-                    view_key.name
-                )));
-            }
-            let current = recorder.take_bindings();
-            if check_earlier_labels(&view_key.name, &current).is_ok() {
-                *bindings = Some(current);
+                false => self.record_view_columns(&view_key, &view.definition).await.map_err(|error| {
+                    error.with_context(format_args!(
+                        "cannot record the columns that view \"{}\" reads; try again, or drop the view",
+                        view_key.name
+                    ))
+                })?,
+            };
+            let mut upgraded = Relation::clone(view);
+            if let Some((current, current_names)) = record
+                && let Definition::View { bindings, renamed_columns, .. } = &mut upgraded.definition
+            {
+                (*bindings, *renamed_columns) = (Some(current), current_names);
                 upgrades.push((view_key, view.clone(), upgraded.into()));
             }
         }
         Ok(ViewUpgrades(upgrades))
+    }
+
+    /// Returns whether the relation at `key` is a table that fails to open, or a view of one.
+    async fn is_relation_unreadable(&self, key: &RelationKey) -> Result<bool> {
+        let resolver = Resolver::new(self, Purpose::Describe)?;
+        match Box::pin(resolver.describe_relation(key)).await {
+            Ok(_) => Ok(false),
+            Err(error) if matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::SourceChanged) => {
+                Err(error)
+            }
+            Err(_) => Ok(resolver.has_table_error()),
+        }
+    }
+
+    /// Returns the view's bindings and the columns that its column list renames, or `None` if its text is invalid.
+    async fn record_view_columns(
+        &self,
+        key: &RelationKey,
+        definition: &Definition,
+    ) -> Result<Option<(NameBindings, Vec<String>)>> {
+        use ErrorKind::{InvalidAuthorization, Io, OutOfMemory, SourceChanged};
+        let Definition::View { column_names, .. } = definition else { return Ok(None) };
+        let (resolver, recorder) =
+            (Resolver::new(self, Purpose::Describe)?, Arc::<BindingRecorder>::default());
+        let view = match Box::pin(resolver.open_stored_view(key, definition, 0, Some(recorder.clone()))).await
+        {
+            Ok(view) => view,
+            Err(error) => {
+                let may_recover = resolver.has_table_error()
+                    || matches!(error.kind, Io | SourceChanged | OutOfMemory | InvalidAuthorization)
+                    || error.get_failure().is_some();
+                return if may_recover { Err(error) } else { Ok(None) };
+            }
+        };
+        let bindings = recorder.take_bindings();
+        if check_earlier_labels(&key.name, &bindings).is_err() {
+            return Ok(None);
+        }
+        let plan = view.get_logical_plan().expect("it is a view");
+        Ok(Some((bindings, resolver.list_renamed_columns(&plan, column_names.len()).await?)))
     }
 }

@@ -114,7 +114,8 @@ pub enum Definition {
     View {
         sql: String,
         column_names: Vec<String>,
-        /// The columns that `column_names` renamed when the view was created, if `sql` may have a wildcard.
+        /// The columns that `column_names` renamed when the view got its `bindings`. Releases up to 0.5.0 recorded them only
+        /// if `sql` has a `*`.
         renamed_columns: Vec<String>,
         dependencies: Vec<Dependency>,
         /// The `TimeZone` in which its literals are read. `None` is that of the reader.
