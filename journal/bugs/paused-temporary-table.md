@@ -11,4 +11,7 @@
 - **Limit.** A pause cannot be told from an exit, so one of over `--result-retention` still loses them, with an error.
 - **Cost.** One write for each commit that adds temporary files. An uncommitted table's files stay 10 s longer. Those of a killed coordinator stay for an hour by default.
 - **Tests.** `tests/store/test_temporary_claims.py`. `test_temporary_table_lasts_as_long_as_its_session` restarts its killed coordinator with a retention of 3 s.
-- **Open,** a regression that the tester of the fix (a model) found, with no time left. The claim's write uses no reserve, so on a full store it fails a transaction that also drops a table (`test_temporary_table_fails_no_drop_on_a_full_store`).
+- **A regression,** found by the tester of the fix (a model). The claim's write used no reserve, so on a full store it failed a transaction that also dropped a table. If the transaction removes a table's files,
+  that write may now use all blocks but the last, which stays for a commit that is sure to free space. With only that block left, the table must be dropped alone.
+  The test is `test_temporary_table_fails_no_drop_on_a_full_store` in `tests/store/test_reserve.py`, which failed without the fix.
+- [A third loss](collector-overwrote-temporary-claim.md) needed two pauses.

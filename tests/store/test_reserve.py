@@ -125,3 +125,14 @@ def test_dropped_table_is_deleted_while_a_collectors_write_is_refused(bucket, cl
     refuse_writes(bucket, -1, f"store/{refused_prefix}/")
     cluster.coordinators[0].start()
     wait_until(lambda: not set(table_keys) & set(bucket.list_keys("store/tables/")), "it is deleted", 60)
+
+
+@pytest.mark.parametrize("removal", ["DROP TABLE archive", "TRUNCATE archive", "DROP TABLE earlier"])
+def test_temporary_table_fails_no_drop_on_a_full_store(bucket, cluster, removal):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMP TABLE earlier AS TABLE archive")
+        connection.execute(f"BEGIN; CREATE TEMP TABLE kept AS TABLE archive LIMIT 5; {removal}")
+        refuse_writes(bucket, 2)
+        connection.execute("COMMIT")
+        bucket.intercept_request = lambda *_: None
+        assert connection.execute("SELECT count(*) FROM kept").fetchone() == (5,)

@@ -1,15 +1,16 @@
 """A session's temporary tables outlast a silence of its coordinator."""
 
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from contextlib import closing
+from threading import Condition, Event
 
 import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.memory_bucket import MemoryBucket
+from harness.memory_bucket import MemoryBucket, RequestHandler
 from harness.process import wait_until
-from harness.store_documents import encode_document
+from harness.store_documents import decode_document, encode_document
 
 
 def test_temporary_table_outlasts_a_pause_right_after_its_commit(start_cluster, store):
@@ -85,3 +86,53 @@ def test_claim_that_is_stored_while_a_collector_ends_the_write_keeps_its_files(b
     bucket_cluster.execute("CREATE TABLE marker AS SELECT 1 AS one; DROP TABLE marker")
     wait_until(lambda: set(bucket.list_keys("store/tables/")) <= set(keys), "a later table is collected", 60)
     assert bucket.list_keys("store/tables/") == keys
+
+
+@pytest.mark.parametrize("first_sql", ["INSERT INTO fees VALUES (0)", "SELECT 1"], ids=["rows", "empty"])
+def test_late_request_of_a_collector_removes_no_new_claim(bucket, bucket_cluster, monkeypatch, first_sql):
+    """The withdrawal of a paused coordinator's activity takes effect during its next pause."""
+
+    def find_activity_key():
+        with bucket.lock:
+            for key in bucket.list_keys("store/activity/"):
+                activity = decode_document(bucket.objects[key].read_content())
+                if activity["claimed_query_ids"] and not activity["is_abandoned"]:
+                    return key
+
+    def delay_withdrawal(handler, key, query, body):
+        is_overwrite = key == activity_key and b'"is_abandoned":true' in body
+        if is_overwrite or (handler.command == "POST" and activity_key.encode() in body):
+            is_delayed.set()
+            condition.wait_for(is_released.is_set, 120)
+        return apply_request(handler, key, query, body)
+
+    paused, other = bucket_cluster.coordinators
+    is_delayed, is_released, condition = Event(), Event(), Condition(bucket.lock)
+    apply_request = RequestHandler.apply_request
+    with paused.connect() as connection, closing(paused.connect()) as writer:
+        connection.execute(f"CREATE TEMP TABLE fees (amount int); {first_sql}")
+        writer.execute("BEGIN; CREATE TABLE uncommitted AS SELECT 1 AS one")
+        activity_key = wait_until(find_activity_key, "the activity is stored")
+        paused.pause()
+        monkeypatch.setattr(RequestHandler, "apply_request", delay_withdrawal)
+        assert is_delayed.wait(60)
+        paused.resume()
+        bucket_cluster.wait_until_whole()
+        earlier_keys = set(bucket.list_keys("store/tables/"))
+        connection.execute("INSERT INTO fees VALUES (20)")
+        inserted_keys = set(bucket.list_keys("store/tables/")) - earlier_keys
+        paused.pause()
+        with condition:
+            is_released.set()
+            condition.notify_all()
+        # A marker's files go after one orphan timeout, and those of an unclaimed write after at most three.
+        for _ in range(4):
+            keys = set(bucket.list_keys("store/tables/"))
+            other.execute("CREATE TABLE marker AS SELECT 1 AS one; DROP TABLE marker")
+            wait_until(
+                lambda keys=keys: set(bucket.list_keys("store/tables/")) <= keys, "it is collected", 60
+            )
+        paused.resume()
+        bucket_cluster.wait_until_whole()
+        assert connection.execute("SELECT sum(amount) FROM fees").fetchone() == (20,)
+        assert inserted_keys <= set(bucket.list_keys("store/tables/"))

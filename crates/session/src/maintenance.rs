@@ -51,6 +51,15 @@ pub struct WrittenActivity {
     is_uncertain: bool,
 }
 
+/// What this coordinator last wrote as its claims on temporary tables.
+#[derive(Default)]
+pub struct WrittenTemporaryClaims {
+    query_ids: BTreeSet<String>,
+    written_at: Option<Instant>,
+    /// Whether a later write has failed or been abandoned, and may have taken effect.
+    is_uncertain: bool,
+}
+
 impl Service {
     pub(crate) async fn start_maintenance(self: &Arc<Self>) -> Result<()> {
         let activity = self.store.read_activity().await?;
@@ -109,18 +118,24 @@ impl Service {
         }
     }
 
-    /// Waits until the stored activity claims the temporary tables' files that `query_ids` wrote.
+    /// Waits until the store has claims on the temporary tables' files that `query_ids` wrote.
     ///
     /// It precedes the commit's check that their writes are pending, so no pause can lose a confirmed table.
-    pub(crate) async fn save_temporary_claims(&self, query_ids: BTreeSet<String>) -> Result<()> {
+    pub(crate) async fn save_temporary_claims(
+        &self,
+        query_ids: BTreeSet<String>,
+        may_use_reserve: bool,
+    ) -> Result<()> {
         let mut last_error = error!(Io, "the store did not answer");
         let update = async {
             while !query_ids.is_empty() {
-                let mut written = self.activity.lock().await;
-                if query_ids.is_subset(&written.claims.temporary_query_ids) {
+                let mut written = self.temporary_claims.lock().await;
+                if query_ids.is_subset(&written.query_ids) {
                     break;
                 }
-                let Err(error) = self.write_activity(&mut written, false).await else { break };
+                let Err(error) = self.write_temporary_claims(&mut written, may_use_reserve).await else {
+                    break;
+                };
                 last_error = error;
                 drop(written);
                 sleep(OUTAGE_CHECK_INTERVAL).await;
@@ -128,6 +143,24 @@ impl Service {
         };
         let outcome = limit_running_time(TEMPORARY_CLAIM_TIMEOUT, update).await;
         outcome.ok_or_else(|| last_error.with_context(format_args!("cannot claim a temporary table's files")))
+    }
+
+    /// Writes them if they have changed, or their renewal is due.
+    async fn write_temporary_claims(
+        &self,
+        written: &mut WrittenTemporaryClaims,
+        may_use_reserve: bool,
+    ) -> Result<()> {
+        let query_ids = self.store.list_claims().temporary_query_ids;
+        let is_due = written.is_uncertain
+            || written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
+        if query_ids != written.query_ids || is_due {
+            written.is_uncertain = true;
+            self.store.write_temporary_claims(self.coordinator_id, &query_ids, may_use_reserve).await?;
+            *written =
+                WrittenTemporaryClaims { query_ids, written_at: Some(Instant::now()), is_uncertain: false };
+        }
+        Ok(())
     }
 
     /// Ensures that a finished query whose first delivery has just begun does not stay finished if this process is lost.
@@ -153,7 +186,11 @@ impl Service {
     }
 
     async fn renew_activity(&self) -> Result<()> {
-        self.write_activity(&mut *self.activity.lock().await, true).await
+        let (activity_outcome, claims_outcome) = futures::join!(
+            async { self.write_activity(&mut *self.activity.lock().await, true).await },
+            async { self.write_temporary_claims(&mut *self.temporary_claims.lock().await, false).await },
+        );
+        activity_outcome.and(claims_outcome)
     }
 
     /// Lists the queries of `listed_query_ids`. A renewal adds the incomplete ones, and omits those that the history has.

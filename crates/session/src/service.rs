@@ -24,7 +24,7 @@ use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
 use crate::locations::Locations;
-use crate::maintenance::WrittenActivity;
+use crate::maintenance::{WrittenActivity, WrittenTemporaryClaims};
 use crate::managed_files::FileGroupCache;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
@@ -129,6 +129,7 @@ pub struct Service {
     /// The queries that the stored activity may list, including those of a write in progress.
     pub(crate) listed_query_ids: Mutex<BTreeSet<String>>,
     pub(crate) activity: tokio::sync::Mutex<WrittenActivity>,
+    pub(crate) temporary_claims: tokio::sync::Mutex<WrittenTemporaryClaims>,
 }
 
 impl Service {
@@ -168,6 +169,7 @@ impl Service {
             writing_query_ids: Mutex::default(),
             listed_query_ids: Mutex::default(),
             activity: Default::default(),
+            temporary_claims: Default::default(),
             config,
             cluster,
             store,

@@ -199,7 +199,9 @@ impl Session {
         });
         let temporary_claim = changes.claim_temporary_relations(&self.service.store);
         if let Some(relations) = &temporary_claim {
-            self.interrupt.run(self.service.save_temporary_claims(relations.list_query_ids())).await?;
+            let saving =
+                self.service.save_temporary_claims(relations.list_query_ids(), changes.has_file_removal());
+            self.interrupt.run(saving).await?;
         }
         let planned = Mutex::default();
         // Each call follows a version that this commit has not written, so nothing is in doubt.

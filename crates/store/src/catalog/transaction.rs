@@ -148,6 +148,11 @@ impl CatalogTransaction {
         })
     }
 
+    /// Returns whether a step drops, replaces or truncates a managed table.
+    pub fn has_file_removal(&self) -> bool {
+        self.list_changes().any(|change| matches!(change, Change::RemoveAllFiles { .. }))
+    }
+
     pub fn may_have_temporary_relations(&self) -> bool {
         let mut changes = self.temporary_relations.0.iter().chain(self.list_changes());
         changes.any(|change| matches!(change, Change::SetRelation { key, .. } if key.schema_id == SchemaId::TEMPORARY))

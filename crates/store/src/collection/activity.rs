@@ -1,10 +1,14 @@
 //! `activity/` has each coordinator's live queries and claims. `cancellations/` asks it to stop a query.
 //!
+//! Claims on temporary tables are in a second object. A collector deletes the activity of a silent coordinator, and that
+//! request can take effect after the coordinator has resumed and confirmed another write to such a table.
+//!
 //! A full store refuses an activity. In a directory, its coordinator then sets the modification times of the old one, and of the
 //! directories of the files that it still needs. That takes no space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -14,7 +18,7 @@ use plimsoll_protocol::result::ResultTarget;
 use plimsoll_storage::prioritize_requests;
 use serde::{Deserialize, Serialize};
 
-use crate::collection::reserve::is_store_full;
+use crate::collection::reserve::{ReserveUser, is_store_full};
 use crate::history::records::Records;
 use crate::objects::document::{Document, skip_unreadable};
 use crate::objects::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
@@ -57,9 +61,9 @@ pub(crate) struct StoredActivity {
     pub claimed_query_ids: BTreeSet<String>,
     #[serde(default)]
     pub temporary_query_ids: BTreeSet<String>,
-    /// Whether a collector wrote it for a silent coordinator. It then has only `temporary_query_ids`.
-    #[serde(default)]
-    pub is_abandoned: bool,
+    /// Whether it is the object that has `temporary_query_ids`. That has nothing else, and outlasts its coordinator.
+    #[serde(default, rename = "is_abandoned")]
+    pub has_temporary_claims: bool,
     #[serde(default)]
     pub claimed_table_versions: BTreeMap<RelationId, u64>,
     #[serde(default)]
@@ -72,6 +76,10 @@ impl Document for StoredActivity {
     const KIND: &'static str = Records::KIND;
 }
 
+fn set_modification_time(path: &Path) -> io::Result<()> {
+    skip_missing(File::open(path).and_then(|file| file.set_modified(SystemTime::now()))).map(drop)
+}
+
 impl Store {
     /// Collectors keep the files of all queries in `activity` for as long as it is renewed.
     pub async fn write_activity(&self, coordinator_id: u64, activity: Activity) -> Result<()> {
@@ -81,8 +89,8 @@ impl Store {
             live_queries: activity.live_queries,
             ended_queries: activity.ended_queries,
             claimed_query_ids: activity.claims.query_ids.clone(),
-            temporary_query_ids: activity.claims.temporary_query_ids.clone(),
-            is_abandoned: false,
+            temporary_query_ids: BTreeSet::new(),
+            has_temporary_claims: false,
             claimed_table_versions: activity.claims.table_versions.clone(),
             writing_query_ids: activity.writing_query_ids,
             result_reads: activity.claims.result_reads.clone(),
@@ -94,14 +102,39 @@ impl Store {
             return self.delete_object(&key).await;
         }
         // A collector takes a late renewal for a lost coordinator.
+        let outcome = prioritize_requests(self.overwrite_document(&key, &stored)).await;
+        if outcome.as_ref().is_err_and(is_store_full) && self.directory.is_some() {
+            self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
+        }
+        outcome
+    }
+
+    /// Collectors keep the files of `query_ids` until the next call, for at most the retention of results.
+    ///
+    /// `may_use_reserve` is for the claims of a commit that removes a table's files. The last block stays for that commit.
+    pub async fn write_temporary_claims(
+        &self,
+        coordinator_id: u64,
+        query_ids: &BTreeSet<String>,
+        may_use_reserve: bool,
+    ) -> Result<()> {
+        let key = format!("{ACTIVITY_PREFIX}/{:016x}", !coordinator_id);
+        if query_ids.is_empty() {
+            return self.delete_object(&key).await;
+        }
+        let stored = StoredActivity {
+            nonce: rand::random(),
+            temporary_query_ids: query_ids.clone(),
+            has_temporary_claims: true,
+            ..Default::default()
+        };
         let write = || prioritize_requests(self.overwrite_document(&key, &stored));
-        let outcome = write().await;
+        let reserve_user = if may_use_reserve { ReserveUser::Orphan } else { ReserveUser::Probe };
+        let outcome = self.write_with_reserve(reserve_user, write).await;
         if !outcome.as_ref().is_err_and(is_store_full) {
             return outcome;
         }
-        if self.directory.is_some() {
-            self.renew_modification_times(&key, &stored.live_queries, &activity.claims).await?;
-        }
+        self.access_directory(&key, set_modification_time).await?;
         // Unlike other claims, those on temporary tables do not lapse, so ending them needs this write.
         match &self.list_released_prefixes(&key, &stored).await?[..] {
             [] => outcome,
@@ -121,19 +154,6 @@ impl Store {
         Ok(released.map(|attempt_id| get_attempt_prefix(ResultTarget::Table, attempt_id)).collect())
     }
 
-    /// Withdraws a silent coordinator's queries and claims, except those on temporary tables.
-    pub(crate) async fn abandon_activity(
-        &self,
-        key: &str,
-        temporary_query_ids: BTreeSet<String>,
-    ) -> Result<()> {
-        if temporary_query_ids.is_empty() {
-            return self.delete_object(key).await;
-        }
-        let activity = StoredActivity { temporary_query_ids, is_abandoned: true, ..Default::default() };
-        self.overwrite_document(key, &activity).await
-    }
-
     async fn renew_modification_times(
         &self,
         key: &str,
@@ -145,14 +165,12 @@ impl Store {
         for (key, _) in catalog.removed_files.iter().filter(|(_, removal)| claims.includes_file(removal)) {
             query_ids.extend(parse_attempt_id(key).map(|attempt_id| attempt_id.query_id.to_string()));
         }
-        let set_time = |path: &Path| {
-            skip_missing(File::open(path).and_then(|file| file.set_modified(SystemTime::now()))).map(drop)
-        };
-        self.access_directory(key, set_time).await?;
+        self.access_directory(key, set_modification_time).await?;
         for target in [ResultTarget::Client, ResultTarget::Table] {
             for attempt_id in self.list_attempts(target).await? {
                 if query_ids.contains(&attempt_id.query_id.to_string()) {
-                    self.access_directory(&get_attempt_prefix(target, attempt_id), set_time).await?;
+                    self.access_directory(&get_attempt_prefix(target, attempt_id), set_modification_time)
+                        .await?;
                 }
             }
         }

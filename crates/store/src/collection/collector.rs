@@ -251,18 +251,14 @@ impl Collector {
             };
             let Some(activity) = activity else { continue };
             // A silent coordinator may only be paused, and its sessions cannot repeat what they wrote to temporary tables.
-            let has_expired = (activity.is_abandoned || !activity.temporary_query_ids.is_empty())
-                && is_expired(
+            if activity.has_temporary_claims {
+                match is_expired(
                     object.last_modified,
                     self.store.estimate_time().await?,
                     self.retention.results,
-                );
-            if !has_expired {
-                pass.claims.query_ids.extend(activity.temporary_query_ids.iter().cloned());
-            }
-            if activity.is_abandoned {
-                if has_expired {
-                    self.store.delete_object(key).await?;
+                ) {
+                    true => self.store.delete_object(key).await?,
+                    false => pass.claims.query_ids.extend(activity.temporary_query_ids),
                 }
                 continue;
             }
@@ -311,9 +307,7 @@ impl Collector {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
-            if skip_full_store(self.store.abandon_activity(key, activity.temporary_query_ids).await)?
-                .is_none()
-            {
+            if skip_full_store(self.store.delete_object(key).await)?.is_none() {
                 continue;
             }
             self.resumable_ids.extend(resumable_ids);

@@ -18,7 +18,8 @@ pub(crate) enum ReserveUser {
     /// May delete no block.
     Probe,
     Collector,
-    /// A collector's write that frees more than the whole reserve, or the removal of a small table. One block stays.
+    /// A collector's write that frees more than the whole reserve, the removal of a small table, or the claims
+    /// that precede a removal. One block stays.
     Orphan,
     DropTable,
 }
