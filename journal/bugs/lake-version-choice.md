@@ -33,7 +33,7 @@ Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public t
 **Cost.** One more `stat` for each local commit. An Iceberg table with a hint or a guess takes two more listings for each statement, and one for each further directory. A scan that skips files by their statistics first reads
 up to 64 footers, which stay cached. Files that were copied out of a table of delta-rs must be renamed. None was timed.
 
-**Regressions,** found by the tester of the fixes (a model). A storage error of a sampled file, or of an unrelated entry of an Iceberg table, failed queries that do not need it; it is now left out, after at most 5 s.
+**Regressions,** found by the tester of the fixes (a model). A storage error of a sampled file, or of an unrelated entry of an Iceberg table, failed queries that do not need it; it is now left out, unless it is an [outage](checks-skipped-after-an-outage.md).
 A stale `.crc` file failed a commit of under 512 bytes; it now counts only if a whole chunk matches.
 
 **`VERSION AS OF` was 42704** if a cleanup removed a checkpoint after the listing, which the operator tester (a model) saw once. The log is now listed again. That and the sampled file have tests in `tests/lake/test_skipped_objects.py`.
@@ -43,5 +43,24 @@ The tests of the fixes failed without them: those of Spark's commits, Hadoop's c
 
 **Tests.** `tests/lake/test_version_choice.py`. The other tests of `tests/lake/` now set the option, since pyiceberg writes no hint.
 
-**Still open,** found by a later tester (a model). So that an unrelated object fails no query, a footer or listing that fails or takes 5 s is left out of the checks of bounds and of moved metadata for a minute.
-So that a stale `.crc` file fails no short commit, one that is truncated within its first 512 bytes passes. Neither is worse than without the checks. The tests are in `tests/known_bugs/test_lake_issues.py`.
+## A commit that is truncated within its first 512 bytes
+
+A later tester (a model) found it: `first_checksum_chunk` in `tests/known_bugs/test_lake_issues.py`. **No fix can keep valid tables readable.** A CRC-32 of 512 bytes says nothing about a shorter prefix, so the
+directory has the same bytes as one with a valid short commit and the hidden file of an earlier table, which `rm _delta_log/*` leaves. In both, the `.crc` file is the older one.
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse a commit that is shorter than its `.crc` file describes (8aa227d1) | It refused that valid table, which 0.5.0 reads. The end of `test_truncated_delta_commit_contradicts_the_checksum_file_of_hadoop` has it |
+| Refuse it only if it has no action but `commitInfo` (not built) | A vacuum of delta-rs wrote two such commits, of 376 and 296 bytes |
+
+The test data of delta-rs has 18 commits with a `.crc` file, of which 2 are stale. They have 10 line ends within their first 512 bytes. For 9, the remaining line has the metrics by which Spark's commits are checked. The other is a `CREATE OR REPLACE TABLE`.
+
+## A second check of the remaining cases
+
+Another fixer (a model), who wrote none of the checks, examined each argument.
+
+| Known issue | Verdict |
+|---|---|
+| `truncated_delta_commit` | It holds. The remaining lines are a valid commit, and the lost action's file looks like that of a failed write. delta-rs reads the test's table with the same missing row |
+| `failed_first` | It holds for the test's single file. Delta's writer draws a UUID for each file, so several files could suggest it. But Spark's other commit protocols do that too, so it would be a guess that refuses valid directories |
+| `contradict_their` | It holds for an unsampled file. Only reading every footer would help, which ends the documented skipping, and fails tables whose skipped files are archived. delta-rs loses the same row. It did not hold for long strings in a sampled file, whose bounds are never compared |

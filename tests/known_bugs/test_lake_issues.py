@@ -1,17 +1,15 @@
-"""Widened columns, and the checks of Delta and Iceberg metadata."""
+"""Widened columns, the checks of Delta metadata, and truncated responses of S3."""
 
 import asyncio
 import json
+import random
 import struct
 import zlib
-from contextlib import contextmanager
-from pathlib import Path
 
 import asyncpg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
-from pyiceberg.catalog.sql import SqlCatalog
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import DeltaLog
@@ -74,56 +72,38 @@ def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
         check_equal(fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM t"), "XX001")
 
 
-class UnavailableHandler(RequestHandler):
-    def do_GET(self):
-        if self.server.is_unavailable(self.path):
-            self.send_error(503)
-        else:
-            super().do_GET()
+def test_long_string_bounds_that_contradict_their_file_lose_no_row(tmp_path):
+    log, values = DeltaLog(tmp_path / "data/t"), ["a" * 20, "m" * 20]
+    log.commit_schema({"name": "string"})
+    statistics = {"numRecords": 2, "minValues": {"name": values[1]}, "maxValues": {"name": values[1]}}
+    log.commit_actions(log.write_file("wrong_bounds", {"name": values}, stats=statistics))
+    with start_cluster(tmp_path) as cluster:
+        check_equal(cluster.fetch_value(f"SELECT count(*) FROM t WHERE name = '{values[0]}'"), 1)
 
 
-@contextmanager
-def serve_bucket(directory):
-    """Yield a bucket with the files of `directory / "data"`, and a connection to a cluster that reads it."""
+class TruncatingHandler(RequestHandler):
+    """Closes the connection after half of the body of each ranged response."""
+
+    def send_body(self, status, body, headers):
+        if self.command != "GET" or "Range" not in self.headers:
+            return super().send_body(status, body, headers)
+        self.send_response(status)
+        for name, value in {**headers, "Content-Length": str(len(body))}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body[: len(body) // 2])
+
+
+def test_truncated_responses_fail_a_query_within_a_minute(tmp_path):
+    generator = random.Random(1)
+    pq.write_table(pa.table({"id": [generator.getrandbits(40) for _ in range(50_000)]}), tmp_path / "file")
     with MockBucket() as bucket:
-        bucket.RequestHandlerClass, bucket.is_unavailable = UnavailableHandler, lambda _path: False
+        bucket.objects["data/t/0.parquet"] = (tmp_path / "file").read_bytes()
         bucket.handle_error = lambda *_: None
-        for path in filter(Path.is_file, (directory / "data").rglob("*")):
-            bucket.objects[str(path.relative_to(directory))] = path.read_bytes()
-        cluster = start_cluster(directory, "s3://bucket/data", environment=bucket.client_environment)
+        cluster = start_cluster(tmp_path, "s3://bucket/data", environment=bucket.client_environment)
         with cluster, cluster.connect() as connection:
-            yield bucket, connection
-
-
-def test_logged_bounds_are_checked_after_an_outage(tmp_path):
-    log = DeltaLog(tmp_path / "data/t")
-    log.commit_schema({"id": "long"})
-    statistics = {"numRecords": 2, "minValues": {"id": 2}, "maxValues": {"id": 2}}
-    log.commit_actions(log.write_file("wrong_bounds", {"id": [1, 2]}, stats=statistics))
-    sql = "SELECT id FROM t WHERE id = 1"
-    with serve_bucket(tmp_path) as (bucket, connection):
-        bucket.is_unavailable = lambda path: "wrong_bounds" in path
-        fetch_rows_or_sqlstate(connection, sql)
-        bucket.is_unavailable = lambda _path: False
-        check_equal(fetch_rows_or_sqlstate(connection, sql), [(1,)])
-
-
-def test_moved_iceberg_metadata_is_noticed_after_an_outage(tmp_path):
-    catalog = SqlCatalog("test", uri=f"sqlite:///{tmp_path}/catalog.db")
-    catalog.create_namespace("test")
-    location = tmp_path / "data/t"
-    table = catalog.create_table("test.t", pa.schema({"id": pa.int64()}), location=f"file://{location}")
-    table.append(pa.table({"id": [1]}))
-    hint = Path(table.metadata_location).name.removesuffix(".metadata.json")
-    (location / "metadata/version-hint.text").write_text(hint)
-    table.transaction().set_properties(
-        {"write.metadata.path": f"file://{location}/moved"}
-    ).commit_transaction()
-    table.append(pa.table({"id": [2]}))
-    sql = "SELECT count(*) FROM t"
-    with serve_bucket(tmp_path) as (bucket, connection):
-        assert fetch_rows_or_sqlstate(connection, sql) == "XX001"
-        bucket.is_unavailable = lambda path: "moved" in path
-        fetch_rows_or_sqlstate(connection, sql)
-        bucket.is_unavailable = lambda _path: False
-        check_equal(fetch_rows_or_sqlstate(connection, sql), "XX001")
+            # The coordinator caches the footer, so only the worker's requests fail.
+            connection.execute("SELECT sum(id) FROM t")
+            bucket.RequestHandlerClass = TruncatingHandler
+            connection.execute("SET statement_timeout = '60s'")
+            check_equal(fetch_rows_or_sqlstate(connection, "SELECT sum(id % 7) FROM t"), "58030")

@@ -22,7 +22,6 @@ mod lake;
 mod logged_statistics;
 mod managed;
 mod nested;
-mod optional_reads;
 mod partition;
 mod record;
 mod row_sample;

@@ -1,7 +1,13 @@
 //! Skips files by the statistics in their table's log, unless a sample of the footers contradicts those.
 
+use std::collections::HashSet;
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::failure::Cause;
 use plimsoll_scan::prune::{Domain, ValueSet, compare_scalars};
 
 use crate::MetadataStorage;
@@ -31,25 +37,36 @@ pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool
 }
 
 /// Returns `snapshot` without the files whose logged statistics allow no row that `selector` needs.
+///
+/// Fails if the storage of a sampled file does not respond. A file with any other error, which may be permanent, is left
+/// out of the sample and added to `unreadable_urls`, so that the statement does not wait for that error again.
 pub async fn prune_files(
     storage: &MetadataStorage,
     selector: &Selector,
     snapshot: TableSnapshot,
-) -> TableSnapshot {
+    unreadable_urls: &Mutex<HashSet<Arc<str>>>,
+) -> Result<TableSnapshot> {
     let pruned = selector.prune_files(&snapshot);
     if pruned.get_file_count() == snapshot.get_file_count() {
-        return pruned;
+        return Ok(pruned);
     }
     let check_file = |(file, statistics): (crate::File, _)| async move {
-        let footer = storage.caches.optional_reads.try_read(&file.url, file.load_footer(storage)).await;
-        footer.is_some_and(|footer| selector.contradicts_statistics(&file, &footer, &statistics))
+        match file.load_footer(storage).await {
+            Ok(footer) => Ok(selector.contradicts_statistics(&file, &footer, &statistics)),
+            Err(error) if error.has_cause(Cause::Unresponsive) => Err(error),
+            Err(_) => {
+                unreadable_urls.lock().insert(file.url);
+                Ok(false)
+            }
+        }
     };
-    let sample = snapshot.sample_statistics(CHECKED_FILE_LIMIT);
+    let mut sample = snapshot.sample_statistics(CHECKED_FILE_LIMIT);
+    sample.retain(|(file, _)| !unreadable_urls.lock().contains(&file.url));
     let mut checks = stream::iter(sample).map(check_file).buffer_unordered(CHECKED_FILE_LIMIT);
     while let Some(has_contradiction) = checks.next().await {
-        if has_contradiction {
-            return snapshot;
+        if has_contradiction? {
+            return Ok(snapshot);
         }
     }
-    pruned
+    Ok(pruned)
 }

@@ -12,7 +12,6 @@ use crate::deletion::DeletionCache;
 use crate::directory::SharedListings;
 use crate::footer::FooterCache;
 use crate::lake::{LogCache, MissingFiles};
-use crate::optional_reads::OptionalReads;
 use crate::row_sample::SampleCache;
 use crate::shared_failures::SharedFailures;
 use crate::snapshot::FileGroup;
@@ -40,7 +39,6 @@ pub(crate) struct Caches {
     /// Those of footers and deletions by their file, and those of a log's file list by its table.
     pub failures: SharedFailures,
     pub samples: SampleCache,
-    pub optional_reads: OptionalReads,
     pub logs: LogCache,
     /// The files from logs that were recently found to be missing, or whose deletions were.
     pub missing_files: MissingFiles,

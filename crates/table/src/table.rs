@@ -3,7 +3,7 @@
 //! Opening a table gives its columns. Once the statement's predicates are known, [`Table::freeze`] takes a snapshot
 //! of the partitions that they select. Every estimate and every attempt then uses that snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
@@ -38,6 +38,8 @@ pub struct Table {
     variable_scales: BTreeMap<String, String>,
     frozen: OnceCell<FrozenFiles>,
     pub(crate) name_usage: Mutex<NameUsage>,
+    /// See [`prune_files`].
+    unreadable_urls: Mutex<HashSet<Arc<str>>>,
 }
 
 /// A snapshot, and what it may lack.
@@ -90,6 +92,7 @@ impl Table {
                 row_limit: None,
             })),
             name_usage: Mutex::default(),
+            unreadable_urls: Mutex::default(),
             source,
         })
     }
@@ -304,7 +307,8 @@ impl Table {
         runtime_predicate: Option<Expr>,
     ) -> Result<(Selector, TableSnapshot)> {
         let (selector, snapshot) = self.select_partitions(spec, runtime_predicate).await?;
-        let snapshot = prune_files(self.source.get_storage(), &selector, snapshot).await;
+        let snapshot =
+            prune_files(self.source.get_storage(), &selector, snapshot, &self.unreadable_urls).await?;
         Ok((selector, snapshot))
     }
 

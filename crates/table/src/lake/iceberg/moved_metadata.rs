@@ -3,7 +3,9 @@
 //! The commit that sets the property is already written to the new directory, so `metadata/` seldom has a trace of it.
 
 use futures::future::try_join_all;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::failure::Cause;
+use plimsoll_protocol::{Error, ErrorKind, Result};
+use plimsoll_storage::is_local;
 
 use super::METADATA_DIRECTORY;
 use super::metadata_files::parse_file_number;
@@ -12,6 +14,11 @@ use crate::MetadataStorage;
 const MAX_DIRECTORY_COUNT: usize = 32;
 const DATA_DIRECTORY: &str = "data";
 const FILE_EXTENSIONS: [&str; 9] = ["avro", "crc", "gz", "json", "orc", "parquet", "puffin", "stats", "text"];
+
+/// An entry that is denied, or that a file system cannot open, such as a broken link, must not disable its table.
+fn is_outage(url: &str, error: &Error) -> bool {
+    if is_local(url) { error.has_cause(Cause::Unresponsive) } else { error.kind == ErrorKind::Io }
+}
 
 /// Returns the directory and the name of the highest metadata file in each other directory of the table, and in
 /// `stated_url`, if its number exceeds `current_number`.
@@ -24,8 +31,10 @@ pub async fn list_moved_files(
     let (metadata_url, data_url) =
         (&format!("{table_url}/{METADATA_DIRECTORY}"), format!("{table_url}/{DATA_DIRECTORY}"));
     let search_directory = |url: String| async move {
-        let preview =
-            storage.caches.optional_reads.try_read(&url, storage.preview_directory(&url)).await.flatten();
+        let preview = match storage.preview_directory(&url).await {
+            Err(error) if !is_outage(&url, &error) => None,
+            outcome => outcome?,
+        };
         let (mut names, mut file) = (preview.unwrap_or_default().names, None);
         if url != *metadata_url && names.iter().any(|name| name.ends_with(".avro") || name.contains(".json"))
         {
