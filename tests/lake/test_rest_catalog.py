@@ -1,12 +1,14 @@
 """The namespaces of `--iceberg-catalog` are read-only schemas."""
 
+import itertools
 import json
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import parse_qs, unquote, urlsplit
+from urllib.parse import parse_qs, unquote, unquote_plus, urlsplit
 
 import pyarrow as pa
 import pytest
@@ -49,7 +51,7 @@ class CatalogHandler(BaseHTTPRequestHandler):
             self.send_json(404, {})
 
     def build_response(self, catalog, url):
-        match unquote(url.path).replace("\x1f", ".").split("/")[2:]:
+        match self.server.decode_path(url.path).replace("\x1f", ".").split("/")[2:]:
             case ["config"]:
                 return {"defaults": {}, "overrides": {"prefix": parse_qs(url.query)["warehouse"][0]}}
             case ["main", "namespaces"]:
@@ -73,6 +75,7 @@ def server(catalog):
     with ThreadingHTTPServer(("127.0.0.1", 0), CatalogHandler) as server:
         server.catalog, server.token, server.secret = catalog, "first", "hunter2"
         server.edit_response = lambda path, status, content: (status, content)
+        server.decode_path = unquote
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -486,11 +489,26 @@ def test_slow_listing_of_namespaces_is_reported_and_completed(connection, server
     wait_until(has_namespace, "the slow listing has ended", 60)
 
 
-@pytest.mark.parametrize("name", ["margin%20", "item#1", "valid?"])
+@pytest.mark.parametrize("name", ["margin%20", "item#1", "valid?", "a+b c;d", "größe:[$|^]"])
 def test_name_may_have_a_reserved_character_of_urls(cluster, catalog, orders, name):
     catalog.create_namespace(name)
     catalog.register_table((name, name), orders.metadata_location)
     assert cluster.fetch_value(f'SELECT sum(id) FROM "{name}"."{name}"') == 3
+
+
+@pytest.mark.parametrize(("name", "decoded_name"), [("q1+q2", "q1 q2"), ("q1;q2", "q1")])
+def test_java_server_returns_no_other_table(cluster, catalog, server, name, decoded_name):
+    # A servlet container removes path parameters, and Iceberg's `RESTUtil` then decodes the path as a form.
+    server.decode_path = lambda path: unquote_plus(re.sub(";[^/]*", "", path))
+    identifiers = list(itertools.product([name, decoded_name], repeat=2))
+    for index, identifier in enumerate(identifiers):
+        catalog.create_namespace_if_not_exists(identifier[0])
+        rows = pa.table({"id": [index]})
+        catalog.create_table(identifier, rows.schema, f"{catalog.properties['warehouse']}/{index}").append(
+            rows
+        )
+    ids = [cluster.fetch_value(f'SELECT id FROM "{schema}"."{table}"') for schema, table in identifiers]
+    assert ids == [0, 1, 2, 3]
 
 
 def test_nested_namespace_whose_listing_is_denied_is_not_absent(cluster, catalog, server):

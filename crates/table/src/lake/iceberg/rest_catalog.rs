@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
 use iceberg_reqwest::StatusCode;
-use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -45,7 +45,8 @@ struct LoadedTable {
     metadata: Map<String, Value>,
 }
 
-const ESCAPED_CHARACTERS: &AsciiSet = &CONTROLS.add(b'%').add(b'#').add(b'?');
+/// All but the unreserved characters of RFC 3986. Java servers decode `+` as a space, and end a path segment at `;`.
+const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 /// A proxy may decode an escaped slash.
 fn is_path_segment(name: &str) -> bool {
