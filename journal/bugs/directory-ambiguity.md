@@ -38,3 +38,6 @@ A pandas range index of a split or appended frame is no bug: no file says which 
 
 **A regression,** found by a later tester (a model). A rewritten marker such as `done_20270110` beside partition directories counted as a numbered data file. A name with a marker's word now does so only in a directory
 without subdirectories: `test_dated_marker_fails_no_partitioned_table`.
+
+**A second check of `unusual_name`,** by a fixer (a model) who wrote none of this: the argument holds. A data file and a marker of the same name have the same size, times and open descriptors after a truncation,
+and the coordinator has seen the content of neither. Refusing both was tried and undone, as above. Storing the names that were read would not cover a file that never was.

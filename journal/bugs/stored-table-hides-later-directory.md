@@ -11,3 +11,5 @@
 - **Still open.** An export is hidden, as is any table of parquet-rs. Refusing the export would break programs that work in 0.5.0.
 - **Tests.** `test_stored_table_hides_no_later_directory` and `test_export_or_empty_directory_disables_no_stored_table` in `tests/tables/test_directory_ambiguity.py`, which both failed without the fix;
   `test_stored_table_hides_no_later_export` in `tests/known_bugs/test_table_issues.py`.
+- **A second check of `later_export`,** by a fixer (a model) who wrote none of this: the argument holds for an export. `COPY t TO 't.parquet'` followed by `TABLE t` must keep working, and an export of other rows differs from it only in its data.
+  For other users of parquet-rs it holds only for lack of an exact sign. An export has no key-value metadata, unlike a default file of Arrow's writer, but that would be a further heuristic, and each new refusal disables a confirmed table.
