@@ -63,4 +63,8 @@ Another fixer (a model), who wrote none of the checks, examined each argument.
 |---|---|
 | `truncated_delta_commit` | It holds. The remaining lines are a valid commit, and the lost action's file looks like that of a failed write. delta-rs reads the test's table with the same missing row |
 | `failed_first` | It holds for the test's single file. Delta's writer draws a UUID for each file, so several files could suggest it. But Spark's other commit protocols do that too, so it would be a guess that refuses valid directories |
-| `contradict_their` | It holds for an unsampled file. Only reading every footer would help, which ends the documented skipping, and fails tables whose skipped files are archived. delta-rs loses the same row. It did not hold for long strings in a sampled file, whose bounds are never compared |
+| `contradict_their` | It holds for an unsampled file. Only reading every footer would help, which ends the documented skipping, and fails tables whose skipped files are archived. delta-rs loses the same row. It did not hold for long strings in a sampled file: see below |
+
+**A footer's string bounds of 16 bytes or more were never compared with the log,** because they may be truncated, so a filter lost rows even in a table of one file. All but the last character of such a bound is a prefix of a
+value, so the log is now contradicted if it excludes every string with that prefix. That costs no request. A log that is wrong only from that last character on still passes, as do bounds of other types than integers, decimals, dates, times and strings.
+`test_long_string_bounds_that_contradict_their_file_lose_no_row` failed without the fix, and `test_truncated_string_bounds_contradict_no_log` checks that valid logs still skip files.

@@ -72,15 +72,6 @@ def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
         check_equal(fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM t"), "XX001")
 
 
-def test_long_string_bounds_that_contradict_their_file_lose_no_row(tmp_path):
-    log, values = DeltaLog(tmp_path / "data/t"), ["a" * 20, "m" * 20]
-    log.commit_schema({"name": "string"})
-    statistics = {"numRecords": 2, "minValues": {"name": values[1]}, "maxValues": {"name": values[1]}}
-    log.commit_actions(log.write_file("wrong_bounds", {"name": values}, stats=statistics))
-    with start_cluster(tmp_path) as cluster:
-        check_equal(cluster.fetch_value(f"SELECT count(*) FROM t WHERE name = '{values[0]}'"), 1)
-
-
 class TruncatingHandler(RequestHandler):
     """Closes the connection after half of the body of each ranged response."""
 

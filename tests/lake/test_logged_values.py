@@ -125,3 +125,11 @@ def test_delta_bounds_that_contradict_their_file_lose_no_row(table, log, file_co
     rows = {"id": [1, 2]} | ({"x": values} if values else {})
     log.commit_actions(*(log.write_file(str(index), rows, stats=statistics) for index in range(file_count)))
     assert table.fetch_ids(condition) == [1] * file_count
+
+
+@pytest.mark.parametrize("value", ["a" * 20, "z" * 20])
+def test_long_string_bounds_that_contradict_their_file_lose_no_row(table, log, value):
+    log.commit_schema({"id": "long", "x": "string"})
+    statistics = {"numRecords": 2, "minValues": {"x": "m" * 20}, "maxValues": {"x": "m" * 20}}
+    log.commit_actions(log.write_file("0", {"id": [1, 2], "x": [value, "m" * 20]}, stats=statistics))
+    assert table.fetch_ids(f"x = '{value}'") == [1]

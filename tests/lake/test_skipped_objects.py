@@ -38,6 +38,19 @@ def test_storage_error_of_a_skipped_file(cluster, bucket, tmp_path, status):
     assert cluster.fetch_rows("SELECT id FROM events WHERE id = 2") == [(2,)]
 
 
+@pytest.mark.parametrize("suffix", ["m" * 20, "m" * 100, "é" * 100, "m~\x7f" * 40])
+def test_truncated_string_bounds_contradict_no_log(cluster, bucket, tmp_path, suffix):
+    for initial in "abc":
+        rows = pa.table({"name": [f"{initial}{suffix}1", f"{initial}{suffix}2"]})
+        write_deltalake(tmp_path / "names", rows, mode="append")
+    for path in tmp_path.glob("names/**/*.*"):
+        bucket.objects[f"tables/{path.relative_to(tmp_path)}"] = path.read_bytes()
+    # A scan that distrusted the log would fail on this file.
+    [skipped_uri] = DeltaTable(tmp_path / "names", version=0).file_uris()
+    del bucket.objects[f"tables/names/{skipped_uri.rsplit('/', 1)[1]}"]
+    assert cluster.fetch_value("SELECT count(*) FROM names WHERE name > 'c'") == 2
+
+
 def test_checkpoint_is_removed_after_the_listing(cluster, bucket):
     class ObjectsWithCleanup(dict):
         def get(self, key):

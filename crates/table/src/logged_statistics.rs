@@ -19,6 +19,16 @@ const CHECKED_FILE_LIMIT: usize = 64;
 /// A footer's bound of this length may be truncated, and so lie beyond every value.
 const MIN_TRUNCATED_BYTES: usize = 16;
 
+/// Returns whether the logged bounds exclude every string that a footer's `bound` can be truncated from. Those start with
+/// all but its last character, which may be rounded up.
+fn is_prefix_excluded(bound: &Scalar, logged_min: &Scalar, logged_max: &Scalar) -> bool {
+    let (Scalar::Text(bound), Scalar::Text(min), Scalar::Text(max)) = (bound, logged_min, logged_max) else {
+        return false;
+    };
+    let prefix = bound.strip_suffix(|_: char| true).unwrap_or_default();
+    prefix > max.as_str() || prefix < min.as_str() && !min.starts_with(prefix)
+}
+
 /// Returns whether a footer's `stored` domain has a value that the `logged` one excludes.
 pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool {
     let is_attained = |bound: &Scalar| match bound {
@@ -30,7 +40,9 @@ pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool
         || match (&logged.values, &stored.values) {
             (ValueSet::Empty, ValueSet::Between(..)) => true,
             (ValueSet::Between(logged_min, logged_max), ValueSet::Between(min, max)) => {
-                is_attained(min) && is_less(min, logged_min) || is_attained(max) && is_less(logged_max, max)
+                is_attained(min) && is_less(min, logged_min)
+                    || is_attained(max) && is_less(logged_max, max)
+                    || [min, max].into_iter().any(|bound| is_prefix_excluded(bound, logged_min, logged_max))
             }
             _ => false,
         }
