@@ -26,6 +26,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Catalog, Dependency, Role};
 
 use crate::command::Statement;
+use crate::identity::CATALOG_REFRESH_TIMEOUT;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
@@ -140,17 +141,16 @@ impl Session {
             sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
         let needs_fresh_catalog = matches!(mode, BindingMode::Query | BindingMode::Description);
         if needs_fresh_catalog && !self.has_default_search_path() {
-            self.service.refresh_catalog_briefly().await;
+            self.service.try_refresh_catalog(CATALOG_REFRESH_TIMEOUT).await;
             self.refresh_search_path(sql).await?;
         } else if matches!(mode, BindingMode::View)
             && !self.has_default_search_path()
             && needs_whole_search_path(sql)
         {
             self.refresh_search_path(sql).await?;
-        }
-        // The name of a schema is checked against the cached catalog.
-        if needs_fresh_catalog && sql.to_ascii_lowercase().contains("regnamespace") {
-            self.service.refresh_catalog_briefly().await;
+        } else if needs_fresh_catalog && sql.to_ascii_lowercase().contains("regnamespace") {
+            // The name of a schema is checked against the cached catalog.
+            self.service.try_refresh_catalog(CATALOG_REFRESH_TIMEOUT).await;
         }
         let catalog = self.get_cached_catalog();
         let context = BindingContext {

@@ -5,14 +5,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{
-    BOOTSTRAP_USER, Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema, User,
+    BOOTSTRAP_USER, Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema,
+    StoreAccess, User,
 };
 
 use crate::command::UserCommand;
@@ -21,6 +22,10 @@ use crate::{Service, Session};
 pub const SCRAM_ITERATION_COUNT: usize = 4096;
 const MIN_PASSWORD_BYTES: usize = 8;
 const SALT_BYTES: usize = 16;
+/// The wait of a step that can go on with the cached catalog. It is below a client's `connect_timeout` of 5 s.
+pub(crate) const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(4);
+/// The wait during an outage of the store, which may have just ended.
+const MIN_CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -92,6 +97,31 @@ impl Identity {
     }
 }
 
+/// What a password is checked against.
+pub struct LoginEntry {
+    pub user: User,
+    /// Whether `user` is from the cached catalog, because the store has not answered.
+    is_stale: bool,
+}
+
+impl LoginEntry {
+    pub fn report_failed_login(&self, user_name: &str) -> Error {
+        tracing::info!(?user_name, "a login has failed");
+        match self.is_stale {
+            true => build_stale_users_error(),
+            false => error!(InvalidPassword, "password authentication failed for user \"{user_name}\""),
+        }
+    }
+}
+
+/// Its SQLSTATE makes libpq try its next host, which may have seen a new user or password.
+pub(crate) fn build_stale_users_error() -> Error {
+    error!(
+        CannotConnectNow,
+        "the credentials match no cached user, and the current users cannot be read from the store; try again"
+    )
+}
+
 pub(crate) struct Credentials {
     bootstrap_user: User,
     /// Has a fixed salt, so that it is the same on every coordinator. It never leaves the process.
@@ -154,15 +184,16 @@ impl Service {
         self.credentials.is_none().then_some(identity)
     }
 
-    /// Returns the entry to check a password against. No password matches that of an unknown name.
-    pub async fn get_login_entry(&self, user_name: &str) -> User {
-        self.refresh_catalog_briefly().await;
-        self.find_user(user_name).unwrap_or_else(|| {
+    /// No password matches the entry of an unknown name. The wait for the store does not depend on `user_name`.
+    pub async fn get_login_entry(&self, user_name: &str) -> LoginEntry {
+        let is_stale = !self.try_refresh_catalog(CATALOG_REFRESH_TIMEOUT).await;
+        let user = self.find_user(user_name).unwrap_or_else(|| {
             let salt =
                 self.credentials.iter().map(|keys| hmac::sign(&keys.mock_salt_key, user_name.as_bytes()));
             let salt = salt.flat_map(|tag| tag.as_ref()[..SALT_BYTES].to_vec()).collect();
             User { salt, ..build_locked_user() }
-        })
+        });
+        LoginEntry { user, is_stale }
     }
 
     /// Authenticates a client that sends its password, as those of HTTP and Flight SQL do.
@@ -170,17 +201,13 @@ impl Service {
         if let Some(identity) = self.find_trusted_identity(user_name) {
             return Ok(identity);
         }
-        let user = self.get_login_entry(user_name).await;
+        let entry = self.get_login_entry(user_name).await;
+        let user = &entry.user;
         let salted_password = gen_salted_password(password, &user.salt, SCRAM_ITERATION_COUNT);
         match constant_time::verify_slices_are_equal(&salted_password, &user.salted_password) {
-            Ok(()) => Ok(Identity::new(user_name, &user)),
-            Err(_) => Err(Self::report_failed_login(user_name)),
+            Ok(()) => Ok(Identity::new(user_name, user)),
+            Err(_) => Err(entry.report_failed_login(user_name)),
         }
-    }
-
-    pub fn report_failed_login(user_name: &str) -> Error {
-        tracing::info!(?user_name, "a login has failed");
-        error!(InvalidPassword, "password authentication failed for user \"{user_name}\"")
     }
 
     /// Returns `identity` with its current role. It fails if the user was dropped or has a new password.
@@ -219,9 +246,14 @@ impl Service {
         }
     }
 
-    /// During a store outage, the users last seen can still log in and read `system.*`.
-    pub(crate) async fn refresh_catalog_briefly(&self) {
-        _ = tokio::time::timeout(std::time::Duration::from_secs(1), self.store.read_catalog()).await;
+    /// Returns whether the cached catalog now has every earlier commit.
+    ///
+    /// The time for which the store has already been silent counts toward `timeout`. So during an outage, the users last
+    /// seen can still log in promptly and read `system.*`.
+    pub(crate) async fn try_refresh_catalog(&self, timeout: Duration) -> bool {
+        let outage_duration = self.store.get_outage_duration(StoreAccess::Read);
+        let timeout = timeout.saturating_sub(outage_duration).max(MIN_CATALOG_REFRESH_TIMEOUT);
+        matches!(tokio::time::timeout(timeout, self.store.read_catalog()).await, Ok(Ok(_)))
     }
 }
 

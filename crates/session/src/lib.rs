@@ -69,7 +69,7 @@ pub use self::command::{Command, ConnectionCommand, Statement};
 use self::command::{Insertion, TransactionCommand};
 pub use self::delivery::Delivery;
 pub use self::delivery_status::SendingGuard;
-pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
+pub use self::identity::{Identity, LoginEntry, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::namespace::CATALOG_NAME;
 pub use self::parameter_types::ParameterizedColumns;

@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::remove_version;
-use crate::{Service, Session, pg_catalog};
+use crate::{Identity, Service, Session, pg_catalog};
 
 pub const CATALOG_NAME: &str = "plimsoll";
 pub const USER_SCHEMA: &str = PUBLIC_SCHEMA;
@@ -291,6 +291,10 @@ impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
         let committed = store.read_catalog().await?;
+        // The login and the statement's start may have checked the user against an older catalog.
+        if self.identity != Identity::build_system_identity() {
+            self.service.refresh_identity(&self.identity)?;
+        }
         let table_claim = store.claim_tables(committed.clone());
         let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         let mut search_path = self.list_search_path();

@@ -9,10 +9,13 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use plimsoll_protocol::{Result, bail, error};
 
+use crate::identity::build_stale_users_error;
 use crate::{Identity, Service};
 
 /// Much longer than the difference between two coordinators' clocks, which shortens or extends it.
 const TOKEN_LIFETIME: Duration = Duration::from_hours(24);
+/// The wait for the catalog if no cached user matches a token. It delays no user that this coordinator has seen.
+const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn get_unix_seconds(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
@@ -61,7 +64,7 @@ impl Service {
             return Ok(identity);
         }
         // Another coordinator may have just created the user or changed the password.
-        self.refresh_catalog_briefly().await;
-        verify_signature().ok_or_else(build_error)
+        let is_current = self.try_refresh_catalog(UNKNOWN_TOKEN_TIMEOUT).await;
+        verify_signature().ok_or_else(|| if is_current { build_error() } else { build_stale_users_error() })
     }
 }

@@ -18,7 +18,7 @@ use pgwire::messages::startup::{
 use pgwire::tokio::server::negotiate_tls;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
+use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Settings};
 use plimsoll_store::Role;
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -142,11 +142,12 @@ impl Handshake<'_> {
     }
 
     async fn authenticate(&mut self, user_name: &str, certificate: Option<&Certificate>) -> Result<Identity> {
+        let entry = self.server.service.get_login_entry(user_name).await;
         let convert_error = |source| match source {
-            PgWireError::InvalidPassword(_) => Service::report_failed_login(user_name),
+            PgWireError::InvalidPassword(_) => entry.report_failed_login(user_name),
             other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
         };
-        let user = self.server.service.get_login_entry(user_name).await;
+        let user = &entry.user;
         let mut scram = ScramServerAuth::new();
         scram.set_iterations(SCRAM_ITERATION_COUNT);
         let mut mechanisms = vec![SCRAM_SHA_256_METHOD.into()];
@@ -167,7 +168,7 @@ impl Handshake<'_> {
         let client_final = reply.into_sasl_response().map_err(convert_error)?.data;
         let server_final = scram.on_client_final_message(&client_final).map_err(convert_error)?;
         self.writer.queue_message(Authentication::SASLFinal(server_final.into()))?;
-        Ok(Identity::new(user_name, &user))
+        Ok(Identity::new(user_name, user))
     }
 
     async fn exchange(&mut self, request: Authentication) -> Result<PasswordMessageFamily> {
