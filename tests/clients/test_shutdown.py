@@ -309,3 +309,21 @@ def test_commit_that_outlasts_the_shutdown_timeout_is_confirmed(minio, tmp_path,
             proxy.heal()
             future.result()
             assert count_rows_after_exit(cluster) == 1
+
+
+@pytest.mark.parametrize(("last_sql", "last_tag"), [(b"BEGIN", b"C"), (b"SELECT 1 / 0", b"E")])
+def test_confirmed_commit_does_not_extend_a_shutdown(tmp_path, last_sql, last_tag):
+    """psycopg's pipeline mode sends these messages when it fetches a result."""
+    execution = build_message(b"B", bytes(8)) + build_message(b"E", bytes(5))
+    statements = [b"BEGIN", b"INSERT INTO target VALUES (1)", b"COMMIT", last_sql]
+    config = ClusterConfig(worker_count=1, coordinator_arguments=["--shutdown-timeout=100ms"])
+    with Cluster(config, tmp_path) as cluster, closing(RawSession(cluster.port)) as session:
+        cluster.execute("CREATE TABLE target (id bigint)")
+        session.socket.sendall(
+            b"".join(build_parse(sql) + execution for sql in statements) + build_message(b"H")
+        )
+        for expected_tag in [b"C", b"C", b"C", last_tag]:
+            assert any(tag == expected_tag for tag, _ in session.read_replies())
+        popen = cluster.coordinators[0].popen
+        popen.terminate()
+        assert popen.wait(8) == 0

@@ -7,13 +7,12 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psycopg
 import pytest
-from known_issues import check_equal, check_within, deterministic_issue
+from known_issues import check_equal, deterministic_issue
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.mounts import require_mount_namespace
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, run_in_background
-from harness.wire import RawSession, build_message, build_parse
 
 
 @contextmanager
@@ -90,21 +89,3 @@ def test_psql_tries_another_address_during_a_shutdown(data, tmp_path):
         cluster.coordinators[addresses.index(first_address)].popen.terminate()
         wait_until(lambda: not connect(first_address), "the shutdown begins")
         check_equal(run_in_namespace(psql_command).stderr, "")
-
-
-@deterministic_issue
-def test_confirmed_commit_does_not_extend_a_shutdown(tmp_path):
-    """psycopg's pipeline mode sends these messages when it fetches a result."""
-    execution = build_message(b"B", bytes(8)) + build_message(b"E", bytes(5))
-    statements = [b"BEGIN", b"INSERT INTO target VALUES (1)", b"COMMIT", b"BEGIN"]
-    config = ClusterConfig(worker_count=1, coordinator_arguments=["--shutdown-timeout=100ms"])
-    with Cluster(config, tmp_path) as cluster, closing(RawSession(cluster.port)) as session:
-        cluster.execute("CREATE TABLE target (id bigint)")
-        session.socket.sendall(
-            b"".join(build_parse(sql) + execution for sql in statements) + build_message(b"H")
-        )
-        for _ in statements:
-            assert any(tag == b"C" for tag, _ in session.read_replies())
-        popen = cluster.coordinators[0].popen
-        popen.terminate()
-        check_within(lambda: popen.poll() is not None, "the coordinator exits", 8)

@@ -138,8 +138,12 @@ impl Connection {
             let is_confirming = self.closing_time.is_some()
                 || self.interrupt.has_begun_commit() && (is_idle || self.phase != Phase::Idle);
             let server = &self.registration.server;
+            // Every reply has been sent, so a commit is confirmed even if the `Sync` never comes.
+            let is_flushed = matches!(self.phase, Phase::Flushed | Phase::Failed);
+            let shutdown_stage =
+                if is_idle || is_only_prepared { &server.draining } else { &server.terminating };
             let idle_shutdown = async {
-                server.draining.cancelled().await;
+                shutdown_stage.cancelled().await;
                 if !(is_idle && self.is_reset) {
                     self.writer.wait_for_cleanup_timeout().await;
                 }
@@ -148,7 +152,7 @@ impl Connection {
                 biased;
                 () = server.terminating.cancelled(), if !is_confirming => return Err(build_shutdown_error()),
                 request = self.reader.read_request() => request?,
-                () = idle_shutdown, if is_idle || is_only_prepared => return Err(build_shutdown_error()),
+                () = idle_shutdown, if is_idle || is_flushed => return Err(build_shutdown_error()),
             };
             if is_idle && server.draining.is_cancelled() {
                 self.is_pipelined = !is_waiting;
