@@ -7,3 +7,5 @@
 - **A second fix.** If the preceding semicolon was missing too, the statement counted as part of a query. The text now also ends after three consecutive words that are no keywords of a query, as a verb, `USER` and a name are. Six new cases fail on 6c920124.
 - **Cost.** The history has less of a query whose first word is misspelled, or that has such words.
 - **Tests.** `test_history_has_no_literal_of_a_syntax_error` in `tests/clients/test_private_data.py`.
+- **Not a bug:** `SELECT (1) SET PASSWD = word` and `PASSWD word` are listed whole. Each needs a misspelled keyword, an unquoted password, and a syntax that names no user and sets no password when it is spelled correctly.
+  Of 15 other attempts, among them `SET PASSWORD = 'word'`, `SET PASSWD = word` and `SELECT (1) ALTER USR ada SET PASSWD = word`, none was listed with its password.
