@@ -75,8 +75,12 @@ def test_guard_in_a_condition_beside_a_join_protects_a_subquery_output(connectio
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(1,)])
 
 
-def test_char_ignores_spaces_after_an_earlier_varchar_cast(connection):
-    sql = "SELECT id FROM items WHERE $1::varchar[] IS NULL OR id::char(4) = ANY ({})"
-    parameters = [(None, '{"1  "}')]
-    assert fetch_text_or_sqlstate(connection, sql.format("$1::varchar[]"), parameters) == [[b"1"]]
-    check_equal(fetch_text_or_sqlstate(connection, sql.format("$1"), parameters), [[b"1"]])
+@pytest.mark.parametrize(
+    ("sql", "text"),
+    [
+        ("SELECT coalesce(id::varchar, $1) = '1' AND id::char(4) = $1 FROM items WHERE id = 1", "1  "),
+        ("SELECT id::char(4) = ANY ($1) AND id::text = ANY ($1) FROM items WHERE id = 1", '{"1  "}'),
+    ],
+)
+def test_char_ignores_spaces_of_a_parameter_with_two_uses(connection, sql, text):
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[b"t"]])

@@ -47,6 +47,8 @@ pub struct BoundQuery {
     /// By the number of each kept parameter that has an [element placeholder](format_element_placeholder), whether
     /// another use of it comes first.
     pub untyped_arrays: HashMap<usize, bool>,
+    /// The numbers of the untyped parameters whose first use is a cast to `varchar` or `varchar[]`.
+    pub varchar_numbers: HashSet<usize>,
     /// The query whose saved result this one returns unchanged.
     pub whole_result_id: Option<QueryId>,
     /// The relations whose column metadata it needs.
@@ -197,6 +199,7 @@ impl BindingContext {
         let mut binder = Binder {
             context: self,
             untyped_arrays: HashMap::new(),
+            varchar_numbers: HashSet::new(),
             kept_numbers: HashSet::new(),
             bound_from_clauses: Vec::new(),
             bound_bytes: 0,
@@ -228,6 +231,7 @@ impl BindingContext {
             insertion_target: None,
             recorder: None,
             untyped_arrays: binder.untyped_arrays,
+            varchar_numbers: binder.varchar_numbers,
         })
     }
 
@@ -344,6 +348,7 @@ pub fn has_no_value(expr: &Expr) -> bool {
 struct Binder<'a> {
     context: &'a BindingContext,
     untyped_arrays: HashMap<usize, bool>,
+    varchar_numbers: HashSet<usize>,
     /// Those of the placeholders that have been kept so far.
     kept_numbers: HashSet<usize>,
     /// One for each SELECT whose other clauses are being visited.
@@ -438,11 +443,16 @@ impl<'a> Binder<'a> {
 
     /// A string parameter that is cast stays a quoted literal, which has the same value and can be cast to more types.
     fn bind_cast_operand(&mut self, expr: &mut Expr) -> Result<()> {
-        if let Expr::Cast { expr: operand, .. } = expr
-            && let Some(parameter) = self.find_parameter(skip_parentheses(operand))?
-            && !self.context.is_placeholder_kept(parameter)
-        {
+        let Expr::Cast { expr: operand, data_type, .. } = expr else { return Ok(()) };
+        let Some(parameter) = self.find_parameter(skip_parentheses(operand))? else { return Ok(()) };
+        if !self.context.is_placeholder_kept(parameter) {
             **operand = self.build_literal(parameter)?;
+        } else if matches!(
+            find_element_type(data_type).as_ref().unwrap_or(&*data_type),
+            DataType::Varchar(_) | DataType::CharacterVarying(_)
+        ) {
+            let number = get_parameter_number(skip_parentheses(operand));
+            self.varchar_numbers.extend(number.filter(|number| !self.kept_numbers.contains(number)));
         }
         Ok(())
     }

@@ -168,6 +168,7 @@ async fn infer_bound_types(
     types: &mut [Type],
 ) -> Result<()> {
     let untyped_arrays = query.as_ref().map(|query| query.untyped_arrays.clone()).unwrap_or_default();
+    let varchar_numbers = query.as_ref().map(|query| query.varchar_numbers.clone()).unwrap_or_default();
     let planning = async { resolver.plan_query(query?).await };
     let inferred = match planning.await {
         Ok(plan) => Some(run_planning_task(&resolver.state, move |_, _| infer_parameter_types(&plan)).await?),
@@ -178,11 +179,17 @@ async fn infer_bound_types(
     for (value_type, number) in
         types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
     {
+        // Unlike those of a `text`, the trailing spaces of a `varchar` do not count beside a `char(n)`.
+        let restore_varchar = |inferred_type: Type| match inferred_type {
+            Type::TEXT if varchar_numbers.contains(&number) => Type::VARCHAR,
+            Type::TEXT_ARRAY if varchar_numbers.contains(&number) => Type::VARCHAR_ARRAY,
+            other => other,
+        };
         let find_type = |placeholder: String| inferred.as_ref()?.get(&placeholder);
         let data_type = match (find_type(format!("${number}")), untyped_arrays.get(&number)) {
             (data_type, None) => data_type,
             (Some(array), Some(true)) if matches!(get_postgres_type(array).kind(), Kind::Array(_)) => {
-                *value_type = get_postgres_type(array);
+                *value_type = restore_varchar(get_postgres_type(array));
                 continue;
             }
             _ => find_type(format_element_placeholder(number)),
@@ -194,13 +201,13 @@ async fn infer_bound_types(
             (Ok(SqlType::Bpchar), true) => Type::VARCHAR_ARRAY,
             // The elements of this type bind as quoted literals.
             (_, true) if inferred.is_none() => Type::VARCHAR_ARRAY,
-            (_, true) => get_postgres_type(&DataType::new_list(data_type, true)),
+            (_, true) => restore_varchar(get_postgres_type(&DataType::new_list(data_type, true))),
             _ if inferred.is_none() => Type::UNKNOWN,
             (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
             (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
             (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
             (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,
-            _ => get_postgres_type(&data_type),
+            _ => restore_varchar(get_postgres_type(&data_type)),
         };
     }
     Ok(())
