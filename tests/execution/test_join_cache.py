@@ -60,7 +60,5 @@ def test_cache_is_exact_and_is_used_only_for_similar_orders(cluster, tables, thr
     assert "split position" in plan and "spilled" in plan
     if "shuffled" in join:
         assert hit_count == 0, plan
-    elif thread_count == 1:
-        assert hit_count > ITEM_COUNT * 0.9, plan
-    elif hit_count <= ITEM_COUNT / 2:
-        pytest.xfail("a known issue that depends on timing: a thread passes the cache while another stalls")
+    else:
+        assert hit_count > ITEM_COUNT * (0.9 if thread_count == 1 else 0.5), plan

@@ -100,22 +100,29 @@ def test_only_a_file_older_than_every_query_is_stale(
 
 
 @pytest.mark.parametrize(
-    ("fault_name", "fault_count", "attempt_count", "is_allowed"),
+    ("fault_names", "sqlstate", "attempt_count", "worker_count", "is_allowed"),
     [
-        ("kill worker", 4, 4, True),
-        ("kill worker", 3, 4, False),
-        ("kill worker", 4, 0, False),
-        ("pause worker", 4, 4, False),
-        ("slow worker", 4, 4, False),
+        (["kill worker"] * 4, "08006", 4, 4, True),
+        (["kill worker"] * 3, "08006", 4, 4, False),
+        (["kill worker"] * 4, "08006", 0, 4, False),
+        (["kill worker"] * 4, "58030", 4, 4, False),
+        (["pause worker"] * 4, "08006", 4, 4, False),
+        (["slow worker"] * 4, "08006", 4, 4, False),
+        (["kill worker", "fill spill disk"] * 2, "08006", 4, 4, False),
+        (["kill worker", "fill spill disk"] * 2, "53100", 4, 4, False),
+        (["fill spill disk"] * 4, "53100", 4, 4, True),
+        (["fill spill disk"] * 4, "53100", 4, 5, False),
+        (["hang spill disk"] * 4, "58030", 4, 4, False),
+        (["hang worker's tables"] * 4, "58030", 4, 5, True),
     ],
 )
 def test_only_crashes_and_disk_errors_may_exhaust_attempts(
-    fault_name, fault_count, attempt_count, is_allowed
+    fault_names, sqlstate, attempt_count, worker_count, is_allowed
 ):
-    faults = [Fault(fault_name, "worker-0", start, start + 1) for start in range(fault_count)]
+    faults = [Fault(name, f"worker-{index}", index, index + 1) for index, name in enumerate(fault_names)]
     request = Request("SELECT 1", "coordinator-0", 0, end_time=5, error="the query has failed 4 times")
-    request.attempt_times = list(range(attempt_count))
-    assert rules.is_error_allowed(request, faults, set()) == is_allowed
+    request.sqlstate, request.attempt_times = sqlstate, list(range(attempt_count))
+    assert rules.is_error_allowed(request, faults, set(), worker_count) == is_allowed
 
 
 @pytest.mark.parametrize(
@@ -143,13 +150,13 @@ def test_each_fault_permits_only_its_own_errors(
 ):
     request = Request("SELECT 1", "coordinator-0", 0, query_id, end_time=1, sqlstate=sqlstate)
     faults = [Fault(fault_name, target, 0, fault_seconds)]
-    assert rules.is_error_allowed(request, faults, {"damaged"}) == is_allowed
+    assert rules.is_error_allowed(request, faults, {"damaged"}, 4) == is_allowed
 
 
 @pytest.mark.parametrize(("end_time", "is_allowed"), [(25, True), (60, False)])
 def test_an_outage_permits_no_error_long_after_its_repair(end_time, is_allowed):
     request = Request("SELECT 1", "coordinator-0", 0, end_time=end_time, sqlstate="58030")
-    assert rules.is_error_allowed(request, [Fault("hang store", None, 0, 20)], set()) == is_allowed
+    assert rules.is_error_allowed(request, [Fault("hang store", None, 0, 20)], set(), 4) == is_allowed
 
 
 @pytest.mark.parametrize("fault_name", list_fault_names("directory") + list_fault_names("s3"))

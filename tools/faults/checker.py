@@ -277,7 +277,7 @@ class Checker:
             if len(request.attempt_times) > 1 and not request.retry_reason:
                 self.report_violation(f"a retry has no retry_reason: {request}")
             if request.error and not rules.is_error_allowed(
-                request, self.faults, self.testbed.corrupted_query_ids
+                request, self.faults, self.testbed.corrupted_query_ids, len(self.cluster.workers)
             ):
                 self.report_violation(
                     f"query {request.query_id} failed with {request.sqlstate}: {request.error}"

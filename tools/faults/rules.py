@@ -20,6 +20,7 @@ MAX_ATTEMPT_COUNT = 4
 DIVISION_BY_ZERO = "22012"
 STORE_ERRORS: set[str | None] = {"40003", "53000", "58030"}
 QUERY_CANCELED = "57014"
+CONNECTION_FAILURE = "08006"
 # A query may fail this long after a fault's repair, because a timeout had already started.
 REPAIR_GRACE_SECONDS = 2
 # A shorter outage of the store is within every timeout.
@@ -34,16 +35,12 @@ MIN_ORPHANING_SECONDS = 15
 ACTIVITY_REPORT_SECONDS = 2
 PASS_FAULT = "kill worker in a shared pass"
 STORAGE_FAULTS = {*STORE_FAULTS["directory"], *STORE_FAULTS["s3"], *TABLE_MOUNT_FAULTS, *S3_FAULTS}
-# Only these faults of a worker count towards `MAX_ATTEMPT_COUNT`. Pauses, cuts, drains and slowness do not.
-CHARGED_FAULTS = {
-    "kill worker",
-    PASS_FAULT,
-    "fill spill disk",
-    "hang spill disk",
-    *SPILL_DAMAGE_FAULTS,
-    *DISK_REPLACEMENT_FAULTS,
-    *STORAGE_FAULTS,
-}
+# Each of these two sets counts towards `MAX_ATTEMPT_COUNT` by itself. Pauses, cuts, drains, slowness and hung
+# spill disks do not count.
+CRASH_FAULTS = {"kill worker", PASS_FAULT, "give worker wrong credentials", *DISK_REPLACEMENT_FAULTS}
+STORAGE_ERROR_FAULTS = {"fill spill disk", *SPILL_DAMAGE_FAULTS, *STORAGE_FAULTS}
+# The errors of these faults count even if they rule out their worker.
+HUNG_READ_FAULTS = {"hang worker's store", "hang worker's tables", "cut worker from S3"}
 # The errors of a shared pass for which a fault lets its members run again alone.
 SEPARATING_ERRORS = {
     "unmount worker's tables": "the file was removed during the query$",
@@ -108,7 +105,28 @@ def list_permitted_sqlstates(
     return set()
 
 
-def is_error_allowed(request: Request, faults: list[Fault], corrupted_query_ids: set[str]) -> bool:
+def compute_max_failure_count(sqlstate: str | None, faults: list[Fault], worker_count: int) -> int:
+    """Return the largest N for which `faults` explain "failed N times" with `sqlstate`.
+
+    A worker's fault ends one attempt. An outage that the query survives can end all but the last.
+    """
+    if sqlstate == CONNECTION_FAILURE:
+        return sum(fault.name in CRASH_FAULTS for fault in faults)
+
+    def count_errors(fault_names: set[str]) -> int:
+        return sum(MAX_ATTEMPT_COUNT - 1 if is_outage(each) else each.name in fault_names for each in faults)
+
+    # An error that rules out a worker counts only once every worker has had a fault, or beside an outage.
+    worker_fault_count = sum(str(fault.target).startswith("worker") for fault in faults)
+    counts_all_errors = worker_fault_count >= worker_count or any(map(is_outage, faults))
+    if counts_all_errors or count_errors(HUNG_READ_FAULTS) >= MAX_ATTEMPT_COUNT:
+        return count_errors(STORAGE_ERROR_FAULTS)
+    return 0
+
+
+def is_error_allowed(
+    request: Request, faults: list[Fault], corrupted_query_ids: set[str], worker_count: int
+) -> bool:
     if request.sqlstate == DIVISION_BY_ZERO:
         return request.sql == FAILING_SQL
     if request.sqlstate == QUERY_CANCELED:
@@ -119,11 +137,9 @@ def is_error_allowed(request: Request, faults: list[Fault], corrupted_query_ids:
         return True
     start_time = min(request.start_time, request.connection_time)
     faults = list_concurrent_faults(faults, start_time, request.get_end_time())
-    # A worker's fault ends one attempt. An outage that the query survives can end all but the last.
-    charge_count = sum(
-        MAX_ATTEMPT_COUNT - 1 if is_outage(fault) else fault.name in CHARGED_FAULTS for fault in faults
+    max_failure_count = min(
+        compute_max_failure_count(request.sqlstate, faults, worker_count), len(request.attempt_times)
     )
-    max_failure_count = min(charge_count, len(request.attempt_times))
     has_used_all_attempts = any(
         f"failed {count} times" in str(request.error)
         for count in range(MAX_ATTEMPT_COUNT, max_failure_count + 1)

@@ -9,7 +9,8 @@
 //! - **Progress.** An operator finishes correctly even if every reservation is refused. It then works within
 //!   scratch and spills all that it keeps.
 //! - **Waiting.** An operator waits only for the disk, and for locks whose holders do the same. It calls
-//!   [`Output`] only while holding no lock that another lane may block on.
+//!   [`Output`] only while holding no lock that another lane may block on. After [`Output::release_cpu`] it may also
+//!   wait for a lane that itself waits only for the disk and in [`Output::yield_cpu_without_nesting`].
 //! - **Batches** that an operator emits are within the limits of [`plimsoll_page::Batch::split_to_limits`].
 
 use std::sync::Arc;
@@ -39,6 +40,14 @@ pub trait Output {
     /// Lets more urgent tasks run, and fails if the query was cancelled.
     /// Loops that emit nothing call it about once a millisecond.
     fn yield_cpu(&mut self) -> Result<()>;
+
+    /// Like [`Self::yield_cpu`], but runs no other task on this thread, since that task might wait for the caller.
+    fn yield_cpu_without_nesting(&mut self) -> Result<()> {
+        self.yield_cpu()
+    }
+
+    /// Lets other tasks use this task's CPU until its next yield. Call it just before waiting for another lane.
+    fn release_cpu(&mut self) {}
 
     /// Returns an index below [`crate::Context::lane_count`] that no concurrent task of this pipeline has.
     fn get_lane(&self) -> usize;

@@ -109,6 +109,23 @@ fn a_narrowed_query_returns_to_all_workers_rather_than_wait_for_a_lost_larger_on
 }
 
 #[test]
+fn a_narrowed_query_that_exceeds_its_quota_is_retried_on_the_worker_that_it_has_occupied() {
+    let mut world = start_world(1, 5);
+    world.inject_fault(Fault::FillDisk(4), Duration::from_secs(2));
+    let statement = Statement { straggling_duration: HOUR, ..WIDE };
+    let query_id = submit_queries(&mut world, 1, "ann", statement)[0];
+    world.run_for(Duration::from_secs(15));
+    for worker in 0..5 {
+        // Every worker reports its new quota before any exceeds it.
+        world.inject_fault(Fault::StallDisk(worker), Duration::from_secs(1));
+        world.inject_fault(Fault::ShrinkSpillQuota(worker), HOUR);
+    }
+    world.run_for(Duration::from_secs(15));
+    let widths = Vec::from_iter(world.records[&query_id].starts.iter().map(|(_, workers)| workers.len()));
+    assert_eq!(widths, [5, 4, 5], "{:?}", world.records[&query_id]);
+}
+
+#[test]
 fn a_cut_rack_is_excluded_at_once_and_the_receiver_only_briefly() {
     for (worker_count, cut_count, seconds) in [(16, 2, 20), (24, 8, 1), (24, 8, 150), (100, 40, 20)] {
         let mut world = start_world(1, worker_count);

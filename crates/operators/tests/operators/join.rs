@@ -1,15 +1,18 @@
 //! Every join type against a reference that tests each pair of rows with equal keys.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use plimsoll_operators::join::{
     CachingProbe, HashJoin, HotBuildRows, JoinPlan, TablePhase, list_final_sources,
 };
-use plimsoll_page::{hash_rows, unmix};
+use plimsoll_operators::pipeline::{Operator, Output};
+use plimsoll_page::{Batch, hash_rows, unmix};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -233,7 +236,7 @@ impl Case {
 
     /// Joins with every build partition cold. Returns whether some probe row hit a cache.
     fn check_caching(&self, join_type: JoinType, mode: Mode, seed: u64) -> bool {
-        // The lanes end after each call. Within one long call, they can all pass a lane that is loading segments.
+        // The lanes end after each call.
         [usize::MAX, 4]
             .map(|batch_count| self.check_probe_calls(join_type, mode, seed, batch_count))
             .contains(&true)
@@ -429,6 +432,65 @@ fn caches_the_build_rows_that_are_probed_together() {
         });
         assert_eq!(cached_count.into_inner() > 0, mode != Mode::AllRefused, "{mode:?}");
     }
+}
+
+/// Delays the first lane that works on the cache, at each yield of that work.
+struct StallingProbe {
+    probe: Arc<CachingProbe>,
+    stalled_lane: OnceLock<usize>,
+}
+
+struct StallingOutput<'a> {
+    output: &'a mut dyn Output,
+    stalled_lane: &'a OnceLock<usize>,
+}
+
+impl Operator for StallingProbe {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        self.probe.push(batch, &mut StallingOutput { output, stalled_lane: &self.stalled_lane })
+    }
+}
+
+impl Output for StallingOutput<'_> {
+    fn emit(&mut self, batch: Batch) -> Result<()> {
+        self.output.emit(batch)
+    }
+
+    fn yield_cpu(&mut self) -> Result<()> {
+        self.output.yield_cpu()
+    }
+
+    fn yield_cpu_without_nesting(&mut self) -> Result<()> {
+        if *self.stalled_lane.get_or_init(|| self.get_lane()) == self.get_lane() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        self.yield_cpu()
+    }
+
+    fn get_lane(&self) -> usize {
+        self.output.get_lane()
+    }
+}
+
+#[test]
+fn lanes_do_not_bypass_the_cache_while_one_stalls() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let case = Case::draw_in_similar_order(random, &[DataType::Int64], 1.0);
+    let spec = JoinSpec { build_position_column: Some(case.types.len()), ..case.build_spec(INNER) };
+    let (harness, build_types) =
+        (Harness::new(Mode::LargePool, 0, 0), [&case.types[..], &[DataType::Int32]].concat());
+    let add_position = |(row, index): (&Row, i128)| [&row[..], &[Scalar::Integer(index / 150)]].concat();
+    let build: Vec<_> = case.build.iter().zip(0..).map(add_position).collect();
+    let join = create_join(&harness, &spec, &case.types, &build_types);
+    harness.context.memory.set_random_refusals(1.0, 0);
+    harness.push_batches(&*join, &build_batches(random, &build_types, &build)).unwrap();
+    harness.context.memory.set_random_refusals(0.0, 0);
+    let probe = CachingProbe::try_new(&TablePhase::new(join), 20 * build.len() as u64).unwrap();
+    let batches: Vec<_> =
+        case.probe.chunks(100).flat_map(|rows| build_batches(random, &case.types, rows)).collect();
+    harness.push_batches(&StallingProbe { probe, stalled_lane: OnceLock::new() }, &batches).unwrap();
+    let hit_count = harness.finish().cache_hit_count;
+    assert!(hit_count > case.probe.len() as u64 / 2, "{hit_count} hits in {} rows", case.probe.len());
 }
 
 #[test]

@@ -399,6 +399,15 @@ impl Output for ChainOutput<'_, '_> {
         task.yield_cpu()
     }
 
+    fn yield_cpu_without_nesting(&mut self) -> Result<()> {
+        self.state.subscriber.as_ref().map_or(Ok(()), |subscriber| subscriber.check_progress())?;
+        preempt_task()
+    }
+
+    fn release_cpu(&mut self) {
+        self.state.lane.task.release_cpu();
+    }
+
     fn get_lane(&self) -> usize {
         self.state.lane.index % self.producer.lane_count
     }

@@ -565,8 +565,8 @@ impl Task {
         turn
     }
 
-    /// Whether this scan may wait for all of another task. No drain depends on a scan, so the wait ends. Within a
-    /// branch it may not, since it would keep that branch's operators after their cancellation.
+    /// Whether this scan may wait for all of another task. No drain depends on a scan that is nesting, so the wait
+    /// ends. Within a branch it may not, since it would keep that branch's operators after their cancellation.
     fn can_nest(&self, other: &TaskSpec) -> bool {
         other.kind == TaskKind::Drain
             && self.branch_group.borrow().is_none()

@@ -9,11 +9,13 @@ use plimsoll_memory::{Reservation, Usage, get_allocation_bytes};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 
+use super::barrier::wait_for_other_lanes;
 use super::segments::{Segment, Segments};
 use crate::Context;
 use crate::hot_keys::select_hashes;
 use crate::join::HashJoin;
 use crate::partitioner::PartitionedPages;
+use crate::pipeline::Output;
 
 /// The sample has one to two times this many build rows, or all of them.
 const SAMPLE_ROW_COUNT: u64 = 32_768;
@@ -129,7 +131,6 @@ impl Entry {
 }
 
 struct Sample {
-    mask: u64,
     /// An open-addressing table, at most half full.
     entries: Vec<Entry>,
     demand: Demand,
@@ -140,10 +141,9 @@ struct Sample {
 
 impl Sample {
     /// If its memory is refused, the sample is empty, and so no segment is in demand.
-    fn load(join: &HashJoin, segments: &Segments) -> Result<Self> {
+    fn load(join: &HashJoin, segments: &Segments, mask: u64) -> Result<Self> {
         let sampler = join.sampler.as_ref().expect("segments need positions");
         let build_row_count = join.build_pages.get_statistics().row_count;
-        let mask = sampler.mask | get_sample_mask(build_row_count);
         let mut room =
             sampler.pages.get_size(0).0.min((build_row_count >> mask.count_ones()) * 9 / 8) as usize;
         let mut reservation = join.context.memory.create_reservation(Usage::Stream);
@@ -152,7 +152,6 @@ impl Sample {
         }
         let demands = vec![SegmentDemand::default(); segments.count];
         let mut sample = Self {
-            mask,
             entries: vec![Entry::default(); 2 * room + 1],
             demand: Demand {
                 segments: demands,
@@ -194,11 +193,19 @@ impl Sample {
     }
 }
 
-/// Its lock is only ever tried. A lane that finds it held skips its batch, which only thins the sample.
-#[derive(Default)]
-pub struct DemandTracker(Mutex<Option<Sample>>);
+pub struct DemandTracker {
+    mask: u64,
+    /// The first lane loads it, and may wait for the disk meanwhile.
+    sample: Mutex<Option<Sample>>,
+}
 
 impl DemandTracker {
+    pub fn new(join: &HashJoin) -> Self {
+        let sampler = join.sampler.as_ref().expect("segments need positions");
+        let mask = sampler.mask | get_sample_mask(join.build_pages.get_statistics().row_count);
+        Self { mask, sample: Mutex::default() }
+    }
+
     /// Counts the keys of a probe batch. Returns a new estimate, if one is due or the trial has ended.
     pub fn add_hashes(
         &self,
@@ -206,17 +213,18 @@ impl DemandTracker {
         join: &HashJoin,
         segments: &Segments,
         trial_row_count: Option<u64>,
+        output: &mut dyn Output,
     ) -> Result<Option<Demand>> {
-        let Some(mut sample) = self.0.try_lock() else { return Ok(None) };
-        let sample = match &mut *sample {
-            Some(sample) => sample,
-            missing => missing.insert(Sample::load(join, segments)?),
-        };
         // A key counts once in a batch, or a hot one would outweigh the sample whenever it is in it.
         let mut keys: Vec<_> =
-            list_sampled_rows(hashes, sample.mask).iter().map(|&row| hashes[row as usize]).collect();
+            list_sampled_rows(hashes, self.mask).iter().map(|&row| hashes[row as usize]).collect();
         keys.sort_unstable();
         keys.dedup();
+        let mut sample = wait_for_other_lanes(output, |timeout| self.sample.try_lock_for(timeout))?;
+        let sample = match &mut *sample {
+            Some(sample) => sample,
+            missing => missing.insert(Sample::load(join, segments, self.mask)?),
+        };
         for &hash in &keys {
             sample
                 .find_entry(hash)

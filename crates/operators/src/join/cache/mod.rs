@@ -13,6 +13,7 @@
 //! A segment has only rows whose hash no other build row has, so a hit is a probe row's only candidate. The answer
 //! depends on nothing else: the cache may lack any row, and a revocation just drops it.
 
+mod barrier;
 mod demand;
 mod segments;
 mod table;
@@ -28,6 +29,7 @@ use plimsoll_memory::Revocable;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 
+use self::barrier::WorkBarrier;
 use self::demand::{Demand, DemandTracker};
 use self::segments::Segments;
 use self::table::RowCache;
@@ -71,6 +73,10 @@ pub struct CachingProbe {
     tracker: DemandTracker,
     segments: Segments,
     cache: Arc<RowCache>,
+    /// The lanes that convert partitions to segments, or choose the cached segments.
+    update_barrier: WorkBarrier,
+    /// The lanes that read requested records.
+    read_barrier: WorkBarrier,
     loaded_row_count: AtomicU64,
     pushed_row_count: AtomicU64,
     /// By lane, the missed rows that are too few to be partitioned yet.
@@ -104,9 +110,11 @@ impl CachingProbe {
             max_cached_row_count: (cached_share * row_count) as usize,
             strategy: OnceLock::new(),
             unconverted_count: partition_count.into(),
-            tracker: DemandTracker::default(),
+            tracker: DemandTracker::new(join),
             segments,
             cache,
+            update_barrier: WorkBarrier::default(),
+            read_barrier: WorkBarrier::default(),
             loaded_row_count: AtomicU64::new(0),
             pushed_row_count: AtomicU64::new(0),
             misses: PartitionedPages::new(context, context.lane_count),
@@ -121,20 +129,41 @@ impl CachingProbe {
         &self.get_join().context.counters.cache_hit_count
     }
 
-    /// Converts build partitions for as long as this lane can claim one. Returns whether all are converted.
-    fn convert_partitions(&self, strategy: Strategy, output: &mut dyn Output) -> Result<bool> {
+    /// Converts build partitions for as long as this lane can claim one.
+    fn convert_partitions(&self, strategy: Strategy, output: &mut dyn Output) -> Result<()> {
         let source: &dyn Source =
             if strategy == Strategy::Cache { &self.segments } else { &*self.table_phase };
-        while self.unconverted_count.load(SeqCst) > 0 {
-            if source.step(output)? == Step::Finished {
-                return Ok(false);
-            }
+        while self.unconverted_count.load(SeqCst) > 0 && source.step(output)? == Step::Continue {
             if self.unconverted_count.fetch_sub(1, SeqCst) == 1 {
                 self.table_phase.probe_phase.promotion.is_suspended.store(false, SeqCst);
                 self.segments.spill_records()?;
             }
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Takes part in converting the partitions and loading the segments in `demand`, and waits for the other lanes'
+    /// parts. Returns `false` if a conversion has failed on another lane.
+    fn fill_cache(&self, demand: Option<&Demand>, output: &mut dyn Output) -> Result<bool> {
+        if self.unconverted_count.load(SeqCst) > 0 {
+            let _guard = self.update_barrier.begin_work();
+            self.convert_partitions(Strategy::Cache, output)?;
+        }
+        self.update_barrier.wait_until_idle(output)?;
+        if self.unconverted_count.load(SeqCst) > 0 {
+            return Ok(false);
+        }
+        if let Some(demand) = demand {
+            let _guard = self.update_barrier.begin_work();
+            self.refresh_cache(demand);
+        }
+        if self.segments.has_requests() {
+            let _guard = self.read_barrier.begin_work();
+            self.segments.read_requested_records(output, |segment, records| {
+                self.cache.insert_records(segment, records)
+            })?;
+        }
+        self.read_barrier.wait_until_idle(output).map(|()| true)
     }
 
     /// Makes room for the segments that are most in demand, and requests the missing ones.
@@ -195,6 +224,7 @@ impl Operator for CachingProbe {
             join,
             &self.segments,
             is_trial.then_some(self.trial_row_count),
+            output,
         )?;
         let pays = |demand: &Demand| {
             demand.select_segments(self.max_cached_row_count, &[]).hit_share >= self.min_hit_share
@@ -204,14 +234,9 @@ impl Operator for CachingProbe {
         } else if demand.as_ref().is_some_and(|demand| demand.probe_row_count >= self.trial_row_count) {
             self.strategy.get_or_init(|| Strategy::Tables);
         }
-        if self.strategy.get() != Some(&Strategy::Cache)
-            || !self.convert_partitions(Strategy::Cache, output)?
-        {
+        if self.strategy.get() != Some(&Strategy::Cache) || !self.fill_cache(demand.as_ref(), output)? {
             return phase.push(batch, output);
         }
-        demand.inspect(|demand| self.refresh_cache(demand));
-        self.segments
-            .read_requested_records(output, |segment, records| self.cache.insert_records(segment, records))?;
         let misses = self.probe_cache(&batch, &hashes, output)?;
         join.count_completed_rows(batch.row_count - misses.row_count);
         drop((batch, hashes));

@@ -104,8 +104,13 @@ impl Segments {
         self.requests.lock().push_back((segment, chunks));
     }
 
-    /// Calls `visit` with requested records, a few at a time, until none is left to claim. All lanes take part, so
-    /// that none runs ahead of the cache and misses it.
+    /// Whether some requested chunk is unclaimed.
+    pub fn has_requests(&self) -> bool {
+        self.requests.lock().iter().any(|(_, chunks)| !chunks.is_empty())
+    }
+
+    /// Calls `visit` with requested records, a few at a time, until none is left to claim. Other lanes may then still
+    /// be reading the chunks that they have claimed.
     pub fn read_requested_records(
         &self,
         output: &mut dyn Output,
@@ -117,7 +122,7 @@ impl Segments {
         });
         read_ahead(chunks, &self.join.context.memory).try_for_each(|read| {
             let (chunk, segment) = read?;
-            output.yield_cpu()?;
+            output.yield_cpu_without_nesting()?;
             chunk.read(|records| {
                 records.chunks(slice_bytes).for_each(|records| visit(segment, records));
                 Ok(())
@@ -151,7 +156,7 @@ impl Segments {
             chunk?.decode(&plan.sides[BUILD].types, |batch| {
                 builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
                 segments.extend(self.assign_segments(&batch.columns[self.position_column]));
-                output.yield_cpu()
+                output.yield_cpu_without_nesting()
             })?;
         }
         let (rows, hashes) = builder.into_rows();
