@@ -435,19 +435,22 @@ fn caches_the_build_rows_that_are_probed_together() {
 }
 
 /// Delays the first lane that works on the cache, at each yield of that work.
-struct StallingProbe {
+struct StallingProbe<'a> {
     probe: Arc<CachingProbe>,
     stalled_lane: OnceLock<usize>,
+    harness: &'a Harness,
+    /// That of reservations during the first delay, in which the lane holds the memory of a conversion.
+    refusal_probability: f64,
 }
 
 struct StallingOutput<'a> {
     output: &'a mut dyn Output,
-    stalled_lane: &'a OnceLock<usize>,
+    probe: &'a StallingProbe<'a>,
 }
 
-impl Operator for StallingProbe {
+impl Operator for StallingProbe<'_> {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        self.probe.push(batch, &mut StallingOutput { output, stalled_lane: &self.stalled_lane })
+        self.probe.push(batch, &mut StallingOutput { output, probe: self })
     }
 }
 
@@ -461,8 +464,13 @@ impl Output for StallingOutput<'_> {
     }
 
     fn yield_cpu_without_nesting(&mut self) -> Result<()> {
-        if *self.stalled_lane.get_or_init(|| self.get_lane()) == self.get_lane() {
+        let StallingProbe { stalled_lane, harness, refusal_probability, .. } = self.probe;
+        if stalled_lane.set(self.get_lane()).is_ok() {
+            harness.context.memory.set_random_refusals(*refusal_probability, 0);
+        }
+        if stalled_lane.get() == Some(&self.get_lane()) {
             std::thread::sleep(Duration::from_millis(100));
+            harness.context.memory.set_random_refusals(0.0, 0);
         }
         self.yield_cpu()
     }
@@ -474,6 +482,15 @@ impl Output for StallingOutput<'_> {
 
 #[test]
 fn lanes_do_not_bypass_the_cache_while_one_stalls() {
+    check_hits_with_a_stalled_lane(0.0);
+}
+
+#[test]
+fn lanes_that_are_refused_memory_leave_their_partitions_to_one_that_has_it() {
+    check_hits_with_a_stalled_lane(1.0);
+}
+
+fn check_hits_with_a_stalled_lane(refusal_probability: f64) {
     let random = &mut StdRng::seed_from_u64(0);
     let case = Case::draw_in_similar_order(random, &[DataType::Int64], 1.0);
     let spec = JoinSpec { build_position_column: Some(case.types.len()), ..case.build_spec(INNER) };
@@ -488,7 +505,10 @@ fn lanes_do_not_bypass_the_cache_while_one_stalls() {
     let probe = CachingProbe::try_new(&TablePhase::new(join), 20 * build.len() as u64).unwrap();
     let batches: Vec<_> =
         case.probe.chunks(100).flat_map(|rows| build_batches(random, &case.types, rows)).collect();
-    harness.push_batches(&StallingProbe { probe, stalled_lane: OnceLock::new() }, &batches).unwrap();
+    let probe =
+        StallingProbe { probe, stalled_lane: OnceLock::new(), harness: &harness, refusal_probability };
+    harness.push_batches(&probe, &batches).unwrap();
+    drop(probe);
     let hit_count = harness.finish().cache_hit_count;
     assert!(hit_count > case.probe.len() as u64 / 2, "{hit_count} hits in {} rows", case.probe.len());
 }

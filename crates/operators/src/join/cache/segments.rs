@@ -5,13 +5,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Int32Type;
 use parking_lot::Mutex;
-use plimsoll_memory::Usage;
+use plimsoll_memory::{Reservation, Usage};
 use plimsoll_page::{Pages, Partitioning, ValueRange, get_max_partition_count, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_spill::{CHUNK_BYTES, read_ahead};
@@ -35,6 +33,13 @@ const APPEND_ROW_COUNT: usize = 1024;
 /// Converting a partition takes this much for each row, besides the packed row: its hash, segment and index.
 const CONVERSION_ROW_BYTES: usize = 32;
 
+struct Conversions {
+    /// The unclaimed build partitions, resident ones first.
+    partitions: VecDeque<usize>,
+    /// The lanes that have claimed one. Each claims the next when it is done.
+    lane_count: usize,
+}
+
 pub struct Segments {
     join: Arc<HashJoin>,
     pub layout: Arc<RowLayout>,
@@ -45,9 +50,7 @@ pub struct Segments {
     segments_per_position: u64,
     /// One partition for each segment. It holds records instead of pages.
     records: Arc<PartitionedPages>,
-    /// The build partitions, resident ones first.
-    order: Vec<usize>,
-    next_index: AtomicUsize,
+    conversions: Mutex<Conversions>,
     /// The segments that are being loaded, with their unclaimed chunks.
     requests: Mutex<VecDeque<(Segment, Range<usize>)>>,
 }
@@ -81,8 +84,10 @@ impl Segments {
             min_position: min as i32,
             segments_per_position: ((count as u64) << 32).div_ceil(position_count as u64),
             records,
-            order: join.list_resident_partitions_first(),
-            next_index: AtomicUsize::new(0),
+            conversions: Mutex::new(Conversions {
+                partitions: join.list_resident_partitions_first().into(),
+                lane_count: 0,
+            }),
             requests: Mutex::default(),
         })
     }
@@ -141,15 +146,52 @@ impl Segments {
         (0..self.count).try_for_each(|segment| self.records.spill_partition(segment))
     }
 
-    /// Appends the rows of a build partition to their segments, unless the memory for that is refused.
-    fn convert_partition(&self, partition: usize, output: &mut dyn Output) -> Result<()> {
-        let HashJoin { context, plan, build_pages, .. } = &*self.join;
-        let (row_count, stride) = (build_pages.get_size(partition).0, self.layout.stride);
-        let mut reservation = context.memory.create_reservation(Usage::Stream);
-        let bytes = row_count as usize * (stride + CONVERSION_ROW_BYTES);
-        if row_count > MAX_TABLE_ROWS || !reservation.try_grow_revoking(bytes + bytes.min(CHUNK_BYTES)) {
-            return Ok(());
+    fn try_reserve_conversion(&self, partition: usize) -> Option<Reservation> {
+        let row_count = self.join.build_pages.get_size(partition).0;
+        let mut reservation = self.join.context.memory.create_reservation(Usage::Stream);
+        let bytes = row_count as usize * (self.layout.stride + CONVERSION_ROW_BYTES);
+        (row_count <= MAX_TABLE_ROWS && reservation.try_grow_revoking(bytes + bytes.min(CHUNK_BYTES)))
+            .then_some(reservation)
+    }
+
+    /// Makes room by spilling build pages and records, which may be too small for the pool to revoke. All of them are
+    /// spilled anyway before the cache is used.
+    fn reserve_conversion_by_spilling(&self, partition: usize) -> Result<Option<Reservation>> {
+        loop {
+            let reservation = self.try_reserve_conversion(partition);
+            if reservation.is_some()
+                || self.join.build_pages.spill_victim()? == 0 && self.records.spill_victim()? == 0
+            {
+                return Ok(reservation);
+            }
         }
+    }
+
+    fn claim_partition(&self) -> Option<usize> {
+        let mut conversions = self.conversions.lock();
+        conversions.partitions.pop_front().inspect(|_| conversions.lane_count += 1)
+    }
+
+    /// Leaves a claimed partition to the other converting lanes. Returns `false` if there is none.
+    fn try_requeue_partition(&self, partition: usize) -> bool {
+        let mut conversions = self.conversions.lock();
+        let has_other_lane = conversions.lane_count > 1;
+        if has_other_lane {
+            conversions.lane_count -= 1;
+            conversions.partitions.push_front(partition);
+        }
+        has_other_lane
+    }
+
+    /// Appends the rows of a build partition to their segments.
+    fn convert_partition(
+        &self,
+        partition: usize,
+        _reservation: Reservation,
+        output: &mut dyn Output,
+    ) -> Result<()> {
+        let HashJoin { plan, build_pages, .. } = &*self.join;
+        let (row_count, stride) = (build_pages.get_size(partition).0, self.layout.stride);
         let mut builder = TableBuilder::with_capacity(&self.layout, row_count as usize);
         let mut segments = Vec::with_capacity(row_count as usize);
         for chunk in build_pages.read_chunks(partition) {
@@ -192,12 +234,20 @@ impl Segments {
     }
 }
 
-/// Converts the build partitions, and spills them. It emits nothing.
+/// Converts the build partitions, and spills them. It emits nothing. A lane that is refused memory stops, since the
+/// other lanes' conversions may hold it. Only the last lane omits a partition from the segments for that reason.
 impl Source for Segments {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let index = self.next_index.fetch_add(1, Relaxed);
-        let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
-        self.convert_partition(partition, output)?;
+        let Some(partition) = self.claim_partition() else { return Ok(Step::Finished) };
+        let reservation = match self.try_reserve_conversion(partition) {
+            None if self.try_requeue_partition(partition) => return Ok(Step::Finished),
+            None => self.reserve_conversion_by_spilling(partition)?,
+            reservation => reservation,
+        };
+        if let Some(reservation) = reservation {
+            self.convert_partition(partition, reservation, output)?;
+        }
+        self.conversions.lock().lane_count -= 1;
         self.join.build_pages.spill_partition(partition).map(|()| Step::Continue)
     }
 
