@@ -14,4 +14,4 @@
   waited for a lost larger worker, and now returns to all workers. That attempt also left out the worker that its predecessor had occupied, and no longer does.
 - **Cost.** An error that every worker has, but that only one meets in each attempt, such as a forbidden file or disks that the query itself fills, can take 16 attempts instead of 4. So can uploads that hang on all workers while the coordinator reaches the store. Hung reads still fail the query at the fourth, or at their deadline.
 - **Rejected.** No limit but half of the workers: one forbidden file would then take 200 attempts, and exclude 200 workers.
-- **Tests.** `tests/faults/test_faulty_workers.py`, of which three failed before the fix, `faulty_workers.rs` in the simulation, and `scripts/check-faults --compound`.
+- **Tests.** `tests/faults/test_faulty_workers.py`, of which three failed before the fix, `faulty_workers.rs` in the simulation, which also has the retry on an occupied worker, and `scripts/check-faults --compound`.

@@ -21,9 +21,9 @@ from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems")
-# Other tests share the cores, so a cancellation has the limit of the release.
+# Other tests share the cores, so a cancellation has 8 s, which is still less than a worker's lease.
 # test_cancellation_time.py checks the 2 s.
-SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02", "--cancellation-seconds=30"]
+SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02", "--cancellation-seconds=8"]
 
 
 def run_fault_check(directory, *options):
