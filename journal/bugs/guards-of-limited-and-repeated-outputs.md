@@ -21,5 +21,7 @@
   The limit of 4,096 nodes keeps nested views from growing exponentially.
 - **Not bugs.** Seeds 303255, 303780 and 306692 name an earlier output in the `SELECT` list, an extension that the generator now avoids.
   `IN` lists of mixed types that are nested 14 deep in their left operand time out in PostgreSQL too.
-- **The last regressions** of that tester: string functions ran for each pair of a join, `grouping()` prevented aggregation before a join, and a guard kept the unguarded subquery alive. These are fixed, but only the third has a test.
-  `HAVING min(key)` on a float key still moves below a join (`test_having_min_of_a_float_key_fails_on_no_dropped_row`), and a guard in a condition beside a join protects no subquery output, as in 0.5.0.
+- **The last regressions** of that tester: string functions ran for each pair of a join, `grouping()` prevented aggregation before a join, and a guard kept the unguarded subquery alive. These are fixed, and tested by
+  `test_string_function_of_a_view_stays_below_a_join`, `test_grouping_call_permits_aggregation_before_a_join` and `test_guard_of_a_shared_copy_does_not_read_the_original`.
+  `HAVING min(key)` on a float key moved below a join, because a grouping outputs such a key as its `min`, and the query's own `min` was taken for that. The latter now reads a copy of the column
+  (`test_having_min_of_a_float_key_fails_on_no_dropped_row`). A guard in a condition beside a join protects no subquery output, as in 0.5.0.

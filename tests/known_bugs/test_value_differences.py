@@ -61,14 +61,6 @@ def test_guard_protects_a_long_output_at_every_reference(connection):
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(1225, *[None] * 39)])
 
 
-def test_having_min_of_a_float_key_fails_on_no_dropped_row(connection):
-    connection.execute("CREATE TABLE readings (id, f) AS VALUES (1, 2::float8), (2, 1e300)")
-    sql = (
-        "SELECT f FROM readings JOIN (VALUES (1), (7)) v (id) USING (id) GROUP BY f HAVING min(f) * 2e100 > 0"
-    )
-    check_equal(fetch_rows_or_sqlstate(connection, sql), [(2.0,)])
-
-
 def test_guard_in_a_condition_beside_a_join_protects_a_subquery_output(connection):
     view = "SELECT *, (SELECT max(j.id / i.divisor) FROM items j) AS x FROM items i"
     sql = f"SELECT q.id FROM ({view}) q JOIN items o USING (id) WHERE CASE WHEN q.divisor > 0 THEN x END = 2"

@@ -149,6 +149,35 @@ def test_condition_that_tells_equal_keys_apart_sees_whole_groups(empty_cluster, 
     assert empty_cluster.fetch_rows(f"{groups} HAVING f::text = '{text}'") == [(text, 2)]
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT f FROM {} GROUP BY f HAVING min(f) * 2e100 > 0",
+        "SELECT f, min(f), count(DISTINCT id) FROM {} GROUP BY f HAVING min(f) * 2e100 > 0",
+        "SELECT m FROM (SELECT min(f) AS m FROM {} GROUP BY f) q WHERE m * 2e100 > 0",
+        "SELECT min(f), sum(1 / (f - 2)) FROM {} GROUP BY f HAVING f - 2 <> 0",
+    ],
+)
+def test_having_min_of_a_float_key_fails_on_no_dropped_row(connection, postgres, sql):
+    join = "(VALUES (1, 2::float8), (2, 1e300)) readings (id, f) JOIN (VALUES (1), (7)) v (id) USING (id)"
+    assert_rows_of_postgres(connection, postgres, sql.format(join))
+
+
+def test_string_function_of_a_view_stays_below_a_join(connection):
+    connection.execute("CREATE TABLE labels (id, label) AS VALUES (1, 'a'), (3, 'bc')")
+    sql = """EXPLAIN SELECT x FROM (SELECT id, length(upper(label)) * id AS x FROM labels) q
+        JOIN scans USING (id)"""
+    above, below = "".join(line for (line,) in connection.execute(sql)).split("Join", 1)
+    assert "upper" in below and "upper" not in above
+
+
+def test_grouping_call_permits_aggregation_before_a_join(connection, empty_cluster):
+    sql = "EXPLAIN SELECT id, grouping(id), sum(weight) FROM scans JOIN items USING (id) GROUP BY id"
+    with empty_cluster.connect(options="-cforce_distribution=broadcast") as session:
+        plan = "".join(line for (line,) in session.execute(sql))
+    assert "Aggregate" in plan[plan.index("Join") :]
+
+
 def test_arithmetic_of_a_view_stays_below_the_join_of_a_grouping(connection):
     sql = "EXPLAIN SELECT sum(x) FROM (SELECT *, big * 10 AS x FROM items) q JOIN scans USING (id)"
     plan = "".join(line for (line,) in connection.execute(sql))

@@ -120,8 +120,17 @@ impl ColumnTypes {
         for output in representatives {
             let input = self.copy_column(output);
             relation.visit_mut(&mut |relation| relation.operator.rename_columns(&[(output, input)].into()));
-            let arguments = aggregates.iter_mut().filter_map(|(_, aggregate)| aggregate.column.as_mut());
-            arguments.filter(|argument| **argument == output).for_each(|argument| *argument = input);
+            for (_, aggregate) in
+                aggregates.iter_mut().filter(|(_, aggregate)| aggregate.column == Some(output))
+            {
+                aggregate.column = Some(input);
+                // A `min` of `input` counts as the key, whose predicates move below the grouping. The query's own must not.
+                if aggregate.function == AggregateFunction::Min {
+                    let copy = self.copy_column(input);
+                    relation.add_map(vec![(copy, Expr::Column(input))]);
+                    aggregate.column = Some(copy);
+                }
+            }
             keys.push(self.compute_column(relation, build_equality_key(Expr::Column(input), self)));
             aggregates.push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
         }

@@ -46,7 +46,8 @@ fn map_uniform_columns(operator: &Operator, input: &Relation, types: &[DataType]
     let key_definitions = Vec::from_iter(maps.flatten().filter(|(column, _)| keys.contains(column)));
     let is_key = |column: &ColumnId| {
         let key = build_equality_key(Expr::Column(*column), types);
-        keys.contains(column) || key_definitions.iter().any(|(_, definition)| *definition == key)
+        !has_identical_equals(&types[*column])
+            && (keys.contains(column) || key_definitions.iter().any(|(_, definition)| *definition == key))
     };
     // A grouping shows the least representation of such a key.
     let minimums = aggregates.iter().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Min);
