@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::Store;
 use crate::objects::Marker;
 use crate::objects::document::Document;
-use crate::objects::layout::PROBE_KEY;
+use crate::objects::layout::CANCELLATION_PREFIX;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_BYTES: usize = 32 << 10;
@@ -62,13 +62,17 @@ async fn send_probes(location: &Location) -> object_store::Result<Infallible> {
 
 impl Store {
     /// Starts an outage, which lasts until the store answers a small write.
+    ///
+    /// It must not write `probe`, whose absence marks a restored backup. So it writes the cancellation of the query id 0,
+    /// which stops nothing and expires.
     pub(crate) fn start_upload_outage(&self) {
         let store = self.clone();
         self.upload_queue.health.start_outage(Box::new(move || {
             let store = store.clone();
             Box::pin(async move {
-                let outcome = store.objects.put(&PROBE_KEY.into(), Marker {}.encode()?.into()).await;
-                outcome.map(drop).map_err(|source| store.convert_error(PROBE_KEY, &source))
+                let key = format!("{CANCELLATION_PREFIX}/{:032x}", 0);
+                let outcome = store.objects.put(&key.as_str().into(), Marker {}.encode()?.into()).await;
+                outcome.map(drop).map_err(|source| store.convert_error(&key, &source))
             })
         }));
     }
