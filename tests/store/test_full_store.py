@@ -1,6 +1,5 @@
 """A full store frees its own space, and a hung file system fails an export."""
 
-import ctypes
 import os
 import shutil
 import time
@@ -13,20 +12,18 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
+from harness.mounts import enter_mount_namespace
 from harness.process import run_command, wait_until
 from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background, watch_query_ids
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
-CLONE_NEWNS = 0x20000
 LARGE_SQL = "SELECT md5(value || '-' || n) FROM numbers, generate_series(1, {}) n"
 
 
 @pytest.fixture
 def mount_point(tmp_path):
-    """Only this thread and its children see what is mounted here."""
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
-    run_command("mount", "--make-rprivate", "/")
+    enter_mount_namespace()
     (directory := tmp_path / "objects").mkdir()
     yield directory
     run_command("umount", "--lazy", directory)

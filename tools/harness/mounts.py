@@ -1,5 +1,6 @@
 """Changes to the mounts that one process of a cluster sees."""
 
+import ctypes
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.process import Process, run_command, wait_until
 
+CLONE_NEWNS = 0x20000
 # A FUSE mount with no server never answers, like a hard NFS mount whose server is down.
 HANGING_SCRIPT = """
 import ctypes, os, sys
@@ -31,6 +33,12 @@ def require_mount_namespace(*devices: str) -> None:
     for device in devices:
         if not Path(device).exists():
             pytest.skip(f"needs {device}")
+
+
+def enter_mount_namespace() -> None:
+    """Only this thread and its children see what they mount afterwards."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    run_command("mount", "--make-rprivate", "/")
 
 
 def start_in_namespace(process: Process, script: str) -> None:
