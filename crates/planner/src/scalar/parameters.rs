@@ -98,6 +98,18 @@ pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<Ha
     Ok(inference.types)
 }
 
+/// Returns the value and the bounds, if `expr` is a `BETWEEN`.
+fn find_between_operands(expr: &Expr) -> Option<[&Expr; 3]> {
+    match expr {
+        Expr::Between(between) => Some([&*between.expr, &*between.low, &*between.high]),
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("between" | "between symmetric", [value, low, high]) => Some([value, low, high]),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 #[derive(Default)]
 struct Inference {
     types: HashMap<String, DataType>,
@@ -187,6 +199,15 @@ impl Inference {
             && let Some((definition, input_schema)) = self.definitions.remove(column)
         {
             return self.visit_expr(&definition, &input_schema);
+        }
+        // As in PostgreSQL, the comparison with the lower bound precedes the uses inside the upper bound.
+        if let Some([value, low, high]) = find_between_operands(expr)
+            && get_placeholder(value).is_some() != get_placeholder(low).is_some()
+            && get_placeholder(high).is_none()
+            && has_parameter(high)
+        {
+            self.visit_expr(&value.clone().gt_eq(low.clone()), schema)?;
+            return self.visit_expr(&value.clone().lt_eq(high.clone()), schema);
         }
         if let Some(subquery) = crate::sql::get_subquery(expr) {
             self.visit_plan(&subquery.subquery)?;

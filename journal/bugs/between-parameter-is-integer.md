@@ -1,0 +1,8 @@
+# `weight BETWEEN $1 AND $1 + 10` made `$1` an integer
+
+- **Found by** the clients tester (a model).
+- **Symptom.** asyncpg truncated 12.9 to the described `int4`, so the query had the wrong rows.
+- **Cause.** Inference visited all operands of `BETWEEN` before it typed the direct ones, so the sum in the upper bound was the first use.
+- **Fix.** If the upper bound is an expression of parameters, the two comparisons are visited in turn, as in PostgreSQL.
+- **Still open.** A simple `CASE weight WHEN $1 THEN $1 + 1 END` has the same order of visits. With a date, the query fails in planning, before inference.
+- **Test.** The three statements with `$1 + 10` in `test_clauses_give_the_types_of_postgres`.
