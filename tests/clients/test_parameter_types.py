@@ -15,7 +15,7 @@ from sql_fuzz.probes import DOMAINS, GROUPS, PLACEHOLDER, TEMPLATES
 
 TABLE_SQL = (
     "CREATE TABLE t AS SELECT 1 AS id, 1.5 AS price, 1::real AS weight, 'a' AS city, current_date AS day,"
-    " localtimestamp AS local_time, now() AS instant"
+    " localtimestamp AS local_time, now() AS instant; CREATE TABLE returned_values (weight float8)"
 )
 STATEMENTS = [
     "SELECT $1 BETWEEN local_time AND local_time + INTERVAL '1 day', $2 IN (day, day + 1) FROM t",
@@ -62,7 +62,7 @@ STATEMENTS = [
 ]
 # The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.
 DIFFERENT_CALLS = re.compile(
-    r"\^ NULL::numeric|numeric\(16,3\) \^|log\(.*, |(gcd|lcm)\(.*numeric|char\(2\)|date\(\$1\)"
+    r"\^ NULL::numeric|numeric\(16,3\) \^|log\(.*, |(gcd|lcm)\(.*numeric|char\(2\)"
     r"|substr\(NULL::bytea|date_trunc\(\$1, NULL::time\)|= ANY \(ARRAY\[\$1, NULL"
     r"|\$1 BETWEEN SYMMETRIC NULL::real AND \$2"
 )
@@ -135,6 +135,11 @@ def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, va
     ("sql", "type_name", "text"),
     [
         ("SELECT date '2026-03-01' = $1, timestamp '2026-03-01' = $1", None, "2026-03-01 10:00"),
+        ("SELECT date($1), timestamp '2026-03-01 12:00' >= $1", None, "2026-03-01 13:00"),
+        ("SELECT date '2026-03-01' = $1, date($1), timestamp '2026-03-01' >= $1", None, "2026-03-01 13:00"),
+        ("INSERT INTO returned_values (weight) VALUES ($1) RETURNING $1 / 2", None, "5"),
+        ("INSERT INTO returned_values (weight) SELECT $1 RETURNING weight, $1 / 2", None, "2.5"),
+        ("INSERT INTO returned_values (weight) VALUES (1) RETURNING weight * $1, $1 / 2", None, "5"),
         ("SELECT id + $1, $1 || 'x' FROM t", None, "007"),
         ("SELECT weight * $1, 0.1::float8 = $1 FROM t", None, "0.1"),
         ("SELECT price + $1, 7 / $1 = 3.5 FROM t", None, "2"),

@@ -14,7 +14,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use super::dialect::ESCAPE_OPERATOR;
 use super::function::{COUNT_OFFSETS, is_scalar_function};
 use super::literals::{
-    is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
+    is_parameter, is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
 };
 use super::padding::{check_padded_comparison, remove_padding};
 use super::parameters::PARAMETER;
@@ -401,6 +401,14 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
         "current_date" => build_now("Date32"),
         "localtimestamp" => build_now("Timestamp(µs)"),
         "current_time" | "localtime" => build_now("Time64(µs)"),
+        // For an untyped parameter, PostgreSQL calls `date(timestamptz)`, so later uses keep the time of day.
+        "date"
+            if let [argument] = &list_values()?[..]
+                && is_parameter(remove_parentheses(argument)) =>
+        {
+            let instant_type = plimsoll_expr::SqlType::TimestampTz.get_logical_type().to_string();
+            build_named_cast(build_named_cast(argument.clone(), &instant_type), "Date32")
+        }
         "date" => build_call("cast", list_values()?.into_iter().chain([build_text("Date32")])),
         "age" => match list_values()? {
             start if start.len() == 1 => build_call("age", [build_now("Date32")].into_iter().chain(start)),

@@ -33,7 +33,7 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     let rest = tokens.get_rest();
     let literal_rows =
         tokens.try_parse(|tokens| parse_literal_rows(tokens).filter(|_| with_clause.is_empty()));
-    let query = match &literal_rows {
+    let mut query = match &literal_rows {
         Some(rows) => describe_literal_rows(&rest[..rest.len() - tokens.get_rest().len()], rows),
         None if column_names.is_empty() && tokens.take_words("default values") => {
             parse_query("VALUES (DEFAULT)")?
@@ -42,6 +42,8 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     };
     let returning =
         tokens.take_words("returning").then(|| parse_returning(tokens, &alias, with_clause)).transpose()?;
+    // The list may repeat a parameter of the source query, or one of its own.
+    query.has_repeated_parameter |= returning.as_ref().is_some_and(|list| list.parameter_count > 0);
     Ok(Some(Command::Insert(Insertion {
         target: TargetName { table, column_names },
         query,
