@@ -33,7 +33,7 @@ Spark's `numFiles` exceeded the actions in 98 of 377 `WRITE` commits of public t
 **Cost.** One more `stat` for each local commit. An Iceberg table with a hint or a guess takes two more listings for each statement, and one for each further directory. A scan that skips files by their statistics first reads
 up to 64 footers, which stay cached. Files that were copied out of a table of delta-rs must be renamed. None was timed.
 
-**Regressions,** found by the tester of the fixes (a model). A storage error of a sampled file, or of an unrelated entry of an Iceberg table, failed queries that do not need it; it is now left out, unless it is an [outage](checks-skipped-after-an-outage.md).
+**Regressions,** found by the tester of the fixes (a model). A storage error of a sampled file, or of an unrelated entry of an Iceberg table, failed queries that do not need it; it is now [left out of that statement](checks-skipped-after-an-outage.md).
 A stale `.crc` file failed a commit of under 512 bytes; it now counts only if a whole chunk matches.
 
 **`VERSION AS OF` was 42704** if a cleanup removed a checkpoint after the listing, which the operator tester (a model) saw once. The log is now listed again. That and the sampled file have tests in `tests/lake/test_skipped_objects.py`.

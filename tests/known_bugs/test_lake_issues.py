@@ -4,7 +4,9 @@ import asyncio
 import json
 import random
 import struct
+import time
 import zlib
+from pathlib import Path
 
 import asyncpg
 import pyarrow as pa
@@ -70,6 +72,25 @@ def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
     path.write_bytes(b"".join(lines[:1]))
     with start_cluster(tmp_path) as cluster, cluster.connect() as connection:
         check_equal(fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM t"), "XX001")
+
+
+class SlowHandler(RequestHandler):
+    def do_GET(self):
+        time.sleep(6 if self.command == "HEAD" and "wrong_bounds" in self.path else 0)
+        super().do_GET()
+
+
+def test_logged_bounds_are_checked_on_slow_storage(tmp_path):
+    log = DeltaLog(tmp_path / "data/t")
+    log.commit_schema({"id": "long"})
+    statistics = {"numRecords": 2, "minValues": {"id": 2}, "maxValues": {"id": 2}}
+    log.commit_actions(log.write_file("wrong_bounds", {"id": [1, 2]}, stats=statistics))
+    with MockBucket() as bucket:
+        bucket.RequestHandlerClass, bucket.handle_error = SlowHandler, lambda *_: None
+        for path in filter(Path.is_file, (tmp_path / "data").rglob("*")):
+            bucket.objects[str(path.relative_to(tmp_path))] = path.read_bytes()
+        with start_cluster(tmp_path, "s3://bucket/data", environment=bucket.client_environment) as cluster:
+            check_equal(cluster.fetch_rows("SELECT id FROM t WHERE id = 1"), [(1,)])
 
 
 class TruncatingHandler(RequestHandler):

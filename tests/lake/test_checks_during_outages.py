@@ -1,6 +1,5 @@
-"""An outage fails the checks of a table's metadata, and disables none of them for later statements."""
+"""An outage disables no check of a table's metadata for later statements."""
 
-import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -23,9 +22,6 @@ class FaultyHandler(RequestHandler):
         match self.server.fault if self.server.faulty_name in self.path else None:
             case "closed":
                 self.close_connection = True
-            case "slow":
-                time.sleep(6 if self.command == "HEAD" else 0)
-                super().do_GET()
             case None:
                 super().do_GET()
             case status:
@@ -74,19 +70,9 @@ def hinted_table(catalog, tmp_path):
 def test_logged_bounds_are_checked_after_an_outage(wrong_bounds, fault):
     bucket, cluster = wrong_bounds
     bucket.fault = fault
-    if fault == 500:
-        # This status may be permanent for one object, so the statement goes on without its footer.
-        cluster.fetch_rows(FILTER_SQL)
-    else:
-        with raises_sqlstate("58030", "wrong_bounds"):
-            cluster.fetch_rows(FILTER_SQL)
+    # This statement goes on without the footer.
+    cluster.fetch_rows(FILTER_SQL)
     bucket.fault = None
-    assert cluster.fetch_rows(FILTER_SQL) == [(1,)]
-
-
-def test_logged_bounds_are_checked_on_slow_storage(wrong_bounds):
-    bucket, cluster = wrong_bounds
-    bucket.fault = "slow"
     assert cluster.fetch_rows(FILTER_SQL) == [(1,)]
 
 

@@ -27,7 +27,7 @@ def cluster(bucket, tmp_path):
         yield cluster
 
 
-@pytest.mark.parametrize("status", [400, 403, 404, 500])
+@pytest.mark.parametrize("status", [400, 403, 404, 500, 503])
 def test_storage_error_of_a_skipped_file(cluster, bucket, tmp_path, status):
     class FailingHandler(RequestHandler):
         def do_GET(self):

@@ -6,13 +6,9 @@ use std::time::SystemTime;
 
 use object_store::ObjectStoreExt;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::failure::Cause;
 
 use crate::file_system::{self, run_blocking};
-use crate::{
-    Location, Storage, bucket_listing, convert_storage_error, find_cause, identify_location, is_local,
-    split_bucket,
-};
+use crate::{Location, Storage, bucket_listing, convert_storage_error, is_local, split_bucket};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileEntry {
@@ -129,9 +125,6 @@ impl Storage {
                 Ok(Some(bucket_listing::describe_object(name, object.size, object.e_tag.as_deref())))
             }
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(source) if find_cause(&source) == Cause::Unresponsive => {
-                Err(convert_storage_error(source).with_failure(identify_location(url), Cause::Unresponsive))
-            }
             Err(source) => Err(convert_storage_error(source)),
         }
     }

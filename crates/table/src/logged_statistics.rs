@@ -2,12 +2,11 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::failure::Cause;
 use plimsoll_scan::prune::{Domain, ValueSet, compare_scalars};
 
 use crate::MetadataStorage;
@@ -16,6 +15,8 @@ use crate::snapshot::TableSnapshot;
 
 /// The most files that are all checked. The sample does not depend on the filter's values, so its footers stay cached.
 const CHECKED_FILE_LIMIT: usize = 64;
+/// The query may need none of the sampled files, so they must neither fail it nor delay it much.
+const FOOTER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A footer's bound of this length may be truncated, and so lie beyond every value.
 const MIN_TRUNCATED_BYTES: usize = 16;
 
@@ -50,35 +51,32 @@ pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool
 
 /// Returns `snapshot` without the files whose logged statistics allow no row that `selector` needs.
 ///
-/// Fails if the storage of a sampled file does not respond. A file with any other error, which may be permanent, is left
-/// out of the sample and added to `unreadable_urls`, so that the statement does not wait for that error again.
+/// A file whose footer fails or times out is left out of the sample and added to `unreadable_urls`, so that the statement
+/// does not wait for it again.
 pub async fn prune_files(
     storage: &MetadataStorage,
     selector: &Selector,
     snapshot: TableSnapshot,
     unreadable_urls: &Mutex<HashSet<Arc<str>>>,
-) -> Result<TableSnapshot> {
+) -> TableSnapshot {
     let pruned = selector.prune_files(&snapshot);
     if pruned.get_file_count() == snapshot.get_file_count() {
-        return Ok(pruned);
+        return pruned;
     }
     let check_file = |(file, statistics): (crate::File, _)| async move {
-        match file.load_footer(storage).await {
-            Ok(footer) => Ok(selector.contradicts_statistics(&file, &footer, &statistics)),
-            Err(error) if error.has_cause(Cause::Unresponsive) => Err(error),
-            Err(_) => {
-                unreadable_urls.lock().insert(file.url);
-                Ok(false)
-            }
-        }
+        let Ok(Ok(footer)) = tokio::time::timeout(FOOTER_TIMEOUT, file.load_footer(storage)).await else {
+            unreadable_urls.lock().insert(file.url);
+            return false;
+        };
+        selector.contradicts_statistics(&file, &footer, &statistics)
     };
     let mut sample = snapshot.sample_statistics(CHECKED_FILE_LIMIT);
     sample.retain(|(file, _)| !unreadable_urls.lock().contains(&file.url));
     let mut checks = stream::iter(sample).map(check_file).buffer_unordered(CHECKED_FILE_LIMIT);
     while let Some(has_contradiction) = checks.next().await {
-        if has_contradiction? {
-            return Ok(snapshot);
+        if has_contradiction {
+            return snapshot;
         }
     }
-    Ok(pruned)
+    pruned
 }

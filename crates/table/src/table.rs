@@ -308,7 +308,7 @@ impl Table {
     ) -> Result<(Selector, TableSnapshot)> {
         let (selector, snapshot) = self.select_partitions(spec, runtime_predicate).await?;
         let snapshot =
-            prune_files(self.source.get_storage(), &selector, snapshot, &self.unreadable_urls).await?;
+            prune_files(self.source.get_storage(), &selector, snapshot, &self.unreadable_urls).await;
         Ok((selector, snapshot))
     }
 
