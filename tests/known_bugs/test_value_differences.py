@@ -16,7 +16,7 @@ def connection(empty_cluster):
 
 
 def test_column_joined_to_an_empty_catalog_relation_keeps_its_type(connection):
-    sql = "SELECT coalesce((SELECT x FROM pg_enum, (VALUES (1.5::float8)) v (x)), 1) / 2"
+    sql = "SELECT coalesce((SELECT i.id::float8 * i.id FROM pg_enum, items i), 1) / 2"
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(0.5,)])
 
 

@@ -154,22 +154,6 @@ SELECT coalesce((SELECT c.reltuples FROM pg_inherits), 1) / 2 FROM pg_class c WH
 SELECT coalesce((SELECT i.id * 1.5 FROM pg_enum), 1) / 2, coalesce((SELECT i.id FROM pg_enum), '007')
     FROM items i
 """,
-    "user_column_joined_to_an_empty_catalog_relation": """
-SELECT coalesce((SELECT i.id::float8 * i.id FROM pg_enum, items i), 1) / 2
-SELECT coalesce((SELECT id * 1.5 FROM pg_enum JOIN public.items ON label = enumlabel), 1) / 2
-SELECT coalesce((SELECT id * 1.5 FROM pg_enum), 1) / 2 FROM items
-SELECT coalesce((SELECT x FROM pg_enum, (SELECT id::float8 AS x FROM items) q), 1) / 2
-WITH q AS (SELECT id::float8 AS x FROM items) SELECT coalesce((SELECT x FROM pg_enum, q), 1) / 2
-SELECT coalesce((SELECT (SELECT avg(id) FROM items) FROM pg_enum), 1) / 2
-SELECT id, tags, enumlabel::text FROM pg_enum, items ORDER BY id
-SELECT id, (SELECT array_length(conkey, 1) FROM pg_constraint WHERE conkey[1] = -id) IS NULL
-    FROM items ORDER BY 1
-SELECT id, pg_get_indexdef(indexrelid) FROM items, pg_index WHERE indkey[0] = id + 1000
-SELECT id, conname FROM items JOIN pg_constraint ON id + 1000 = ANY(conkey)
-CREATE VIEW enum_ratios AS SELECT coalesce((SELECT i.id::float8 * i.id FROM pg_enum, items i), 1) / 2 AS x
-TABLE enum_ratios
-DROP VIEW enum_ratios
-""",
     "fraction_field_with_more_digits": """
 SELECT to_timestamp('2026 01.123456', 'YYYY SS.FF3'), to_timestamp('2026 59.9996', 'YYYY SS.FF3')
 SELECT to_timestamp('1990 01.15', 'YYYY SS.FF1'), to_timestamp('2026 01.15', 'YYYY SS.FF1')

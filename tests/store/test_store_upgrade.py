@@ -553,16 +553,6 @@ def test_previous_collector_keeps_what_a_new_coordinator_reads(start_cluster, st
         assert len(reader.execute("FETCH ALL IN slow").fetchall()) == 10
 
 
-@pytest.mark.skipif("HARNESS_PREVIOUS_BINARY_DIRECTORY" not in os.environ, reason="needs a build of 0.5.0")
-def test_earlier_view_needs_no_table_beside_an_empty_catalog_relation(start_cluster):
-    old_directory = os.environ["HARNESS_PREVIOUS_BINARY_DIRECTORY"]
-    with start_cluster(worker_count=1, binary_directory=old_directory) as old:
-        old.execute("CREATE TABLE items (id) AS VALUES (1)")
-        old.execute("CREATE VIEW labelled AS SELECT i.id FROM pg_enum, items i; DROP TABLE items")
-    with start_cluster(worker_count=1) as new:
-        assert new.fetch_rows("TABLE labelled") == []
-
-
 def test_view_of_edab888_keeps_its_column_names(store, tmp_path):
     # That build gave these names.
     names = {

@@ -210,7 +210,7 @@ impl BindingContext {
         tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
         let (required_relations, mut described_relations) =
             match binder.reads_catalog || !binder.id_relations.is_empty() || !binder.has_relations {
-                true => pg_catalog::rewrite_query(&mut tree, &self.schemas, self.dependencies.as_deref())?,
+                true => pg_catalog::rewrite_query(&mut tree, &self.schemas)?,
                 false => (Vec::new(), vec![RelationPattern::Any]),
             };
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));

@@ -23,7 +23,6 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::Dependency;
 
 pub use self::object_ids::{build_id_conversions, find_id_relation, qualify_relation_literals};
 use crate::RelationPattern;
@@ -164,13 +163,12 @@ fn find_named_view(name: &ObjectName) -> Option<&'static View> {
 
 /// Rewrites a query that reads the catalog into SQL that the planner supports.
 /// Returns the names of the relations that must exist, although the query does not read them, and the relations
-/// whose column metadata it needs. `dependencies` is set for a stored view.
+/// whose column metadata it needs.
 pub fn rewrite_query(
     query: &mut ast::Query,
     schemas: &VisibleSchemas,
-    dependencies: Option<&[Dependency]>,
 ) -> Result<(Vec<RelationName>, Vec<RelationPattern>)> {
-    prune::prune_query(query, dependencies);
+    prune::prune_query(query);
     let described_relations = column_filter::find_described_relations(query);
     Ok((expand::expand_tree(query, schemas)?, described_relations))
 }

@@ -5,61 +5,15 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinOperator, Select, SelectItem, SetExpr,
-    TableFactor, TableWithJoins, Value, Visit, VisitMut, Visitor, VisitorMut,
+    TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
 };
 use plimsoll_planner::normalize_name;
-use plimsoll_store::Dependency;
 
 use super::typed_nulls::Scopes;
 use super::{find_named_view, get_base_name, get_column_name};
-use crate::namespace::{INFORMATION_SCHEMA, RelationName};
-use crate::table_versions::remove_version;
 
-/// `dependencies` is set for a stored view.
-pub fn prune_query(query: &mut ast::Query, dependencies: Option<&[Dependency]>) {
-    let names = list_user_relations(query);
-    // A view of an earlier release has no dependency on a relation that only its pruned parts name.
-    let is_resolvable =
-        |name: &RelationName| dependencies.is_none_or(|listed| name.find_dependency(listed).is_some());
-    let reads_user_relations = !names.is_empty() && names.iter().all(is_resolvable);
-    _ = VisitMut::visit(query, &mut Pruner { reads_user_relations, ..Pruner::default() });
-}
-
-/// Returns the relations that `query` names, other than its CTEs and those of PostgreSQL's catalog.
-fn list_user_relations(query: &ast::Query) -> Vec<RelationName> {
-    let mut collector = NameCollector::default();
-    _ = Visit::visit(query, &mut collector);
-    let NameCollector { mut relation_names, cte_names } = collector;
-    relation_names.retain(|relation| match relation.schema.as_deref() {
-        Some(schema) => !["pg_catalog", INFORMATION_SCHEMA].contains(&schema),
-        None => !relation.name.starts_with("pg_") && !cte_names.contains(&relation.name),
-    });
-    relation_names
-}
-
-#[derive(Default)]
-struct NameCollector {
-    relation_names: Vec<RelationName>,
-    cte_names: HashSet<String>,
-}
-
-impl Visitor for NameCollector {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.cte_names.extend(ctes.map(|cte| normalize_name(&cte.alias.name)));
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Table { name, args: None, .. } = factor {
-            let schema = name.0.iter().nth_back(1).and_then(|part| part.as_ident()).map(normalize_name);
-            let name = remove_version(&get_base_name(name)).into();
-            self.relation_names.push(RelationName { schema, name });
-        }
-        ControlFlow::Continue(())
-    }
+pub fn prune_query(query: &mut ast::Query) {
+    _ = VisitMut::visit(query, &mut Pruner::default());
 }
 
 /// How the names of aggregates start, unless they end in `_agg`. A scalar function that matches is harmless.
@@ -102,8 +56,6 @@ struct Pruner {
     ctes: Vec<Cte>,
     pruned_selects: HashSet<*const Select>,
     scopes: Scopes,
-    /// If set, a `SELECT` loses only its conditions if only the planner can find the type of a column that it outputs.
-    reads_user_relations: bool,
 }
 
 struct Cte {
@@ -148,7 +100,7 @@ impl VisitorMut for Pruner {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let is_sorted_by_aggregate = self.aggregated_selects.remove(&std::ptr::from_ref(select));
         if select.from.iter().any(|from| self.is_empty_join(from))
-            && prune_select(select, is_sorted_by_aggregate, self.reads_user_relations, &self.scopes)
+            && prune_select(select, is_sorted_by_aggregate, &self.scopes)
         {
             self.pruned_selects.insert(select);
         }
@@ -194,12 +146,7 @@ impl VisitorMut for Pruner {
 
 /// A wildcard needs the relation's columns, and an aggregate with no groups returns a row. Both stay.
 /// Returns whether `select` was pruned.
-fn prune_select(
-    select: &mut Select,
-    is_sorted_by_aggregate: bool,
-    reads_user_relations: bool,
-    scopes: &Scopes,
-) -> bool {
+fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool, scopes: &Scopes) -> bool {
     let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if is_plain_grouping(keys));
     let build_null_item = |item: &SelectItem| {
         let (expr, alias) = match item {
@@ -218,31 +165,10 @@ fn prune_select(
         || has_aggregate(&select.named_window)
         || matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if !keys.is_empty());
     let Some(projection) = projection.filter(|_| is_grouped || !is_aggregated) else { return false };
-    select.selection = Some(Expr::value(Value::Boolean(false)));
-    if reads_user_relations && scopes.has_unknown_output_type(select) {
-        select.from.iter_mut().for_each(remove_join_conditions);
-        return false;
-    }
     (select.projection, select.from, select.distinct, select.having) = (projection, Vec::new(), None, None);
     select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+    select.selection = Some(Expr::value(Value::Boolean(false)));
     true
-}
-
-fn remove_join_conditions(from: &mut TableWithJoins) {
-    use JoinOperator::{Inner, Join, Left, LeftOuter};
-    for join in &mut from.joins {
-        if let Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) =
-            &mut join.join_operator
-            && let ast::JoinConstraint::On(condition) = constraint
-        {
-            *condition = Expr::value(Value::Boolean(true));
-        }
-    }
-    for factor in from.joins.iter_mut().map(|join| &mut join.relation).chain([&mut from.relation]) {
-        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
-            remove_join_conditions(table_with_joins);
-        }
-    }
 }
 
 fn find_first_output(body: &SetExpr) -> Option<&Expr> {

@@ -97,34 +97,6 @@ impl Scopes {
         self.0.pop();
     }
 
-    /// Returns whether an output of the current `select` has no typed NULL, and may read a column outside the catalog.
-    pub fn has_unknown_output_type(&self, select: &Select) -> bool {
-        select.projection.iter().any(|item| {
-            let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
-                return false;
-            };
-            let find_column = |part: &Expr| match self.may_be_user_column(part) {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            };
-            ast::visit_expressions(expr, find_column).is_break() && self.build_typed_null(expr).is_none()
-        })
-    }
-
-    fn may_be_user_column(&self, expr: &Expr) -> bool {
-        match expr {
-            Expr::Identifier(column) => {
-                let mut own_views = self.0.last().into_iter().flatten().filter_map(|item| item.view);
-                !own_views.any(|view| view.column_types.contains_key(&normalize_name(column)))
-            }
-            Expr::CompoundIdentifier(parts) if let [.., relation, _] = &parts[..] => {
-                let item = self.0.iter().rev().flatten().find(|item| item.name == normalize_name(relation));
-                item.is_none_or(|item| item.view.is_none())
-            }
-            _ => false,
-        }
-    }
-
     /// Returns a NULL of the type of `expr`, which reads nothing from the current `SELECT`.
     pub fn build_typed_null(&self, expr: &Expr) -> Option<Expr> {
         use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
