@@ -7,6 +7,9 @@
 - **Fix.** Claims on temporary tables are in an object of their own, which only its coordinator writes. A collector deletes it after `--result-retention` without a renewal, and never rewrites an activity.
   A conditional write was no option, since a directory has none, and deletions would need one too.
 - **Limit.** The same race remains for that deletion, after a silence of `--result-retention`, which already loses temporary tables.
-  A coordinator's own abandoned request can also take effect after a later one, and only the next renewal repairs that. Neither was reproduced.
+  A coordinator's own abandoned request can also take effect after a later one, and only the next renewal repairs that. The tester of the fix (a model) reproduced the latter: `late_write_of_its`. Writing to a new key after an uncertain write might fix it; there was no time.
+  A collector of 0.5.0 ignores these claims: `earlier_releases_collector`.
+- **A regression,** found by that tester. The deletion of empty claims shared a task with the activity's renewal, so failing deletions let another coordinator end a healthy one's queries. It has its own task now, and
+  `test_failing_deletions_delay_no_renewal_of_the_activity` failed without that.
 - **Cost.** A coordinator that has had temporary tables sends one more request in each fifth of `--orphan-timeout`. While it has them, each collector's pass reads one more object.
 - **Test.** `test_late_request_of_a_collector_removes_no_new_claim` in `tests/store/test_temporary_claims.py`, which failed without the fix.

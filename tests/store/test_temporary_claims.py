@@ -136,3 +136,30 @@ def test_late_request_of_a_collector_removes_no_new_claim(bucket, bucket_cluster
         bucket_cluster.wait_until_whole()
         assert connection.execute("SELECT sum(amount) FROM fees").fetchone() == (20,)
         assert inserted_keys <= set(bucket.list_keys("store/tables/"))
+
+
+def test_failing_deletions_delay_no_renewal_of_the_activity(bucket, bucket_cluster):
+    def count_activity_writes():
+        return bucket.count_requests("PUT", "store/activity/")
+
+    with bucket_cluster.connect() as connection, ThreadPoolExecutor() as executor:
+        connection.execute("CREATE TEMP TABLE fees AS SELECT 1 AS amount")
+        connection.execute("DROP TABLE fees")
+        wait_until(
+            lambda: not bucket.list_keys("store/tables/") + bucket.list_keys("store/activity/"),
+            "nothing remains to be collected",
+        )
+        sql = "SELECT max(md5(a::text || b)) FROM generate_series(1, 100000) a, generate_series(1, 100000) b"
+        outcome = executor.submit(fetch_sqlstate, connection, sql)
+        try:
+            wait_until(lambda: bucket.list_keys("store/activity/"), "the query is listed")
+            bucket.intercept_request = lambda _method, _key, query: (
+                (500, "InternalError") if "delete" in query else None
+            )
+            # A deletion's retries take 11 s, so renewals that wait for them cannot reach this count.
+            expected_count = count_activity_writes() + 15
+            wait_until(lambda: count_activity_writes() >= expected_count, "the activity is renewed", 60)
+        finally:
+            bucket.intercept_request = lambda *_: None
+            connection.cancel_safe()
+        assert outcome.result() == "57014"

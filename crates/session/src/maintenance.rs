@@ -71,6 +71,7 @@ impl Service {
         let finished_ids = finished_records.map(|record| record.query_id.clone()).collect();
         self.restore_history(records);
         spawn_essential_task(run_flushes(Arc::downgrade(self)));
+        spawn_essential_task(run_temporary_claim_renewals(Arc::downgrade(self)));
         spawn_essential_task(run_outage_checks(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
         tokio::spawn(run_compactions(Arc::downgrade(self)));
@@ -175,7 +176,9 @@ impl Service {
     /// Saves the queries that have ended, and claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
         let saving = self.save_history().await;
-        saving.and(self.renew_activity().await)
+        let (activity_outcome, claims_outcome) =
+            futures::join!(self.renew_activity(), self.renew_temporary_claims());
+        saving.and(activity_outcome).and(claims_outcome)
     }
 
     async fn save_history(&self) -> Result<()> {
@@ -186,11 +189,11 @@ impl Service {
     }
 
     async fn renew_activity(&self) -> Result<()> {
-        let (activity_outcome, claims_outcome) = futures::join!(
-            async { self.write_activity(&mut *self.activity.lock().await, true).await },
-            async { self.write_temporary_claims(&mut *self.temporary_claims.lock().await, false).await },
-        );
-        activity_outcome.and(claims_outcome)
+        self.write_activity(&mut *self.activity.lock().await, true).await
+    }
+
+    async fn renew_temporary_claims(&self) -> Result<()> {
+        self.write_temporary_claims(&mut *self.temporary_claims.lock().await, false).await
     }
 
     /// Lists the queries of `listed_query_ids`. A renewal adds the incomplete ones, and omits those that the history has.
@@ -322,6 +325,16 @@ async fn run_flushes(service: Weak<Service>) -> Option<()> {
         sleep(FLUSH_INTERVAL).await;
         if let Err(error) = service.upgrade()?.synchronize_with_store().await {
             tracing::warn!("cannot synchronize with the store: {error}");
+        }
+    }
+}
+
+/// It has its own task, since its deletion of empty claims must not delay the activity's renewal.
+async fn run_temporary_claim_renewals(service: Weak<Service>) -> Option<()> {
+    loop {
+        sleep(FLUSH_INTERVAL).await;
+        if let Err(error) = service.upgrade()?.renew_temporary_claims().await {
+            tracing::warn!("cannot renew the claims on temporary tables: {error}");
         }
     }
 }
