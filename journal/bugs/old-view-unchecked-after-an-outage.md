@@ -11,3 +11,7 @@
 - **Cost.** If another source of such a view is gone for good, the view must be dropped or redefined before its tables are replaced or altered. After a repair it must be redefined even if the columns are the same.
 - **Tests.** In `tests/store/test_view_bindings.py`: `test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage`, `test_earlier_view_keeps_its_meaning_despite_an_unavailable_source`,
   `test_earlier_view_blocks_no_repair_of_its_table` and `test_earlier_view_fails_after_the_repair_of_a_view_that_it_reads`. Each failed without its fix.
+- **A twin,** found by the tester of that fix (a model). A view that was renamed or got a comment during the replacement lost its new bindings, and read the other column. The replacement now fails with 40001:
+  `test_earlier_view_keeps_its_meaning_if_it_changes_during_a_replacement`, which failed without it.
+- **Still open,** from the same tester. A view whose text is invalid because another source has changed gets no bindings (`evolved_source`). Marking it too would make every view fail that is mended by replacing a table, so that was not built.
+  The cost above is the known issue `follows_its_moved`.

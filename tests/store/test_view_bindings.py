@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -10,8 +11,9 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket
+from harness.process import wait_until
 from harness.session import raises_sqlstate
-from harness.store_documents import decode_document, encode_document
+from harness.store_documents import decode_document, encode_document, remove_bindings
 
 TABLES = "CREATE TABLE t AS SELECT 1 AS id, 10 AS net; CREATE TABLE u AS SELECT 1 AS id, 12 AS gross"
 
@@ -293,17 +295,6 @@ def test_view_of_an_earlier_release_keeps_its_meaning(start_cluster, store):
         assert cluster.fetch_value("SELECT number FROM sales.latest") == "ham"
 
 
-def remove_bindings(store, **fields):
-    """Commit the last transaction's view again, as 0.5.0 stored it, with other values of `fields`."""
-    path = max(store.glob("catalog/*"))
-    last = decode_document(path.read_bytes())
-    del last["changes"][-1]["relation"]["definition"]["bindings"]
-    last["changes"][-1]["relation"]["definition"].update(fields)
-    content = encode_document("catalog", {**last, "nonce": 1, "parent_nonce": last["nonce"]}, 2)
-    (store / "staging").write_bytes(content)
-    (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))
-
-
 def test_table_of_an_earlier_releases_view_is_not_replaced_during_an_outage(tmp_path):
     pq.write_table(pa.table({"price": [500], "weight": [5]}), tmp_path / "archive.parquet")
     with MemoryBucket() as bucket:
@@ -460,3 +451,27 @@ def test_views_open_with_the_bindings_of_an_earlier_planner(tmp_path):
         cluster.execute(REORDERING)
         with raises_sqlstate("42703", "positional key"):
             cluster.execute("TABLE v0")
+
+
+@pytest.mark.parametrize(
+    ("change", "view_name"),
+    [("COMMENT ON VIEW parcels IS 'All'", "parcels"), ("ALTER VIEW parcels RENAME TO renamed", "renamed")],
+)
+def test_earlier_view_keeps_its_meaning_if_it_changes_during_a_replacement(
+    lake_cluster, tmp_path, change, view_name
+):
+    create_earlier_view(lake_cluster, tmp_path, "parcels AS TABLE archive UNION ALL TABLE recent")
+    sql = "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
+    lake_cluster.workers[0].pause()
+    with ThreadPoolExecutor() as executor:
+        replacement = executor.submit(lake_cluster.execute, sql)
+        running_sql = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE 'CREATE OR%'"
+        wait_until(lambda: lake_cluster.fetch_rows(running_sql), "the replacement runs")
+        lake_cluster.execute(change)
+        lake_cluster.workers[0].resume()
+        with raises_sqlstate("40001", 'view "parcels"'):
+            replacement.result()
+    assert lake_cluster.fetch_value(f"SELECT sum(price) FROM {view_name}") == 600
+    lake_cluster.execute(sql)
+    with raises_sqlstate("42703"):
+        lake_cluster.execute(f"TABLE {view_name}")

@@ -1,6 +1,7 @@
 """The envelope of a store's objects, for tests that write them as another release would."""
 
 import json
+from pathlib import Path
 from typing import Any
 
 
@@ -22,3 +23,14 @@ def encode_document(kind: str, document: object, version: int = 1) -> bytes:
 
 def decode_document(content: bytes) -> Any:
     return json.loads(content.partition(b"\n")[2])
+
+
+def remove_bindings(store: Path, **fields: object) -> None:
+    """Commit the last transaction's view again, as 0.5.0 stored it, with other values of `fields`."""
+    path = max(store.glob("catalog/*"))
+    last = decode_document(path.read_bytes())
+    del last["changes"][-1]["relation"]["definition"]["bindings"]
+    last["changes"][-1]["relation"]["definition"].update(fields)
+    content = encode_document("catalog", {**last, "nonce": 1, "parent_nonce": last["nonce"]}, 2)
+    (store / "staging").write_bytes(content)
+    (store / "staging").rename(path.with_name(f"{int(path.name) + 1:020}"))

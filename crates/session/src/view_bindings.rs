@@ -130,12 +130,20 @@ pub fn check_no_view_of_data_table(committed: &Catalog, catalog: &Catalog, key: 
 pub struct ViewUpgrades(Vec<(RelationKey, Arc<Relation>, Arc<Relation>)>);
 
 impl ViewUpgrades {
-    pub fn plan_changes(&self, catalog: &Catalog) -> impl Iterator<Item = Change> {
-        let upgrades = self.0.iter().filter(|(key, original, _)| catalog.get_relation(key) == Some(original));
-        upgrades.map(|(key, _, upgraded)| Change::SetRelation {
-            key: key.clone(),
-            relation: Some(upgraded.clone()),
-        })
+    /// Fails if one of the views has changed and still has no bindings, as after a rename or a comment.
+    pub fn plan_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
+        let mut changes = Vec::new();
+        for (key, original, upgraded) in &self.0 {
+            let lacks_bindings = |view: &Relation| {
+                view.id == original.id && matches!(view.definition, Definition::View { bindings: None, .. })
+            };
+            if catalog.get_relation(key) == Some(original) {
+                changes.push(Change::SetRelation { key: key.clone(), relation: Some(upgraded.clone()) });
+            } else if catalog.list_relations().any(|(_, view)| lacks_bindings(view)) {
+                bail!(SourceChanged, "another transaction has changed view \"{}\"; try again", key.name);
+            }
+        }
+        Ok(changes)
     }
 }
 
