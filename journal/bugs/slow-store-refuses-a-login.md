@@ -12,3 +12,6 @@
 - **Cost.** A login can take 4 s instead of 1 s at the start of an outage, or for as long as only the catalog's reads hang. A wrong password gets 57P03 during an outage. A running statement that is planned again fails if its user was revoked.
 - **Limit.** A store that is slower than that counts as down: a revoked user can log in, and read `system.*`.
 - **Tests.** `tests/clients/test_stale_catalog.py`.
+- **Two finds of its tester** (a model), both fixed. The wait preceded the server's first byte, so `pg_isready` reported no response; it now follows the client's first message.
+  A whole saved result and an export checked only the cached user, so a dropped or demoted administrator could read or write one while the catalog's reads were delayed. With passwords they now read the catalog first, which costs one request.
+  Their tests in that module failed without the fixes.

@@ -10,7 +10,9 @@ from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket, RequestHandler
-from harness.session import raises_sqlstate
+from harness.process import run_command
+from harness.programs import require_program
+from harness.session import fetch_with_id, raises_sqlstate
 from harness.wire import build_flight_descriptor
 
 PASSWORD, NEW_PASSWORD = "first-password", "second-password"
@@ -42,6 +44,7 @@ def cluster(catalog_gate, tmp_path):
             admin_password=PASSWORD,
             environment=bucket.client_environment,
             coordinator_arguments=[f"--cluster-secret-file={tmp_path}/secret"],
+            worker_arguments=[f"--cluster-secret-file={tmp_path}/secret"],
         )
         with Cluster(config, tmp_path) as cluster:
             cluster.execute(f"CREATE USER ada PASSWORD '{PASSWORD}'; CREATE VIEW one AS SELECT 1")
@@ -137,3 +140,34 @@ def test_revoked_user_reads_no_relation_of_a_newer_catalog(cluster, catalog_gate
         first.execute(sql)
         with raises_sqlstate("28000"):
             call_with_delay(catalog_gate, 1, connection.execute, "TABLE one").result()
+
+
+@pytest.mark.parametrize(
+    ("change", "sql", "sqlstate"),
+    [
+        ("DROP USER bob", "SELECT * FROM query_result('{}')", "28000"),
+        ("DROP USER bob", "COPY (SELECT 1 AS id) TO 'rows.parquet'", "28000"),
+        ("ALTER USER bob ROLE reader", "SELECT * FROM query_result('{}')", "42704"),
+        ("ALTER USER bob ROLE reader", "COPY (SELECT 1 AS id) TO 'rows.parquet'", "42501"),
+    ],
+)
+def test_former_administrator_reads_no_result_and_exports_no_file(
+    cluster, catalog_gate, change, sql, sqlstate
+):
+    first, second = cluster.coordinators
+    cluster.wait_for_workers([cluster.add_worker()])
+    first.execute(f"CREATE USER bob PASSWORD '{PASSWORD}' ROLE administrator")
+    first.execute("CREATE TABLE salaries AS SELECT 1 AS amount")
+    with first.connect() as connection:
+        query_id, _ = fetch_with_id(connection, "TABLE salaries")
+    with second.connect("bob", password=PASSWORD) as connection:
+        catalog_gate.clear()
+        first.execute(change)
+        with raises_sqlstate(sqlstate):
+            call_with_delay(catalog_gate, 1, connection.execute, sql.format(query_id)).result()
+
+
+def test_pg_isready_does_not_wait_for_the_catalog(cluster, catalog_gate):
+    require_program("pg_isready")
+    catalog_gate.clear()
+    run_command("pg_isready", "--host=127.0.0.1", f"--port={cluster.coordinators[1].port}", "--timeout=3")

@@ -258,6 +258,14 @@ impl Service {
 }
 
 impl Session {
+    /// Returns the identity after every earlier commit. It is for steps that read no table or view, and commit nothing.
+    pub(crate) async fn read_current_identity(&self) -> Result<Identity> {
+        if self.service.credentials.is_some() {
+            self.service.store.read_catalog().await?;
+        }
+        self.service.refresh_identity(&self.identity)
+    }
+
     /// Returns the command tag.
     pub(crate) async fn change_user(&mut self, command: &UserCommand) -> Result<&'static str> {
         let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;

@@ -77,7 +77,7 @@ pub fn find_whole_result(statement: &Statement, references: &[TableReference]) -
 
 impl Session {
     pub(crate) async fn read_manifest(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
-        let (store, identity) = (&self.service.store, self.service.refresh_identity(&self.identity)?);
+        let (store, identity) = (&self.service.store, self.read_current_identity().await?);
         if let Some(Outcome::Published(manifest)) = store.read_outcome(query_id).await? {
             let written_at = match manifest.user_created_at {
                 None => store.read_outcome_time(query_id).await?.unwrap_or_default(),

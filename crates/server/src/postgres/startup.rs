@@ -142,12 +142,6 @@ impl Handshake<'_> {
     }
 
     async fn authenticate(&mut self, user_name: &str, certificate: Option<&Certificate>) -> Result<Identity> {
-        let entry = self.server.service.get_login_entry(user_name).await;
-        let convert_error = |source| match source {
-            PgWireError::InvalidPassword(_) => entry.report_failed_login(user_name),
-            other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
-        };
-        let user = &entry.user;
         let mut scram = ScramServerAuth::new();
         scram.set_iterations(SCRAM_ITERATION_COUNT);
         let mut mechanisms = vec![SCRAM_SHA_256_METHOD.into()];
@@ -158,6 +152,13 @@ impl Handshake<'_> {
         }
 
         let reply = self.exchange(Authentication::SASL(mechanisms)).await?;
+        // This can wait for the store, so it follows the request that `pg_isready` waits for.
+        let entry = self.server.service.get_login_entry(user_name).await;
+        let convert_error = |source| match source {
+            PgWireError::InvalidPassword(_) => entry.report_failed_login(user_name),
+            other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
+        };
+        let user = &entry.user;
         let client_first =
             reply.into_sasl_initial_response().map_err(convert_error)?.data.unwrap_or_default();
         let password = Password::new(Some(user.salt.clone()), user.salted_password.clone());

@@ -77,8 +77,10 @@ impl Session {
     /// Returns the URL of `location`. Fails if a file there would change a table that the user does not own.
     pub(crate) async fn resolve_export(&self, location: &str) -> Result<String> {
         let locations = &self.service.locations;
+        let identity = self.read_current_identity().await?;
+        identity.require_role(Role::Writer, "this statement")?;
         let url = locations.resolve_writable(location).await?;
-        if self.identity.role == Role::Administrator {
+        if identity.role == Role::Administrator {
             return Ok(url);
         }
         let paths = [locations.store_boundary.canonicalize_location(&url).await?, url.as_str().into()];
@@ -90,7 +92,7 @@ impl Session {
         let mut tables = export.list_protected_data_tables(&namespace).await?;
         for (key, relation) in namespace.catalog.list_relations() {
             let Definition::External { location, .. } = &relation.definition else { continue };
-            if !self.identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
+            if !identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
                 tables.push((key.name, location.clone()));
             }
         }
