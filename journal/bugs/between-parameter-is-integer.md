@@ -6,3 +6,4 @@
 - **Fix.** If the upper bound is an expression of parameters, the two comparisons are visited in turn, as in PostgreSQL.
 - **Still open.** A simple `CASE weight WHEN $1 THEN $1 + 1 END` has the same order of visits. With a date, the query fails in planning, before inference.
 - **Test.** The three statements with `$1 + 10` in `test_clauses_give_the_types_of_postgres`.
+- **A regression,** found by the tester of the fix (a model). It visited the value twice, so nested conditions took exponential time. It now visits it once; `test_nested_between_is_typed_in_linear_time` failed before that.

@@ -278,3 +278,12 @@ def test_from_clause_types_an_array_before_the_select_list(connection, reference
     source = "SELECT * FROM (VALUES (timestamptz '2020-01-01 00:00+00')) v (instant) WHERE instant = ANY ($1)"
     arguments = f"SELECT cardinality($1::{cast}) FROM ({source}) s", [(None, text)]
     assert fetch_text_or_sqlstate(connection, *arguments) == fetch_text_or_sqlstate(reference, *arguments)
+
+
+def test_nested_between_is_typed_in_linear_time(empty_cluster):
+    value = "1"
+    for _ in range(24):
+        value = f"(SELECT count(*)::int FROM (VALUES (1)) AS one WHERE {value} BETWEEN $1 AND $1 + 1)"
+    with empty_cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '20s'")
+        assert fetch_text_or_sqlstate(connection, f"SELECT {value}", [(None, "1")]) == [[b"1"]]

@@ -207,7 +207,7 @@ impl Inference {
             && has_parameter(high)
         {
             self.visit_expr(&value.clone().gt_eq(low.clone()), schema)?;
-            return self.visit_expr(&value.clone().lt_eq(high.clone()), schema);
+            return self.visit_expr(high, schema);
         }
         if let Some(subquery) = crate::sql::get_subquery(expr) {
             self.visit_plan(&subquery.subquery)?;
