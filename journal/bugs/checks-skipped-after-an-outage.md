@@ -9,3 +9,5 @@
 - **Cost.** A query fails if a link in an Iceberg table without a catalog leads to storage that hangs. A sampled file that always fails or hangs delays each statement by up to 5 s for each table, instead of one statement a minute.
 - **Still open.** While a sampled file is unreadable or slow, its logged bounds are trusted like those of an unsampled one: `checked_on_slow_storage` in `tests/known_bugs/test_lake_issues.py`.
 - **Tests.** `tests/lake/test_checks_during_outages.py`, whose five cases of outages failed without the fix. The status 503 in `tests/lake/test_skipped_objects.py` guards the undoing.
+- **A regression that stays.** On a server that queues requests for over 10 s, the search for moved metadata can itself overload it, and fail the query (`overloaded_metadata`). The alternative is old rows.
+  A long string that contradicts its log only in its last character is not noticed (`last_character`).

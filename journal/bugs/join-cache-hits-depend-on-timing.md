@@ -18,3 +18,4 @@
 - **Cost.** Lanes idle until the slowest has finished its part, and fewer convert if memory is short. It was not timed.
 - **Tests.** That test has its assertion for two threads again, and needs 90% with one. `lanes_do_not_bypass_the_cache_while_one_stalls` and `lanes_that_are_refused_memory_leave_their_partitions_to_one_that_has_it`
   in `crates/operators/tests/operators/join.rs`. The last lane's spilling has no deterministic test.
+- **Cost,** from the tester of the fix (a model), on a loaded machine. One worker of 8 to 32 threads took up to about twice as long for such joins, though 8 or 12 threads spilled less. With 2 or 4 threads most runs were about as fast.

@@ -12,3 +12,4 @@
 - **Still open,** found by its fixer (a model) in 1,812 comparisons with PostgreSQL. A first use beside a `varchar` column, as in `coalesce(name, $1)` or `tags && $1`, still gives `text`, since the planner infers from the engine's types.
   An array that is first compared with a `char(n)` is a `varchar[]` instead of a `bpchar[]`, so a later use keeps its spaces. Test: `test_char_ignores_spaces_of_a_parameter_with_two_uses`.
 - **Test.** `test_described_statement_runs_with_its_value` and five statements in `tests/clients/test_parameter_types.py`. The former failed before the fix.
+- **A regression** of the cast to `varchar`, found by its tester (a model): one in a window's key or `DISTINCT ON` counts as the first use, in 7 of 1,272 statements that were aimed at it. The fixed form is commoner, so it stays (`char_ignores`).

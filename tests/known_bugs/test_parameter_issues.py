@@ -2,12 +2,65 @@
 
 import adbc_driver_flightsql.dbapi as flight_sql
 import pyarrow as pa
+import pytest
 from known_issues import check_equal, deterministic_issue
 
+from harness.postgres import fetch_text_or_sqlstate
 
-@deterministic_issue
+pytestmark = deterministic_issue
+
+
+@pytest.fixture(scope="module")
+def connection(empty_cluster):
+    with empty_cluster.connect() as connection:
+        connection.execute("""CREATE TABLE parcels AS
+            SELECT 1 AS id, 5::float8 AS weight, date '2026-03-02' AS day, timestamp '2026-03-01 12:00' AS scanned_at""")
+        yield connection
+
+
 def test_time_parameter_of_flight_sql_has_a_type(empty_cluster):
     """Arrow's JDBC driver binds a value only in the described type."""
     url = f"grpc://127.0.0.1:{empty_cluster.coordinators[0].flight_port}"
     with flight_sql.connect(url, autocommit=True) as client, client.cursor() as cursor:
         check_equal(cursor.adbc_prepare("SELECT $1::timestamp").types, [pa.timestamp("us")])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM parcels WHERE day BETWEEN $1 AND $1 + 7",
+        "SELECT count(*) FILTER (WHERE scanned_at >= $1 AND scanned_at < $1 + interval '1 day') FROM parcels",
+        "SELECT sum(CASE WHEN day >= $1 AND day < $1 + 7 THEN 1 END) FROM parcels",
+    ],
+)
+def test_repeated_parameter_in_date_arithmetic(connection, sql):
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "2026-03-01")]), [[b"1"]])
+
+
+@pytest.mark.parametrize("call", ["ntile($1)", "lag(id, $1, 1)", "nth_value(id, $1)"])
+def test_untyped_window_offset(connection, call):
+    sql = f"SELECT {call} OVER (ORDER BY id) FROM parcels"
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "1")]), [[b"1"]])
+
+
+@pytest.mark.parametrize(
+    ("sql", "text", "expected"),
+    [
+        ("SELECT CASE weight WHEN $1 THEN $1 / 2 END FROM parcels", "5", b"2.5"),
+        ("SELECT date($1) FROM parcels", "2026-03-05 23:00-08", b"2026-03-06"),
+    ],
+)
+def test_parameter_has_the_type_of_its_first_use(connection, sql, text, expected):
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[expected]])
+
+
+def test_padded_element_needs_no_more_memory(connection):
+    text = "{" + ",".join(['"a "', *map(str, range(99_999))]) + "}"
+    sql = "SELECT count(*) FROM unnest($1::varchar[])"
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[b"100000"]])
+
+
+def test_char_ignores_no_spaces_after_a_varchar_cast_in_a_key(connection):
+    sql = """SELECT DISTINCT ON ($1::varchar = code) coalesce($1, code) = code::char(3)
+        FROM (VALUES ('ab'::text)) AS codes (code)"""
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "ab ")]), [[b"f"]])

@@ -1,11 +1,11 @@
-"""A backup that is copied over a store that has moved, and not committed since, replays the later commits."""
+"""Copies and old disks of a store that a coordinator takes for what they are not."""
 
 import shutil
 from contextlib import closing
 
 from known_issues import check_equal, deterministic_issue
 
-from harness.cluster import ClusterConfig, Coordinator
+from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import wait_until
 
 
@@ -45,3 +45,38 @@ def test_backup_over_a_moved_idle_store_replays_no_commit(tmp_path):
     copy_store(backup, store)
     if (names := run_statements(store, tmp_path)) is not None:
         check_equal(names, ["kept"])
+
+
+@deterministic_issue
+def test_earlier_releases_empty_disk_is_refused(tmp_path):
+    store, snapshot = tmp_path / "store", tmp_path / "snapshot"
+    run_statements(store, tmp_path)
+    # 0.5.0 wrote no `lineage`.
+    shutil.copytree(store, snapshot, ignore=shutil.ignore_patterns("lineage"))
+    run_statements(store, tmp_path, "CREATE VIEW confirmed AS SELECT 1")
+    shutil.rmtree(store)
+    snapshot.rename(store)
+    check_equal(run_statements(store, tmp_path), None)
+
+
+@deterministic_issue
+def test_restored_empty_snapshot_admits_every_coordinator(tmp_path):
+    store, snapshot, state_directory = tmp_path / "store", tmp_path / "snapshot", tmp_path / "first"
+    config = ClusterConfig(worker_count=0, store=store)
+    with Cluster(config, state_directory):
+        wait_until((store / "probe").exists, "the store is in use")
+    shutil.copytree(store, snapshot)
+    with Cluster(config, state_directory) as cluster:
+        cluster.execute("CREATE SCHEMA later")
+        wait_until(lambda: list(state_directory.glob(".stores/*/record")), "the commit is recorded")
+    shutil.rmtree(store)
+    snapshot.rename(store)
+    (store / "probe").unlink()
+    with Cluster(config, tmp_path / "second"):
+        wait_until((store / "probe").exists, "the restored store is in use")
+        with closing(Coordinator(config, state_directory, 9)) as coordinator:
+            wait_until(
+                lambda: "coordinator ready" in coordinator.read_log() or not coordinator.is_running(),
+                "the start ends",
+            )
+            check_equal(coordinator.is_running(), True)
