@@ -58,6 +58,7 @@ STATEMENTS = [
     "SELECT $1::char(5) = 'a', $2::bpchar, ($3)::character(2), length($4), $4::char(5) = 'a'",
     "SELECT 1 FROM t WHERE weight BETWEEN $1 AND $1 + 10 OR price NOT BETWEEN $2 AND $2 * 3 / 2",
     "SELECT price BETWEEN SYMMETRIC $1 AND $1 + 10, price BETWEEN $2 AND $2 + $3 FROM t",
+    "SELECT day BETWEEN $1 AND $1 + 7, local_time BETWEEN $2 AND $2 + INTERVAL '1 day' FROM t",
     "SELECT $1 BETWEEN price AND $1 + 10, id BETWEEN $2 AND $3 * 1.5 FROM t",
 ]
 # The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.

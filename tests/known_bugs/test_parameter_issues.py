@@ -28,7 +28,6 @@ def test_time_parameter_of_flight_sql_has_a_type(empty_cluster):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT count(*) FROM parcels WHERE day BETWEEN $1 AND $1 + 7",
         "SELECT count(*) FILTER (WHERE scanned_at >= $1 AND scanned_at < $1 + interval '1 day') FROM parcels",
         "SELECT sum(CASE WHEN day >= $1 AND day < $1 + 7 THEN 1 END) FROM parcels",
     ],
@@ -44,14 +43,19 @@ def test_untyped_window_offset(connection, call):
 
 
 @pytest.mark.parametrize(
-    ("sql", "text", "expected"),
+    ("sql", "texts", "expected"),
     [
-        ("SELECT CASE weight WHEN $1 THEN $1 / 2 END FROM parcels", "5", b"2.5"),
-        ("SELECT date($1) FROM parcels", "2026-03-05 23:00-08", b"2026-03-06"),
+        ("SELECT CASE weight WHEN $1 THEN $1 / 2 END FROM parcels", ["5"], b"2.5"),
+        (
+            "SELECT scanned_at = $1 AND $1 BETWEEN $2 AND $2::date + 1 FROM parcels",
+            ["2026-03-01 12:00", "2026-03-01 13:00"],
+            b"f",
+        ),
+        ("SELECT date($1) FROM parcels", ["2026-03-05 23:00-08"], b"2026-03-06"),
     ],
 )
-def test_parameter_has_the_type_of_its_first_use(connection, sql, text, expected):
-    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[expected]])
+def test_parameter_has_the_type_of_its_first_use(connection, sql, texts, expected):
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text) for text in texts]), [[expected]])
 
 
 def test_padded_element_needs_no_more_memory(connection):
