@@ -11,13 +11,11 @@ from pathlib import Path
 import asyncpg
 import pyarrow as pa
 import pyarrow.parquet as pq
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.lake import DeltaLog
 from harness.mock_bucket import MockBucket, RequestHandler
-
-pytestmark = deterministic_issue
 
 DAY_COUNT = 40
 UNSAMPLED_DAY = 3
@@ -35,6 +33,7 @@ def write_days(directory, usual_columns, unsampled_columns):
         pq.write_table(pa.table(columns), partition / "0.parquet")
 
 
+@deterministic_issue
 def test_eight_wider_columns_of_one_file_are_read(tmp_path):
     names = [f"c{index}" for index in range(8)]
     write_days(tmp_path, {name: [7] for name in names}, {name: [0.5] for name in names})
@@ -43,6 +42,7 @@ def test_eight_wider_columns_of_one_file_are_read(tmp_path):
         check_equal(rows, [(*[0.5] * len(names), UNSAMPLED_DAY)])
 
 
+@deterministic_issue
 def test_described_statement_returns_a_widened_column(tmp_path):
     write_days(tmp_path, {"x": [7]}, {"x": [0.5]})
 
@@ -59,6 +59,7 @@ def test_described_statement_returns_a_widened_column(tmp_path):
         check_equal(asyncio.run(fetch_minimum(cluster.port)), 0.5)
 
 
+@deterministic_issue
 def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
     log = DeltaLog(tmp_path / "data/t")
     log.commit_schema({"id": "long"})
@@ -74,6 +75,7 @@ def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
         check_equal(fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM t"), "XX001")
 
 
+@deterministic_issue
 def test_last_character_of_a_footer_contradicts_the_log(tmp_path):
     values = [f"PARCEL-000000000{digit}" for digit in "159"]
     log = DeltaLog(tmp_path / "data/t")
@@ -91,6 +93,7 @@ class SlowHandler(RequestHandler):
         super().do_GET()
 
 
+@deterministic_issue
 def test_logged_bounds_are_checked_on_slow_storage(tmp_path):
     log = DeltaLog(tmp_path / "data/t")
     log.commit_schema({"id": "long"})
@@ -117,6 +120,7 @@ class TruncatingHandler(RequestHandler):
         self.wfile.write(body[: len(body) // 2])
 
 
+@intermittent_issue
 def test_truncated_responses_fail_a_query_within_a_minute(tmp_path):
     generator = random.Random(1)
     pq.write_table(pa.table({"id": [generator.getrandbits(40) for _ in range(50_000)]}), tmp_path / "file")

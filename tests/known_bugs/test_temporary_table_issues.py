@@ -5,7 +5,7 @@ from contextlib import suppress
 from threading import Condition, Event
 
 import pytest
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate, intermittent_issue
+from known_issues import check_equal, fetch_rows_or_sqlstate, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket, RequestHandler
@@ -56,7 +56,7 @@ def test_late_write_of_its_coordinator_removes_no_claim(tmp_path, monkeypatch):
 
 
 @pytest.mark.skipif("HARNESS_PREVIOUS_BINARY_DIRECTORY" not in os.environ, reason="needs a build of 0.5.0")
-@deterministic_issue
+@intermittent_issue
 def test_temporary_table_outlasts_an_earlier_releases_collector(tmp_path):
     config = ClusterConfig(worker_count=1, coordinator_arguments=["--orphan-timeout=3s"])
     other_directory = os.environ["HARNESS_PREVIOUS_BINARY_DIRECTORY"]

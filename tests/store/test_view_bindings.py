@@ -2,7 +2,6 @@
 
 import json
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -11,8 +10,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket
-from harness.process import wait_until
-from harness.session import raises_sqlstate
+from harness.session import fetch_after_change, raises_sqlstate
 from harness.store_documents import decode_document, encode_document, remove_bindings
 
 TABLES = "CREATE TABLE t AS SELECT 1 AS id, 10 AS net; CREATE TABLE u AS SELECT 1 AS id, 12 AS gross"
@@ -462,15 +460,8 @@ def test_earlier_view_keeps_its_meaning_if_it_changes_during_a_replacement(
 ):
     create_earlier_view(lake_cluster, tmp_path, "parcels AS TABLE archive UNION ALL TABLE recent")
     sql = "CREATE OR REPLACE TABLE recent AS SELECT weight, price FROM recent"
-    lake_cluster.workers[0].pause()
-    with ThreadPoolExecutor() as executor:
-        replacement = executor.submit(lake_cluster.execute, sql)
-        running_sql = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE 'CREATE OR%'"
-        wait_until(lambda: lake_cluster.fetch_rows(running_sql), "the replacement runs")
-        lake_cluster.execute(change)
-        lake_cluster.workers[0].resume()
-        with raises_sqlstate("40001", 'view "parcels"'):
-            replacement.result()
+    with raises_sqlstate("40001", 'view "parcels"'):
+        fetch_after_change(lake_cluster, sql, lambda: lake_cluster.execute(change))
     assert lake_cluster.fetch_value(f"SELECT sum(price) FROM {view_name}") == 600
     lake_cluster.execute(sql)
     with raises_sqlstate("42703"):
