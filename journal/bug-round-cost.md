@@ -1,5 +1,24 @@
 # What the bug round's fixes cost
 
+3760657 against d3e90b32, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran `scripts/bench solo --repeats 1` and
+`scripts/bench varied --burst` on new clusters, at scale 0.05. All 37 answers of each round were right, and no worker passed its cap.
+
+| Seconds, each run | 3760657 | d3e90b32 | Ratio of the medians |
+|---|---|---|---|
+| `route_day` | 2.25, 2.10, 2.33 | 2.39, 2.28, 2.63 | 1.07 |
+| `parcel_rollup` | 3.56, 3.61, 3.52 | 3.35, 3.50, 3.86 | 0.98 |
+| `undelivered` | 0.87, 0.85, 1.03 | 0.80, 0.86, 1.01 | 0.99 |
+| `top_customers` | 0.58, 0.50, 0.61 | 0.47, 0.52, 0.58 | 0.90 |
+| `depot_week` | 0.174, 0.150, 0.183 | 0.169, 0.174, 0.174 | 1.00 |
+| `depot_day` | 0.013, 0.013, 0.013 | 0.013, 0.013, 0.016 | 1.00 |
+| The `varied` burst | 20.3, 22.9, 22.5 | 21.3, 21.9, 25.1 | 0.97 |
+| Its `route_day`, median | 17.6, 22.8, 16.6 | 14.1, 17.5, 22.1 | 0.99 |
+| Its `depot_day`, median | 0.056, 0.052, 0.046 | 0.046, 0.053, 0.073 | 1.02 |
+
+These workers have two threads. On a loaded machine, the wait for a join's cache took [up to twice as long](bugs/join-cache-hits-depend-on-timing.md) with 8 to 32. S3, Delta and Iceberg are not timed.
+
+## Up to c218ada8
+
 3760657 against c218ada8, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran
 `scripts/bench solo --repeats 1 --skip-duckdb` and `scripts/bench varied --burst --skip-duckdb` on new clusters, at scale 0.05 and with an empty partition cache.
 All 37 answers of each round were right, and no worker passed its cap.
@@ -20,7 +39,7 @@ S3, Delta and Iceberg were not timed, and most added requests are there.
 
 ## From c218ada8 to 939f0436
 
-`python -m bench.phases` at scale 0.1 on such a machine, in turn, with exact answers. The fixes after 939f0436 are not timed.
+`python -m bench.phases` at scale 0.1 on such a machine, in turn, with exact answers. The later fixes are not timed on that many workers.
 
 | `route_day`, each run | c218ada8 | 939f0436 |
 |---|---|---|
@@ -32,7 +51,7 @@ Apart from the first run, which was slow in every stage, **400 workers take 8% l
 
 ## After 6c920124
 
-No benchmark has run. Testers measured these on a loaded machine:
+Testers measured these on a loaded machine:
 
 | Fix | Cost |
 |---|---|

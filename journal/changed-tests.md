@@ -125,7 +125,7 @@ A tester (a model) read these, and wrote none of them.
 | `test_restarts.py`, the two neighbours; `test_slow_uploads.py`; `test_user_turns.py` | Exactly four crashes; bystanders keep one attempt; one expected failure fewer | Stricter |
 | `crates/store/tests`, `test_store_age.py`, `test_full_store.py`, `transport/faults.rs` | They follow format 2 and `Failure` | As strict |
 | `test_store_upgrade.py` | Coordinators share a store only with a build of the same format | It follows a weaker promise: no earlier release can use a migrated store. The test with a running one is skipped without its binaries |
-| `tools/faults` | Writers, more faults, and only 42704 for a missing result | Stricter. `test_faults.py` gives the new cancellation check 30 s, so CI does not check its 2 s |
+| `tools/faults` | Writers, more faults, and only 42704 for a missing result | Stricter. `test_faults.py` gives the new cancellation check 8 s, so CI does not check its 2 s |
 
 ## Seed 19 of the memory audit
 
@@ -243,14 +243,23 @@ Five testers and a reviewer (models), who wrote neither the tests nor the change
 | `--compound`; `crash_until_failed`; the larger worker; the gradual shutdown; evicted members; the short query beside a quarantine; the gzipped metadata's RSS; `stalled_delivery`; the scanner's scratch; known bugs that became regular tests | Restored: 15 s and no error, four attempts, real processes, a cached join, 5 s | As strict or stricter |
 | `hung_spill_disks_are_faults_but_no_spill_errors_of_a_query` | Still the 16th fault, not the fourth | Unchanged since 3760657. A hung disk interrupts every query of its worker, so four would let four faulty workers fail a query |
 | Eight modules of `tests/execution` | They run with the partition cache instead of without it. The other 13 run both ways | As strict, since no assertion changed. They no longer cover the cache being off |
-| The 2 s of a cancellation | A fixer subtracted waits for a CPU, to check 2 s in CI's fault check | **Weaker**: under load, a sleep of 5 s counted as 0.2 s. **Undone.** `test_cancellation_time.py` and `scripts/check-faults` have 2 s of wall time, and CI's fault check 30 s |
+| The 2 s of a cancellation | A fixer subtracted waits for a CPU, to check 2 s in CI's fault check | **Weaker**: under load, a sleep of 5 s counted as 0.2 s. **Undone.** `test_cancellation_time.py` and `scripts/check-faults` have 2 s of wall time, and CI's fault check now 8 s |
 | `test_snapshot_whose_head_lags_keeps_every_commit` | It expects a refusal, applies its remedy, and checks the same rows | **Weaker**, and justified: its input equals a backup that was copied over its store |
 | `test_stored_table_hides_no_later_directory` | It repeats the query until 42P07 | **Weaker** in timing, stricter in outcome |
 | `sql_fuzz.scopes` | It draws an unknown name again if an earlier output has it | **Slightly weaker**, and justified: that is a documented extension |
 | `test_31_queries_run_at_once_on_the_partition_cache`, which is new | Scale 0.01 became 0.002 | **Weaker** workload, with no recorded reason |
 | New tests of Flight SQL's parameter types, `join_drops`, correlated conditions, `jsonb` subscripts and a numbered marker | Cases went with the parts of their fixes that were undone | **Weaker** than their first forms. The first three are known issues, and the subscripts were a feature |
 
-`test_cache_is_exact_and_is_used_only_for_similar_orders` [changed after a failure](bugs/join-cache-hits-depend-on-timing.md). A reviewer (a model) found it stricter with one thread, and **not as strict** with two, where even no hits pass, so step 5 is unmet.
+## Tests that changed with the fourth fixes after 0.5.0
 
-**Nobody else has checked these,** which went with two undone fixes. `test_store_is_upgraded_again_after_a_rollback` omits `probe` again, and the test with a real edab888 deletes it: both now check the remedy of
-`after_a_rollback`. `test_old_disk_with_a_new_probe_is_no_rollback` lost its half about a field that no longer exists. The asyncpg test of a widened column became the known issue `widened_column`.
+A tester and a reviewer (models), who wrote neither the tests nor the changes, gave these verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_cache_is_exact_and_is_used_only_for_similar_orders` | It had become an expected failure on two threads [after a failure](bugs/join-cache-hits-depend-on-timing.md). The system is fixed, and the assertion is back | Stricter |
+| `test_faults.py`, `tools/faults/rules.py` | A cancellation has 8 s instead of 30. `failed N times` needs four faults of one kind | Stricter: of 200,000 random cases, no error became permitted. The rule still counts faults and not workers, and accepts any SQLSTATE but 08006 for storage |
+| Eleven known issues that became regular tests, and further cases of parameters, catalog names and skipped files | Exact outcomes. `fails_no_drop` has 20,000 rows instead of 100,000, and `having_min` reads `VALUES` | Stricter, or as strict |
+| The three tests of the rollback's undone fix | They delete or omit `probe`, and one lost its case of another log with the current probe | **Weaker.** The first expectation is the known issue `after_a_rollback` |
+| The new tests of a slow store's logins, of a worker's probe, and of a stalled lane | | Each can pass without meeting its fault, on a slow machine. Each was seen to fail without its fix |
+
+Nobody has checked the asyncpg test of a widened column, which became the known issue `widened_column`.

@@ -11,7 +11,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Hangs and failures
 
 - While the Iceberg catalog hangs and a view reads it, a listing of columns fails after two timeouts, or 48 s. One took 75 s, which six such queries did not repeat.
-- A data file on S3 whose every response is cut failed its query only after 82 to 120 s.
 - `a @> a` and `jsonb - text[]` are quadratic, though cancellable, and `EXISTS` over `unnest` takes 8 times as long as a lateral join.
 - On a slow link, reservations outlasted a cancelled query by 12 s.
 - Scans on a hung mount can delay other queries for the first 15 s.
@@ -21,7 +20,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `part_check.rs` delays `Finished` by up to 2 s, so a worker's later messages can overtake it.
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
-- After a coordinator was killed, writes on the other waited up to 14 s, and so did its shutdown. The cause is probably a ticket in `commit_queue/`, which lasts 15 s. One slow shutdown had no kill, but 68 further ones did not repeat it.
+- One shutdown of a coordinator took about 14 s without a kill, which 68 further ones did not repeat. After a kill, that is the documented ticket in `commit_queue/`.
 
 ## Intended
 
@@ -69,9 +68,21 @@ None has a test. Each was seen once, or comes from reading the code.
 | Area | Lead |
 |---|---|
 | Faults | An even split of 24 workers failed one of five narrow queries with 08006. Each recurrence of an isolation seems to cost a gather three attempts. Not tested: the connectivity check on hundreds of workers, and probes of hung disks |
-| Lake | `+` and `;` are not escaped in the catalog's URLs, so a Java server might return another table. Commits of real Spark have not met the new checks of counts. Polars' files without a log are read as a directory |
+| Lake | Commits of real Spark have not met the new checks of counts. Polars' files without a log are read as a directory |
 | Lake | An unsampled duration is never widened. With an all-NULL sample, the type may depend on which file fails first. Any error of `--data` but an I/O error clears a 42P07 |
-| Clients | The history keeps the last word of `SELECT (1) SET PASSWD = word`. `x = ANY($1) AND x IN (SELECT unnest($1))` is 42883 unless `x` is text. `executemany` of small inserts took 1.6 to 2.4 times the CPU time of 6c920124 on a loaded machine |
-| Store | If a full bucket answers 507, each block of the reserve seems to cost 11 s, so a drop that needed four failed with 40003. A collector might overwrite a temporary table's new claim, which a second long pause would turn into a loss |
-| SQL | A bare `SELECT * FROM query_result(...)` of 0.4.0 pads scales. `FETCH FIRST (NULL) ROWS WITH TIES` returns all rows |
+| Clients | `x = ANY($1) AND x IN (SELECT unnest($1))` is 42883 unless `x` is text. `executemany` of small inserts took 1.6 to 2.4 times the CPU time of 6c920124 on a loaded machine |
+| Store | If a full bucket answers 507, each block of the reserve seems to cost 11 s, so a drop that needed four failed with 40003. |
 | SQL | JSON with many escapes is 1.5 to 2.5 times slower than in 6c920124. Views with column lists, nested 30 deep, plan in 5.2 s instead of 3.2 s |
+
+## From the testers of the fourth fixes after 0.5.0
+
+None has a test. Each was seen once or twice, or comes from reading the code.
+
+| Area | Lead |
+|---|---|
+| Store | A power loss that removes `probe` would make a damaged store look like a backup. A backup over a store whose `reserve/` is used up may skip the check for later commits. A first start on a restored, full disk may keep the old lineage id |
+| Store | The repeated deletion of empty claims, or a cancelled commit's write of them, may have the race of `late_write_of_its`. Transactions on only temporary tables may take five sixths of the reserve. A view of 0.5.0 over an Iceberg schema may get no check while no catalog is configured |
+| Faults | A commit of over about 2.5 MB may not survive one lost request. A `COPY` that was 2.2 s old at its coordinator's kill was in no history. Two queries that together exceeded one worker's `--spill-quota` both failed with 53100. A lane that is refused memory once converts no further partition for a join's cache |
+| Lake | Logged bounds of floats and binaries are never compared with footers. One failing stray directory of an Iceberg table fails `information_schema.columns` for its schema. One query timed out at 90 s, with 16% of requests failing and pauses. A struct's all-NULL field of another type is 42804. Delta's partition value `''` is NULL |
+| Clients | While the catalog's reads were delayed, a dropped administrator's `pg_terminate_backend` succeeded. An invalid Flight token seems to wait for the store twice. A parameter in a window's `ORDER BY` is typed earlier than in PostgreSQL, and one in a pruned `WHERE` is `text` |
+| Clients | `$1::varchar[] IS NULL` beside `($1)[1]` or `unnest($1)` fails. One `RETURNING` with `$1::varchar` in a subquery is now 0A000. `'t'::text::regclass` in a view ignores the reader's `search_path` |

@@ -7,3 +7,4 @@
 - **Still open.** A simple `CASE weight WHEN $1 THEN $1 + 1 END` has the same order of visits. With a date, the query fails in planning, before inference.
 - **Test.** The three statements with `$1 + 10` in `test_clauses_give_the_types_of_postgres`.
 - **A regression,** found by the tester of the fix (a model). It visited the value twice, so nested conditions took exponential time. It now visits it once; `test_nested_between_is_typed_in_linear_time` failed before that.
+- **Still open,** from a later tester (a model), with no time for it. `$1 BETWEEN day AND $2` makes `$2` text and fails, which 0.5.0 did not (`untyped_upper_bound`). Typing the two comparisons in turn should fix it.

@@ -68,3 +68,11 @@ def test_char_ignores_no_spaces_after_a_varchar_cast_in_a_key(connection):
     sql = """SELECT DISTINCT ON ($1::varchar = code) coalesce($1, code) = code::char(3)
         FROM (VALUES ('ab'::text)) AS codes (code)"""
     check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "ab ")]), [[b"f"]])
+
+
+def test_untyped_upper_bound_gets_the_type_of_the_value(connection):
+    sql, parameters = (
+        "SELECT $1 BETWEEN day AND $2 FROM parcels",
+        [(None, "2026-03-02"), (None, "2026-03-03")],
+    )
+    check_equal(fetch_text_or_sqlstate(connection, sql, parameters), [[b"t"]])
