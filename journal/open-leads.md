@@ -86,3 +86,4 @@ None has a test. Each was seen once or twice, or comes from reading the code.
 | Lake | Logged bounds of floats and binaries are never compared with footers. One failing stray directory of an Iceberg table fails `information_schema.columns` for its schema. One query timed out at 90 s, with 16% of requests failing and pauses. A struct's all-NULL field of another type is 42804. Delta's partition value `''` is NULL |
 | Clients | While the catalog's reads were delayed, a dropped administrator's `pg_terminate_backend` succeeded. An invalid Flight token seems to wait for the store twice. A parameter in a window's `ORDER BY` is typed earlier than in PostgreSQL, and one in a pruned `WHERE` is `text` |
 | Clients | `$1::varchar[] IS NULL` beside `($1)[1]` or `unnest($1)` fails. One `RETURNING` with `$1::varchar` in a subquery is now 0A000. `'t'::text::regclass` in a view ignores the reader's `search_path` |
+| Clients | `day BETWEEN SYMMETRIC $1 AND $1 + 7` and `price BETWEEN $1 AND (SELECT $1 + 1)` are 22P02. A concurrent rename of an earlier view's other table fails a replacement with 42P01, not 40001 |

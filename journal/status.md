@@ -50,8 +50,8 @@ The tree continues 3760657. Its parent, 1ca152b, has features for a later round;
 | The record, with 762 faults on f42007cb | An hour | 4: three false errors and a stall |
 | The operator's tools | An hour | 4, with a narrow loss and a hang |
 | Clients, SQL and connectors | An hour | 5, with four wrong answers |
-| Five testers of the fixes | 27 to 32 minutes each | 24, half of them regressions of those fixes. The join's tester found only a slowdown |
-| The tester of the last corrections | 25 minutes | At least 4, none fixed |
+| Five testers of the fixes | 27 to 32 minutes each | 24, of which 14 were regressions of those fixes. The join's tester found only a slowdown |
+| The tester of the last corrections | 25 minutes | 4, none fixed |
 
 ## 42. Losses, security and CI
 
@@ -59,7 +59,7 @@ The tree continues 3760657. Its parent, 1ca152b, has features for a later round;
 |---|---|
 | The scripts pass | **Missed**: see above |
 | Each fix has a test that was seen to fail | Met for this submission's. **Not for** submission 2's Rust tests and late tests, submission 3's last fault fixes, JSON's unescaping, or the undoing of the rollback's fix |
-| 30 minutes of a new tester for each group | Nearly: three groups had 25 to 28 minutes |
+| 30 minutes of a new tester for each group | Nearly: four groups had 22 to 28 minutes with their binaries |
 | The S3 fault test 10 of 10, and the other five 20 of 20 | Met on c218ada8, and not repeated |
 | Four released stores open whole | Met, in CI |
 | The main job | Exact and under the cap |

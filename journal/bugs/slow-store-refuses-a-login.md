@@ -13,5 +13,5 @@
 - **Limit.** A store that is slower than that counts as down: a revoked user can log in, and read `system.*`.
 - **Tests.** `tests/clients/test_stale_catalog.py`.
 - **Two finds of its tester** (a model), both fixed. The wait preceded the server's first byte, so `pg_isready` reported no response; it now follows the client's first message.
-  A whole saved result and an export checked only the cached user, so a dropped or demoted administrator could read or write one while the catalog's reads were delayed. With passwords they now read the catalog first, which costs one request.
+  A whole saved result and an export checked only the cached user, so a dropped or demoted administrator could read or write one while the catalog's reads were delayed. With passwords they now read the catalog first, which costs one request, and fails them with 58030 while only the catalog is unreadable.
   Their tests in that module failed without the fixes.
