@@ -1,19 +1,22 @@
 # What the bug round's fixes cost
 
-3760657 against d3e90b32, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran `scripts/bench solo --repeats 1` and
+3760657 against 6092bbf8, in turn, on a 32-vCPU AMD EPYC VM with no other work: one untimed round, then three. Each round ran `scripts/bench solo --repeats 1` and
 `scripts/bench varied --burst` on new clusters, at scale 0.05. All 37 answers of each round were right, and no worker passed its cap.
 
-| Seconds, each run | 3760657 | d3e90b32 | Ratio of the medians |
+| Seconds, each run | 3760657 | 6092bbf8 | Ratio of the medians |
 |---|---|---|---|
-| `route_day` | 2.25, 2.10, 2.33 | 2.39, 2.28, 2.63 | 1.07 |
-| `parcel_rollup` | 3.56, 3.61, 3.52 | 3.35, 3.50, 3.86 | 0.98 |
-| `undelivered` | 0.87, 0.85, 1.03 | 0.80, 0.86, 1.01 | 0.99 |
-| `top_customers` | 0.58, 0.50, 0.61 | 0.47, 0.52, 0.58 | 0.90 |
-| `depot_week` | 0.174, 0.150, 0.183 | 0.169, 0.174, 0.174 | 1.00 |
-| `depot_day` | 0.013, 0.013, 0.013 | 0.013, 0.013, 0.016 | 1.00 |
-| The `varied` burst | 20.3, 22.9, 22.5 | 21.3, 21.9, 25.1 | 0.97 |
-| Its `route_day`, median | 17.6, 22.8, 16.6 | 14.1, 17.5, 22.1 | 0.99 |
-| Its `depot_day`, median | 0.056, 0.052, 0.046 | 0.046, 0.053, 0.073 | 1.02 |
+| `route_day` | 2.34, 2.13, 2.35 | 2.09, 2.25, 2.08 | 0.90 |
+| `parcel_rollup` | 3.22, 3.07, 3.38 | 3.11, 3.57, 3.18 | 0.99 |
+| `undelivered` | 0.92, 0.91, 0.84 | 0.75, 0.86, 0.81 | 0.89 |
+| `top_customers` | 0.50, 0.46, 0.53 | 0.44, 0.53, 0.48 | 0.96 |
+| `depot_week` | 0.161, 0.160, 0.158 | 0.134, 0.169, 0.161 | 1.01 |
+| `depot_day` | 0.013, 0.012, 0.011 | 0.012, 0.015, 0.014 | 1.17 |
+| The `varied` burst | 18.6, 19.8, 18.8 | 27.2, 22.6, 20.3 | 1.20 |
+| Its `route_day`, median | 16.0, 15.9, 14.7 | 24.4, 19.9, 14.5 | 1.25 |
+| Its `depot_day`, median | 0.067, 0.055, 0.050 | 0.095, 0.062, 0.041 | 1.13 |
+
+**The burst was slower in every run,** which was not traced. It varies much: two earlier benchmarks of the same kind gave 19.1, 23.7 and 17.4 s for f42007cb against 22.9, 23.0 and 19.9 s,
+and 21.3, 21.9 and 25.1 s for d3e90b32 against 20.3, 22.9 and 22.5 s. d3e90b32 has the same worker and scheduler as 6092bbf8.
 
 These workers have two threads. On a loaded machine, the wait for a join's cache took [up to twice as long](bugs/join-cache-hits-depend-on-timing.md) with 8 to 32. S3, Delta and Iceberg are not timed.
 

@@ -33,7 +33,7 @@ The tree continues 3760657. Its parent, 1ca152b, has features for a later round;
 |---|---|
 | The record | 818 faults and 67,779 statements, with no wrong answer, lost write or exceeded cap. It flagged six statements past 60 s, a cancellation of 2.8 s and a directory on MinIO's disk: [diagnoses](../docs/promises.md#an-independent-record). The machine was overloaded. Its author had made statements that progress past 60 s a lesser finding, and allowed the history 4 s instead of 2, after earlier runs |
 | The upgrade and backups | Two loaded upgrades from 3760657, and six live backups restored on the other kind of store. None of 977 confirmed writes was lost |
-| The cost | [Three rounds against 3760657](bug-round-cost.md), with right answers. The README has their figures |
+| The cost | [Three rounds against 3760657](bug-round-cost.md), with right answers. The burst took 1.2 times as long, and 0.97 times in an earlier benchmark of the same workers. The README has their figures |
 | The known bugs' scripts | 140 of 144 pass; see below |
 | A fresh clone | `scripts/demo` passed, with both workers under the cap. `scripts/test` runs there as part of the last `.ci/run`, whose result is in the submission's note |
 | Every open bug has a test and a line | Yes. CI skips `earlier_releases_collector`, which needs a build of 0.5.0. The leads have neither |
