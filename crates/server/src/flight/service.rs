@@ -11,8 +11,9 @@ use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest,
     HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
 };
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{RowStream, Session};
@@ -109,32 +110,32 @@ async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any>
     Ok(result.as_any())
 }
 
-#[tonic::async_trait]
-impl FlightService for FlightServer {
-    type HandshakeStream = ReplyStream<HandshakeResponse>;
-    type ListFlightsStream = ReplyStream<FlightInfo>;
-    type DoGetStream = ReplyStream<FlightData>;
-    type DoPutStream = ReplyStream<PutResult>;
-    type DoExchangeStream = ReplyStream<FlightData>;
-    type DoActionStream = ReplyStream<arrow_flight::Result>;
-    type ListActionsStream = ReplyStream<ActionType>;
-
-    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
-        let headers = request.into_parts().0;
-        let token = self
-            .authenticate(&headers)
-            .await
-            .and_then(|identity| self.service.issue_token(&self.token_key, &identity));
-        let token = token.map_err(convert_error)?;
-        let header = format!("Bearer {token}").parse().map_err(|_| Status::internal("invalid token"))?;
-        let mut response =
-            Response::new(build_stream([HandshakeResponse { protocol_version: 0, payload: token.into() }]));
-        response.metadata_mut().insert("authorization", header);
-        Ok(response)
+/// These are boxed outside `#[async_trait]`, under whose lifetime bounds the compiler takes minutes to prove `Send`.
+impl FlightServer {
+    fn answer_handshake(
+        &self,
+        request: Request<Streaming<HandshakeRequest>>,
+    ) -> BoxFuture<'_, Reply<ReplyStream<HandshakeResponse>>> {
+        async move {
+            let headers = request.into_parts().0;
+            let token = self
+                .authenticate(&headers)
+                .await
+                .and_then(|identity| self.service.issue_token(&self.token_key, &identity));
+            let token = token.map_err(convert_error)?;
+            let header = format!("Bearer {token}").parse().map_err(|_| Status::internal("invalid token"))?;
+            let mut response = Response::new(build_stream([HandshakeResponse {
+                protocol_version: 0,
+                payload: token.into(),
+            }]));
+            response.metadata_mut().insert("authorization", header);
+            Ok(response)
+        }
+        .boxed()
     }
 
-    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        build_reply(async {
+    fn answer_get_flight_info(&self, request: Request<FlightDescriptor>) -> BoxFuture<'_, Reply<FlightInfo>> {
+        build_reply(async move {
             let mut session = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let info = match find_statement(&command)? {
@@ -148,11 +149,11 @@ impl FlightService for FlightServer {
             };
             Ok(info.with_descriptor(request.into_inner()))
         })
-        .await
+        .boxed()
     }
 
-    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
-        build_reply(async {
+    fn answer_get_schema(&self, request: Request<FlightDescriptor>) -> BoxFuture<'_, Reply<SchemaResult>> {
+        build_reply(async move {
             let (session, _) = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let schema = match find_statement(&command)? {
@@ -163,66 +164,81 @@ impl FlightService for FlightServer {
             };
             Ok(SchemaResult { schema: encode_schema(schema.as_deref().unwrap_or(&Schema::empty()))? })
         })
-        .await
+        .boxed()
     }
 
-    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        let reply = async {
-            let session = self.open_session(request.metadata()).await?;
-            let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
-                return Err(build_request_error("the ticket is not a TicketStatementQuery"));
+    fn answer_do_get(&self, request: Request<Ticket>) -> BoxFuture<'_, Reply<ReplyStream<FlightData>>> {
+        async move {
+            let reply = async {
+                let session = self.open_session(request.metadata()).await?;
+                let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
+                    return Err(build_request_error("the ticket is not a TicketStatementQuery"));
+                };
+                let handle = Handle::parse(&ticket.statement_handle)?;
+                if handle.sql.is_empty() {
+                    return Ok(Response::new(build_stream(handle.messages)));
+                }
+                let interrupt = create_interrupt(&session.0);
+                let rows = handle.fetch_rows(session, &interrupt).await?;
+                let guard = rows.begin_sending(&interrupt);
+                let rows = encode_rows(&self.service, rows);
+                let mut response = Response::new(build_stream([]));
+                response.extensions_mut().insert(RowBody::new(RowResponse { rows, guard, interrupt }));
+                Ok(response)
             };
-            let handle = Handle::parse(&ticket.statement_handle)?;
-            if handle.sql.is_empty() {
-                return Ok(Response::new(build_stream(handle.messages)));
-            }
-            let interrupt = create_interrupt(&session.0);
-            let rows = handle.fetch_rows(session, &interrupt).await?;
-            let guard = rows.begin_sending(&interrupt);
-            let rows = encode_rows(&self.service, rows);
-            let mut response = Response::new(build_stream([]));
-            response.extensions_mut().insert(RowBody::new(RowResponse { rows, guard, interrupt }));
-            Ok(response)
-        };
-        reply.await.map_err(convert_error)
+            reply.await.map_err(convert_error)
+        }
+        .boxed()
     }
 
     /// Binds parameters, and then returns the new handle of a query or runs an update.
-    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let (headers, _, messages) = request.into_parts();
-        build_reply(async {
-            let session = self.open_session(&headers).await?;
-            let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
-            let messages: Vec<FlightData> = messages.await.map_err(|status: Status| match status.code() {
-                Code::ResourceExhausted => error!(OutOfMemory, "{}", status.message()),
-                _ => build_request_error(status),
-            })?;
-            let descriptor = messages.first().and_then(|message| message.flight_descriptor.as_ref());
-            let descriptor = descriptor.ok_or_else(|| build_request_error("DoPut needs a descriptor"))?;
-            let command = decode_command(&descriptor.cmd)?;
-            let Some(mut handle) = find_statement(&command)? else {
-                bail!(Unsupported, "Flight SQL command {} is not supported", command.type_url());
-            };
-            if messages.len() > MAX_PUT_MESSAGE_COUNT {
-                bail!(Unsupported, "a statement takes one row of parameters");
-            }
-            handle.bind_parameters(&decode_parameters(messages).await?)?;
-            // The text of the parameters can be far longer than the request, which has its own charge.
-            let _charge = session.0.account.charge_bytes(handle.encoded_len())?;
-            let result = match command {
-                Command::CommandPreparedStatementQuery(_) => {
-                    let prepared_statement_handle = Some(handle.encode_to_vec().into());
-                    DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
+    fn answer_do_put(
+        &self,
+        request: Request<Streaming<FlightData>>,
+    ) -> BoxFuture<'_, Reply<ReplyStream<PutResult>>> {
+        async move {
+            let (headers, _, messages) = request.into_parts();
+            build_reply(async {
+                let session = self.open_session(&headers).await?;
+                let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
+                let messages: Vec<FlightData> =
+                    messages.await.map_err(|status: Status| match status.code() {
+                        Code::ResourceExhausted => error!(OutOfMemory, "{}", status.message()),
+                        _ => build_request_error(status),
+                    })?;
+                let descriptor = messages.first().and_then(|message| message.flight_descriptor.as_ref());
+                let descriptor = descriptor.ok_or_else(|| build_request_error("DoPut needs a descriptor"))?;
+                let command = decode_command(&descriptor.cmd)?;
+                let Some(mut handle) = find_statement(&command)? else {
+                    bail!(Unsupported, "Flight SQL command {} is not supported", command.type_url());
+                };
+                if messages.len() > MAX_PUT_MESSAGE_COUNT {
+                    bail!(Unsupported, "a statement takes one row of parameters");
                 }
-                _ => DoPutUpdateResult { record_count: handle.run_update(session).await? }.encode_to_vec(),
-            };
-            Ok(build_stream([PutResult { app_metadata: result.into() }]))
-        })
-        .await
+                handle.bind_parameters(&decode_parameters(messages).await?)?;
+                // The text of the parameters can be far longer than the request, which has its own charge.
+                let _charge = session.0.account.charge_bytes(handle.encoded_len())?;
+                let result = match command {
+                    Command::CommandPreparedStatementQuery(_) => {
+                        let prepared_statement_handle = Some(handle.encode_to_vec().into());
+                        DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
+                    }
+                    _ => {
+                        DoPutUpdateResult { record_count: handle.run_update(session).await? }.encode_to_vec()
+                    }
+                };
+                Ok(build_stream([PutResult { app_metadata: result.into() }]))
+            })
+            .await
+        }
+        .boxed()
     }
 
-    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
-        build_reply(async {
+    fn answer_do_action(
+        &self,
+        request: Request<Action>,
+    ) -> BoxFuture<'_, Reply<ReplyStream<arrow_flight::Result>>> {
+        build_reply(async move {
             let (session, _) = self.open_session(request.metadata()).await?;
             let action = request.get_ref();
             let result = match action.r#type.as_str() {
@@ -233,7 +249,42 @@ impl FlightService for FlightServer {
             };
             Ok(build_stream(result.map(|result| arrow_flight::Result::new(result.encode_to_vec()))))
         })
-        .await
+        .boxed()
+    }
+}
+
+#[tonic::async_trait]
+impl FlightService for FlightServer {
+    type HandshakeStream = ReplyStream<HandshakeResponse>;
+    type ListFlightsStream = ReplyStream<FlightInfo>;
+    type DoGetStream = ReplyStream<FlightData>;
+    type DoPutStream = ReplyStream<PutResult>;
+    type DoExchangeStream = ReplyStream<FlightData>;
+    type DoActionStream = ReplyStream<arrow_flight::Result>;
+    type ListActionsStream = ReplyStream<ActionType>;
+
+    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+        self.answer_handshake(request).await
+    }
+
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        self.answer_get_flight_info(request).await
+    }
+
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        self.answer_get_schema(request).await
+    }
+
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        self.answer_do_get(request).await
+    }
+
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        self.answer_do_put(request).await
+    }
+
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        self.answer_do_action(request).await
     }
 
     async fn list_actions(&self, _request: Request<Empty>) -> Reply<Self::ListActionsStream> {
