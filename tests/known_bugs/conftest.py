@@ -1,4 +1,4 @@
-"""Runs each `ID_name.py` here as a test that is expected to fail. The README has a line for each.
+"""Runs each `ID_name.py` here as a test that is expected to fail. docs/known-issues.md has a line for each.
 
 A script runs as its own process, since some need their own namespaces. It exits with 1 while its bug shows,
 with 0 if it does not, and with 2 if its set-up failed. With `--control` it leaves out the bug's trigger.

@@ -1,4 +1,4 @@
-"""The README's known issues with storage that have no script."""
+"""Known issues with storage that have no script."""
 
 import psycopg
 import pytest

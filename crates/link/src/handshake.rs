@@ -15,7 +15,7 @@ use crate::{Connection, LinkConfig};
 
 const MAGIC: [u8; 8] = *b"PLIMSOLL";
 /// Increases with every incompatible change to the control messages, the exchange or the page format.
-const PROTOCOL_VERSION: u8 = 6;
+const PROTOCOL_VERSION: u8 = 7;
 const MODE_NAMES: [&str; 3] =
     ["no cluster secret", "a cluster secret with --allow-plaintext", "a cluster secret with TLS"];
 

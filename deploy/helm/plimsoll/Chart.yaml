@@ -1,5 +1,5 @@
 apiVersion: v2
 name: plimsoll
 description: A distributed SQL engine with a hard memory cap per worker
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.7.0
+appVersion: 0.7.0
