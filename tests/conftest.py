@@ -18,23 +18,6 @@ from harness.programs import require_program
 from harness.reference import connect_duckdb
 from harness.session import Store
 
-SLOWEST_FILES = [
-    "workload",
-    "worker_limits",
-    "control",
-    "faults",
-    "cluster_command",
-    "spilling",
-    "ordering",
-    "exchange",
-]
-
-
-def pytest_collection_modifyitems(items):
-    """Start the slowest files first, so that no pytest worker is left with one at the end."""
-    ranks = {f"test_{name}": rank for rank, name in enumerate(SLOWEST_FILES)}
-    items.sort(key=lambda item: ranks.get(item.path.resolve().stem, len(ranks)))
-
 
 @pytest.fixture(scope="session")
 def generate_freight(tmp_path_factory):

@@ -14,6 +14,7 @@ from harness.process import wait_until
 from harness.proxy import add_worker_with_s3_proxy
 from harness.session import run_in_background
 
+IS_DETERMINISTIC = False
 RETRY_SQL = "SELECT retry_reason FROM system.queries WHERE retry_reason IS NOT NULL"
 
 

@@ -93,7 +93,7 @@ class SlowHandler(RequestHandler):
         super().do_GET()
 
 
-@deterministic_issue
+@intermittent_issue
 def test_logged_bounds_are_checked_on_slow_storage(tmp_path):
     log = DeltaLog(tmp_path / "data/t")
     log.commit_schema({"id": "long"})

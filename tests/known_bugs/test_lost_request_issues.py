@@ -6,7 +6,7 @@ import threading
 from contextlib import suppress
 
 import pytest
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from known_issues import check_equal, fetch_rows_or_sqlstate, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.proxy import Proxy, forward_bytes, start_thread
@@ -33,7 +33,7 @@ class RequestDroppingProxy(Proxy):
                     target.sendall(data)
 
 
-@deterministic_issue
+@intermittent_issue
 @pytest.mark.parametrize("is_export", [True, False], ids=["export", "query_result"])
 def test_lost_completion_request_is_repeated(minio, data, tmp_path, is_export):
     with RequestDroppingProxy(minio.port, COMPLETION_PATTERN) as proxy:

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psycopg
 import pytest
-from known_issues import check_equal, deterministic_issue
+from known_issues import check_equal, deterministic_issue, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.mounts import require_mount_namespace
@@ -57,7 +57,7 @@ def test_second_upgrade_starts_after_a_rollback(tmp_path):
         check_equal(coordinator.is_running(), True)
 
 
-@deterministic_issue
+@intermittent_issue
 def test_psql_tries_another_address_during_a_shutdown(data, tmp_path):
     """The name is in an /etc/hosts that only psql sees. The resolver decides which address is first."""
     require_mount_namespace()

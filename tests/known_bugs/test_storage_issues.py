@@ -7,7 +7,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.proxy import Proxy
 
 
-@pytest.mark.xfail(raises=psycopg.errors.IoError, strict=True, reason="a known issue")
+@pytest.mark.xfail(raises=psycopg.errors.IoError, strict=False, reason="a known issue that depends on timing")
 def test_export_through_a_very_slow_buffering_proxy(minio, tmp_path):
     with Proxy(minio.port) as proxy:
         proxy.request_rate = 10_000

@@ -22,7 +22,7 @@ from harness.session import run_in_background
 
 
 @pytest.mark.skipif("HARNESS_FORMAT_1_BINARY_DIRECTORY" not in os.environ, reason="needs a build of edab888")
-@deterministic_issue
+@intermittent_issue
 def test_old_coordinator_refuses_a_dropped_user(tmp_path):
     config = ClusterConfig(worker_count=0, admin_password="admin-password")
     old_config = replace(

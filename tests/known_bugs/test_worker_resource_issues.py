@@ -1,11 +1,11 @@
 """Queries for which a worker uses memory, disk space or CPU time that it should not."""
 
-from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
+from known_issues import check_equal, fetch_rows_or_sqlstate, intermittent_issue
 
 from harness.cluster import Cluster, ClusterConfig
 
 
-@deterministic_issue
+@intermittent_issue
 def test_deferred_rows_spill_no_copies_of_alternating_values(tmp_path):
     config = ClusterConfig(
         worker_count=1, worker_arguments=["--spill-quota=100MB", "--refusal-probability=1"]

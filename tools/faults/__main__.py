@@ -173,7 +173,7 @@ def check_under_load(options: argparse.Namespace, data_directory: Path, director
 
 def main() -> int:
     options = parse_options()
-    # Unwind, so that no file system is left frozen.
+    # Unwind, to write the record and remove the data.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = (options.work_dir or Path(tempfile.mkdtemp(prefix="plimsoll-faults-"))).resolve()
     print(f"Seed {options.seed}; the logs are in {directory}", flush=True)

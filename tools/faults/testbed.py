@@ -4,6 +4,7 @@ It needs root, in private mount and pid namespaces. Each worker has a mount name
 """
 
 import os
+import sys
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
@@ -17,7 +18,7 @@ from harness.session import Store
 
 DISK_BYTES = 8 << 30
 STORE_KINDS = ("directory", "s3")
-NAMESPACE_COMMAND = ("unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
+NAMESPACE_COMMAND = (sys.executable, "-m", "faults.namespaces")
 
 
 def mount_disk(directory: Path, stack: ExitStack) -> Path:
@@ -43,7 +44,7 @@ class Testbed:
         coordinator_count: int = 2,
     ) -> None:
         """With `table_limit`, the tables are in S3, and it limits what all workers receive from there."""
-        if os.getpid() != 1:
+        if os.getpgrp() != 1:
             raise RuntimeError("the fault check needs its own namespaces: use scripts/check-faults")
         self.network = PrivateNetwork()
         self.store_disk = mount_disk(directory / "store", stack)
