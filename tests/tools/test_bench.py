@@ -25,10 +25,10 @@ from harness.reference import connect_duckdb
 from harness.workload import OCCASIONAL_NAMES, QUERY_NAMES, SHAPE_NAMES, draw_query
 
 
-def run_command(directory, *arguments):
+def run_command(directory, *arguments, module="bench"):
     options = ["--scale=0.00001", "--workers=2", "--duckdb-limits=2", f"--work-dir={directory}"]
     return subprocess.run(
-        [sys.executable, "-m", "bench", *options, *arguments, f"--json={directory / 'runs.json'}"],
+        [sys.executable, "-m", module, *options, *arguments, f"--json={directory / 'runs.json'}"],
         cwd=REPOSITORY_ROOT / "tools",
         env={**os.environ, "XDG_CACHE_HOME": str(directory)},
         capture_output=True,
@@ -55,16 +55,25 @@ def run_benchmark(directory, *arguments):
         ["solo", "--repeats=2", f"--queries={','.join(SHAPE_NAMES)}"],
         ["solo", "--repeats=1", "--queries=variant=20"],
         ["solo", "--repeats=1", "--queries=web", "--scale=0.0002"],
+        ["solo", "--repeats=1", "--queries=payments", "--scale=0.0002"],
         ["peak", "--duration=1", "--kill-worker-after=0.5"],
         ["varied", "--duration=1", "--occasional", "0.1"],
         ["workday", "--duration=1", "--rate=20"],
     ],
-    ids=["solo", "shapes", "variants", "web", "peak", "varied", "workday"],
+    ids=["solo", "shapes", "variants", "web", "payments", "peak", "varied", "workday"],
 )
 def test_benchmark_checks_every_answer(tmp_path, arguments):
     _, runs = run_benchmark(tmp_path, *arguments)
     assert sum(len(run["samples"]) for run in runs if run["engine_name"] == "plimsoll") >= len(QUERY_NAMES)
     assert runs[1]["engine_name"].startswith("duckdb")
+
+
+def test_cpu_time_is_reported_for_both_warm_builds(tmp_path):
+    arguments = ["--workloads=route_day", "--repeats=1", f"--baseline={get_binary_path('plimsoll').parent}"]
+    result = run_command(tmp_path, *arguments, module="bench.cpu_time")
+    assert "\n8 answers checked, 0 wrong" in result.stderr
+    rows = [line.replace("|", " ").split() for line in result.stdout.splitlines() if "route_day" in line]
+    assert [row[:2] for row in rows] == [["route_day", "warm"], ["route_day", "baseline"]]
 
 
 def test_precomputed_references_serve_a_burst_on_two_builds(tmp_path):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from bench import loads, report
 from bench.data import list_parcel_ids
-from bench.engines import CACHE_ENGINE_NAMES, DuckDbEngine, Engine, Run
+from bench.engines import BASELINE, CACHE_ENGINE_NAMES, DuckDbEngine, Engine, Run
 from bench.verification import precompute_digests
 from harness.workload import OCCASIONAL_NAMES, VARIANT, Query, draw_query
 
@@ -118,7 +118,10 @@ class Benchmark:
 
     def run_engines(self, engines: Sequence[Engine]) -> None:
         for engine in engines:
-            if engine.name == CACHE_ENGINE_NAMES["warm"]:
+            if (
+                engine.name in (CACHE_ENGINE_NAMES["warm"], BASELINE)
+                and "warm" in self.options.partition_cache
+            ):
                 self.warm_cache(engine)
         if self.options.benchmark == "solo":
             self.run_solo(engines)

@@ -7,8 +7,8 @@ from pathlib import Path
 import duckdb
 
 from bench.machine import load_into_page_cache
+from bench.sql_data import generate_sql_tables
 from bench.tpc.suite import create_directory_once
-from bench.web_data import generate_web_tables
 from harness.process import run_plimsoll
 from harness.reference import connect_duckdb
 
@@ -41,15 +41,14 @@ def list_parcel_ids(data_directory: Path) -> list[int]:
 
 
 def generate_tables(options: argparse.Namespace, output_directory: str) -> None:
-    if options.uses_web_data:
-        generate_web_tables(Path(output_directory), options.scale, options.seed)
-    else:
+    if options.data_set == "freight":
         run_plimsoll("generate", output_directory, "--scale", options.scale, "--seed", options.seed)
+    else:
+        generate_sql_tables(options.data_set, Path(output_directory), options.scale, options.seed)
 
 
 def prepare_data(options: argparse.Namespace) -> Path:
-    name = "web" if options.uses_web_data else "freight"
-    directory: Path = options.data or options.work_dir / f"{name}-{options.scale}-{options.seed}"
+    directory: Path = options.data or options.work_dir / f"{options.data_set}-{options.scale}-{options.seed}"
     if not options.data:
         create_directory_once(directory, lambda target: generate_tables(options, target))
     if options.rewrite:

@@ -12,7 +12,7 @@ from bench.loads import MIXES, WORKDAY_WEIGHTS, Mix
 from faults.lasting import FAULT_KINDS, Fault
 from harness.cgroup import can_create_cgroups
 from harness.process import REPOSITORY_ROOT
-from harness.workload import QUERY_NAMES, SHAPE_NAMES, VARIANT, WEB_QUERIES
+from harness.workload import QUERIES_BY_DATA_SET, QUERY_NAMES, SHAPE_NAMES, VARIANT, find_data_set
 
 STANDARD_CORE_COUNT = 16
 SIZE_UNITS = {"MB": 10**6, "GB": 10**9, "MiB": 2**20, "GiB": 2**30}
@@ -33,10 +33,10 @@ def parse_numbers(text: str) -> list[int]:
 
 def parse_queries(text: str) -> dict[str, int | None]:
     """Parse a list such as `route_day=4,depot_day` into each query's number of clients, if given."""
-    parts = WEB_QUERIES if text == "web" else text.split(",")
+    parts = QUERIES_BY_DATA_SET.get(text) or text.split(",")
     counts = {name: count for name, _, count in (part.partition("=") for part in parts)}
-    is_web = next(iter(counts)) in WEB_QUERIES
-    known_names = tuple(WEB_QUERIES) if is_web else (*QUERY_NAMES, *SHAPE_NAMES, VARIANT)
+    data_set = find_data_set(next(iter(counts)))
+    known_names = tuple(QUERIES_BY_DATA_SET.get(data_set, (*QUERY_NAMES, *SHAPE_NAMES, VARIANT)))
     if unknown_names := set(counts).difference(known_names):
         raise argparse.ArgumentTypeError(
             f"unknown queries {sorted(unknown_names)}; choose from {known_names}"
@@ -126,7 +126,7 @@ def create_parser() -> argparse.ArgumentParser:
         "--queries",
         type=parse_queries,
         help="comma-separated; NAME=COUNT sets the clients, and variant=COUNT the variants of solo; "
-        "web is all queries of the web data set",
+        "web and payments are all queries of those data sets",
     )
     add(
         "--rewrite",
@@ -141,7 +141,7 @@ def create_parser() -> argparse.ArgumentParser:
         choices=CACHE_ENGINE_NAMES,
         default=["empty"],
         help="the cache's state at the start, each in a cluster of its own; "
-        "warm first runs the load with other parameters and variants (default: empty)",
+        "warm first runs the load with other parameters and variants, on --baseline too (default: empty)",
     )
     add("--coordinators", type=int, default=1, help="clients are spread over them (default: 1)")
     add("--workers", type=int, default=8, help="default: 8")
@@ -217,8 +217,8 @@ def parse_options() -> argparse.Namespace:
     options.memory_cap = options.memory_cap or parse_size("200MB" if is_varied else "256MiB")
     options.repeats = options.repeats or (3 if is_solo else 1)
     options.cores = options.cores or sorted(os.sched_getaffinity(0))[:STANDARD_CORE_COUNT]
-    options.uses_web_data = options.queries.keys() <= WEB_QUERIES.keys()
-    if options.uses_web_data and options.occasional:
+    options.data_set = find_data_set(next(iter(options.queries)))
+    if options.data_set != "freight" and options.occasional:
         parser.error("--occasional needs the freight data set")
     options.rewrite |= not options.queries.keys().isdisjoint(SHAPE_NAMES)
     if options.benchmark == "workday" and not options.queries.keys() <= WORKDAY_WEIGHTS.keys():

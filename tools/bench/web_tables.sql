@@ -1,9 +1,4 @@
 -- macros
-CREATE MACRO draw_uniform(id, salt) AS (hash(hash(id) // 2 + hash(salt, {seed}) // 2) >> 11) / 2 ** 53;
-CREATE MACRO draw_index(id, salt, count) AS floor(draw_uniform(id, salt) * count)::BIGINT;
-/* Zipf's law: the probability of index k is about proportional to 1 / (k + 1). */
-CREATE MACRO draw_skewed(id, salt, count) AS floor((count + 1) ** draw_uniform(id, salt))::BIGINT - 1;
-CREATE MACRO draw_item(id, salt, items) AS items[1 + draw_skewed(id, salt, len(items))];
 CREATE MACRO draw_word(id, salt) AS draw_item(id, salt, [
     'guide', 'review', 'best', 'wireless', 'budget', 'kitchen', 'travel', 'camera', 'outdoor', 'laptop', 'winter',
     'comparison', 'headphones', 'garden', 'electric', 'beginner', 'furniture', 'running', 'storage', 'coffee']);
@@ -35,7 +30,8 @@ SELECT id AS view_id, get_time(id / {page_views}) AS viewed_at, format_session_i
     2000 + draw_index(id, 'bytes', 900000) AS bytes_sent,
     CASE WHEN draw_uniform(id, 'search') < 0.1 THEN concat_ws(' ', draw_word(id, 'first'),
         draw_word(id, 'second'), draw_skewed(id, 'model', 5000)) END AS search_phrase
-FROM (SELECT id, id // {views_per_session} + draw_index(id, 'session', {concurrent_sessions}) AS session,
+/* A session has 6 views, and consecutive views are spread over 2,000 sessions. */
+FROM (SELECT id, id // 6 + draw_index(id, 'session', 2000) AS session,
         draw_skewed(session, 'agent', 3000) AS agent, draw_skewed(id, 'referrer', 20000) AS referrer FROM ids)
 -- users
 SELECT format_user_id(id) AS user_id, concat('Company ', draw_skewed(id, 'company', 50000), ' Ltd') AS company,

@@ -39,14 +39,22 @@ def read_named_statements(path: Path) -> dict[str, str]:
     return {name: sql.strip() for name, _, sql in (entry.partition("\n") for entry in entries)}
 
 
-# The queries over the tables of `bench.web_data`.
-WEB_QUERIES = read_named_statements(WORKLOAD_DIRECTORY / "web.sql")
+# The queries over each data set of `bench.sql_data`.
+QUERIES_BY_DATA_SET = {
+    name: read_named_statements(WORKLOAD_DIRECTORY / f"{name}.sql") for name in ("web", "payments")
+}
+
+
+def find_data_set(query_name: str) -> str:
+    return next((name for name, queries in QUERIES_BY_DATA_SET.items() if query_name in queries), "freight")
 
 
 @cache
 def read_template(name: str) -> str:
+    if queries := QUERIES_BY_DATA_SET.get(find_data_set(name)):
+        return queries[name]
     directory = WORKLOAD_DIRECTORY / ("shapes" if name in SHAPE_NAMES else "")
-    return WEB_QUERIES.get(name) or (directory / f"{name}.sql").read_text().strip()
+    return (directory / f"{name}.sql").read_text().strip()
 
 
 def draw_query(name: str, rng: random.Random, **fixed_parameters: object) -> Query:
