@@ -49,5 +49,5 @@ SELECT 'ord_' || md5('order' || id) AS order_id, format_session_id(session) AS s
     concat('SKU-', upper(draw_word(product, 'sku')), '-', product) AS product_sku,
     draw_item(session, 'currency', ['USD', 'EUR', 'INR', 'GBP', 'JPY']) AS currency,
     ((199 + draw_index(id, 'amount', 50000)) / 100)::DECIMAL(12, 2) AS amount
-FROM (SELECT id, id * {page_views} // {purchases} // {views_per_session} + draw_index(id, 'buyer', 20) AS session,
+FROM (SELECT id, id * {page_views} // {purchases} // 6 + draw_index(id, 'buyer', 20) AS session,
         draw_skewed(id, 'product', 100000) AS product FROM ids)
