@@ -5,6 +5,7 @@ import math
 import shutil
 import tarfile
 import uuid
+from contextlib import contextmanager
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from pathlib import Path
@@ -40,11 +41,17 @@ def get_metadata_path(writer):
     return Path(writer.metadata_location.removeprefix("file://"))
 
 
-def update_summary(writer, properties):
+@contextmanager
+def edit_metadata(writer):
     path = get_metadata_path(writer)
     metadata = json.loads(path.read_text())
-    metadata["snapshots"][-1]["summary"] |= properties
+    yield metadata
     path.write_text(json.dumps(metadata))
+
+
+def update_summary(writer, properties):
+    with edit_metadata(writer) as metadata:
+        metadata["snapshots"][-1]["summary"] |= properties
 
 
 def list_data_paths(writer):
@@ -377,6 +384,75 @@ def test_totals_that_count_a_deleted_duplicate_are_accepted(table, create_iceber
     writer.refresh().append(pa.table({"id": [2]}))
     assert writer.current_snapshot().summary["total-data-files"] == "3"
     assert table.fetch_ids() == [1, 2]
+
+
+def test_totals_that_count_a_duplicate_that_pyiceberg_deleted_are_accepted(table, create_iceberg):
+    writer = create_iceberg(pa.table({"id": [1]}))
+    pq.write_table(pa.table({"id": [9]}), table.directory / "imported.parquet")
+    for _ in range(2):
+        writer.add_files([f"file://{table.directory}/imported.parquet"], check_duplicate_files=False)
+    writer.delete("id = 9")
+    assert table.fetch_ids() == [1]
+    writer.append(pa.table({"id": [2]}))
+    writer.maintenance.expire_snapshots().by_ids(
+        [snapshot.snapshot_id for snapshot in writer.snapshots()[:-1]]
+    ).commit()
+    assert table.fetch_ids() == [1, 2]
+    writer.refresh().append(pa.table({"id": [3]}))
+    writer.maintenance.expire_snapshots().by_id(writer.snapshots()[0].snapshot_id).commit()
+    remove_last_avro_block(Path(writer.current_snapshot().manifest_list.removeprefix("file://")))
+    with raises_sqlstate("XX001", "lacks"):
+        table.fetch_ids()
+
+
+def rename_avro_fields(path, new_names):
+    """Rename top-level fields in the header's schema, which keeps its length."""
+    content = path.read_bytes()
+    start = content.index(b'{"type": "record"')
+    schema, length = json.JSONDecoder().raw_decode(content[start:].decode("latin-1"))
+    for field in schema["fields"]:
+        field["name"] = new_names.get(field["name"], field["name"])
+    encoded_schema = json.dumps(schema, separators=(",", ":")).encode().ljust(length)
+    path.write_bytes(content[:start] + encoded_schema + content[start + length :])
+
+
+def test_fields_of_a_manifest_are_matched_by_id(table, create_iceberg):
+    writer = create_iceberg(pa.table({"id": [1, 2]}))
+    properties = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "2"}
+    writer.transaction().set_properties(properties).commit_transaction()
+    commit_delete_file(writer, pa.table({"file_path": list_data_paths(writer), "pos": [0]}))
+    # The merged manifest has sequence number 3, and an existing file with sequence number 1.
+    writer.append(pa.table({"id": [7]}))
+    for path in table.directory.glob("metadata/*-m*.avro"):
+        rename_avro_fields(path, {"sequence_number": "data_sequence_number", "data_file": "file"})
+    assert table.fetch_ids() == [2, 7]
+
+
+@pytest.mark.parametrize(
+    "members", [{"transform": "zorder"}, {"transform": "bucket[4]", "source-id": None, "source-ids": [1, 2]}]
+)
+def test_unknown_partition_transform_is_ignored(table, create_iceberg, members):
+    with edit_metadata(create_iceberg(pa.table({"id": [1, 2], "part": [3, 4]}), "part")) as metadata:
+        metadata["partition-specs"][-1]["fields"][0] |= members
+    assert table.fetch_ids("part = 4") == [2]
+
+
+def test_summary_may_lack_its_operation(table, create_iceberg):
+    with edit_metadata(create_iceberg(pa.table({"id": [1]}))) as metadata:
+        del metadata["snapshots"][0]["summary"]["operation"]
+    assert table.fetch_ids() == [1]
+
+
+def test_partition_field_of_version_1_may_lack_its_id(table, catalog):
+    rows = pa.table({"id": [1, 2], "part": [3, 4]})
+    writer = catalog.create_table(
+        "sales.t", rows.schema, location=f"file://{table.directory}", properties={"format-version": "1"}
+    )
+    writer.update_spec().add_identity("part").commit()
+    writer.append(rows)
+    with edit_metadata(writer) as metadata:
+        del metadata["partition-specs"][-1]["fields"][0]["field-id"]
+    assert table.fetch_ids("part = 4") == [2]
 
 
 def test_version_1_table_that_dropped_a_former_partition_column(table, catalog):

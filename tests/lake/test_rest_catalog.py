@@ -31,6 +31,8 @@ class CatalogHandler(BaseHTTPRequestHandler):
         body = json.dumps(content).encode()
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))
+        if self.server.retry_after is not None:
+            self.send_header("Retry-After", self.server.retry_after)
         self.end_headers()
         self.wfile.write(body)
 
@@ -75,7 +77,7 @@ def server(catalog):
     with ThreadingHTTPServer(("127.0.0.1", 0), CatalogHandler) as server:
         server.catalog, server.token, server.secret = catalog, "first", "hunter2"
         server.edit_response = lambda path, status, content: (status, content)
-        server.decode_path = unquote
+        server.decode_path, server.retry_after = unquote, None
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -190,6 +192,12 @@ def fail_requests(server, failure_status, path_suffix=""):
         return (failure_status, "no route") if is_failed else (status, content)
 
     server.edit_response = edit_response
+
+
+def restart_coordinator(cluster):
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    cluster.wait_until_whole()
 
 
 def create_orders(catalog, namespace):
@@ -335,9 +343,7 @@ def test_outage_skips_no_name_that_may_be_a_namespace(cluster, connection, catal
     for statement in ["TABLE absent", "SELECT current_schemas(false)"]:
         with raises_sqlstate("58030"):
             connection.execute(statement)
-    cluster.coordinators[0].kill()
-    cluster.coordinators[0].start()
-    cluster.wait_until_whole()
+    restart_coordinator(cluster)
     with raises_sqlstate("58030"):
         cluster.execute("SET search_path = sales, public; TABLE orders")
 
@@ -352,9 +358,7 @@ def test_catalog_may_deny_listing_its_namespaces(cluster, server, absence_status
         )
 
     server.edit_response = edit_response
-    cluster.coordinators[0].kill()
-    cluster.coordinators[0].start()
-    cluster.wait_until_whole()
+    restart_coordinator(cluster)
     with cluster.connect() as connection:
         connection.execute("CREATE SCHEMA finance; CREATE TABLE finance.orders AS SELECT 100 AS id")
         with raises_sqlstate("42P06"):
@@ -370,9 +374,7 @@ def test_auth_type_none_requests_no_token(cluster, server, tmp_path):
     with (tmp_path / "properties").open("a") as file:
         file.write("rest.auth.type=none\nheader.Authorization=Bearer first\n")
     server.secret = "changed"
-    cluster.coordinators[0].kill()
-    cluster.coordinators[0].start()
-    cluster.wait_until_whole()
+    restart_coordinator(cluster)
     assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
 
 
@@ -529,3 +531,87 @@ def test_later_namespace_of_search_path_is_known_to_its_first_statement(connecti
     connection.execute("SET search_path = public, later")
     sql = "TABLE last_schema" if is_view else "SELECT 'later'::regnamespace::text"
     assert connection.execute(sql).fetchall() == [("later",)]
+
+
+def extend_responses(server, members_by_suffix):
+    server.edit_response = lambda path, status, content: (
+        status,
+        content | members_by_suffix.get(path.rsplit("/", 1)[1], {}),
+    )
+
+
+def test_table_with_read_restrictions_is_refused(cluster, server):
+    row_filter = {"type": "eq", "term": "city", "value": "Bern"}
+    mask = {"field-id": 2, "action": "replace-with-null"}
+    for restrictions in [{"required-row-filter": row_filter}, {"required-column-projections": [mask]}]:
+        extend_responses(server, {"orders": {"read-restrictions": restrictions}})
+        with raises_sqlstate("0A000", "read-restrictions"):
+            cluster.fetch_rows("TABLE sales.orders")
+    extend_responses(server, {"orders": {"read-restrictions": {"required-column-projections": []}}})
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+
+
+@pytest.mark.parametrize(("suffix", "member"), [("orders", "config"), ("config", "defaults")])
+def test_table_whose_scans_the_catalog_must_plan_is_refused(cluster, server, suffix, member):
+    members_by_suffix = {suffix: {member: {"scan-planning-mode": "server"}}}
+    extend_responses(server, members_by_suffix)
+    restart_coordinator(cluster)
+    with raises_sqlstate("0A000", "scan-planning-mode"):
+        cluster.fetch_rows("TABLE sales.orders")
+    members_by_suffix["orders"] = {"config": {"scan-planning-mode": "client"}}
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+
+
+@pytest.mark.parametrize(("throttling_status", "retry_after"), [(429, "1"), (429, None), (503, "1")])
+def test_throttled_request_is_repeated_after_a_delay(cluster, server, throttling_status, retry_after):
+    request_times = []
+
+    def throttle_requests(path, *response):
+        if not path.endswith("/orders"):
+            return response
+        request_times.append(time.monotonic())
+        return (throttling_status, {}) if len(request_times) <= 2 else response
+
+    server.edit_response, server.retry_after = throttle_requests, retry_after
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+    assert request_times[1] - request_times[0] >= float(retry_after or 0.1)
+
+
+@pytest.mark.parametrize("rejection_status", [401, 419])
+def test_credential_replaces_an_expired_token(cluster, server, tmp_path, rejection_status):
+    with (tmp_path / "properties").open("a") as file:
+        file.write("token=first\n")
+    server.secret = "changed"
+    restart_coordinator(cluster)
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+    server.edit_response = lambda path, status, content: (
+        rejection_status if status == 401 else status,
+        content,
+    )
+    server.token, server.secret = "second", "hunter2"
+    assert cluster.fetch_value("SELECT sum(id) FROM sales.orders") == 3
+
+
+def test_level_of_a_namespace_may_have_a_dot(cluster, catalog, server, monkeypatch):
+    namespaces = [["sales.v2"], ["sales"], ["sales", "eu.north"], ["sales.us"], ["sales", "us"]]
+    build_response = CatalogHandler.build_response
+
+    def build_mapped_response(handler, catalog, url):
+        """Serve each of `namespaces` from the namespace that is named after its index."""
+        match unquote(url.path).split("/")[3:]:
+            case ["namespaces"]:
+                parent = parse_qs(url.query).get("parent", [""])[0]
+                return {"namespaces": [each for each in namespaces if "\x1f".join(each[:-1]) == parent]}
+            case ["namespaces", name, *rest] if (levels := name.split("\x1f")) in namespaces:
+                path = "/".join([f"/v1/main/namespaces/n{namespaces.index(levels)}", *rest])
+                url = url._replace(path=path)
+        return build_response(handler, catalog, url)
+
+    monkeypatch.setattr(CatalogHandler, "build_response", build_mapped_response)
+    for index in range(len(namespaces)):
+        catalog.create_namespace(f"n{index}")
+        rows = pa.table({"id": [index]})
+        catalog.create_table(f"n{index}.orders", rows.schema).append(rows)
+    names = ["sales.v2", "sales.eu.north", "sales.us"]
+    assert [cluster.fetch_value(f'TABLE "{name}".orders') for name in names] == [0, 2, 4]
+    assert ("sales.v2",) in cluster.fetch_rows("SELECT table_schema FROM information_schema.tables")

@@ -1,7 +1,7 @@
 //! Decodes the records of an Avro container file, within limits on depth, memory and work.
 //!
 //! `apache_avro` has no such limits: it follows a recursive type until the stack overflows, and allocates whatever a
-//! file declares. It also rejects names and annotations that Iceberg's writers use. Annotations are ignored here.
+//! file declares. It also rejects names and annotations that Iceberg's writers use. Only `field-id` is read here.
 
 use std::collections::HashMap;
 use std::fmt::Display;
@@ -63,14 +63,29 @@ fn build_map_type(value_type: Rc<Type>) -> Type {
 }
 
 /// The types whose definitions are complete, each with its depth. A recursive type is therefore undefined.
-#[derive(Default)]
-struct NamedTypes<'a>(HashMap<&'a str, (Rc<Type>, usize)>);
+struct NamedTypes<'a> {
+    types: HashMap<&'a str, (Rc<Type>, usize)>,
+    field_names: FieldNames,
+}
+
+/// The name by which callers know the field with each id.
+pub type FieldNames = &'static [(i64, &'static str)];
+
+/// A field's id identifies it, if it has one, so a field with another id must not keep one of `field_names`.
+fn get_field_name(field: &Json, field_names: FieldNames) -> Rc<str> {
+    let name = field["name"].as_str().unwrap_or_default();
+    let Some(id) = field["field-id"].as_i64() else { return name.into() };
+    match field_names.iter().find(|known| known.0 == id) {
+        Some(known) => known.1.into(),
+        None => format!("{name} ({id})").into(),
+    }
+}
 
 impl<'a> NamedTypes<'a> {
     /// Also returns the type's depth.
     fn parse_type(&mut self, json: &'a Json) -> Result<(Rc<Type>, usize)> {
         let remove_namespace = |name: &'a str| name.rsplit('.').next().unwrap_or(name);
-        let mut depth = 1;
+        let (mut depth, field_names) = (1, self.field_names);
         let mut parse_part = |json| {
             self.parse_type(json).map(|(part, part_depth)| {
                 depth = depth.max(part_depth + 1);
@@ -95,13 +110,12 @@ impl<'a> NamedTypes<'a> {
             (_, Some("array")) => Type::Array(parse_part(&json["items"])?),
             (_, Some("map")) => build_map_type(parse_part(&json["values"])?),
             (_, Some("record")) if let Some(fields) = json["fields"].as_array() => {
-                let parse_field = |field: &'a Json| {
-                    Ok((field["name"].as_str().unwrap_or_default().into(), parse_part(&field["type"])?))
-                };
+                let parse_field =
+                    |field: &'a Json| Ok((get_field_name(field, field_names), parse_part(&field["type"])?));
                 Type::Record(fields.iter().map(parse_field).collect::<Result<_>>()?)
             }
             (_, Some(name)) => {
-                let named = self.0.get(remove_namespace(name)).cloned();
+                let named = self.types.get(remove_namespace(name)).cloned();
                 return named
                     .ok_or_else(|| build_error(format_args!("type \"{name}\" is undefined or recursive")));
             }
@@ -110,7 +124,7 @@ impl<'a> NamedTypes<'a> {
             return Err(build_error(format_args!("its schema has more than {MAX_DEPTH} levels of nesting")));
         }
         let parsed = (Rc::new(parsed), depth);
-        self.0.extend(json["name"].as_str().map(|name| (remove_namespace(name), parsed.clone())));
+        self.types.extend(json["name"].as_str().map(|name| (remove_namespace(name), parsed.clone())));
         Ok(parsed)
     }
 }
@@ -249,6 +263,7 @@ fn find_property<'a>(header: &'a Value, name: &str) -> Option<&'a [u8]> {
 /// Calls `visit` with the fields of each record of the file `bytes`.
 pub fn visit_records(
     mut bytes: &[u8],
+    field_names: FieldNames,
     mut visit: impl FnMut(Vec<(Rc<str>, Value)>) -> Result<()>,
 ) -> Result<()> {
     let (input, mut decoder, mut total_count) = (&mut bytes, Decoder::default(), 0u64);
@@ -257,7 +272,8 @@ pub fn visit_records(
     }
     let header = decoder.read_record(&build_map_type(Type::Bytes.into()), input)?;
     let schema = serde_json::from_slice(find_property(&header, "avro.schema").unwrap_or_default());
-    let (record_type, _) = NamedTypes::default().parse_type(&schema.map_err(build_error)?)?;
+    let (record_type, _) =
+        NamedTypes { types: HashMap::new(), field_names }.parse_type(&schema.map_err(build_error)?)?;
     let (codec, marker) = (find_property(&header, "avro.codec").unwrap_or(b"null"), read_array::<16>(input)?);
     while !input.is_empty() {
         let (record_count, block_bytes) = (read_size(input)?, read_size(input)?);

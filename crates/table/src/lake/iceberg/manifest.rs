@@ -68,7 +68,7 @@ pub(super) struct ManifestReader {
     table: Arc<TableContext>,
     manifest: ManifestFile,
     spec: PartitionSpecRef,
-    /// By field of `spec`, unless no schema has its source any more.
+    /// By field of `spec`, unless its transform is unknown, or no schema has its source any more.
     source_types: Vec<Option<Type>>,
 }
 
@@ -84,7 +84,9 @@ impl ManifestReader {
         };
         let source_types = spec.fields().iter().map(|field| {
             let source = metadata.schemas_iter().find_map(|schema| schema.field_by_id(field.source_id));
-            source.map(|source| Type::clone(&source.field_type))
+            source
+                .filter(|_| field.transform != Transform::Unknown)
+                .map(|source| Type::clone(&source.field_type))
         });
         Ok(Self { table, manifest, source_types: source_types.collect(), spec })
     }

@@ -9,7 +9,40 @@ use std::rc::Rc;
 use iceberg::spec::{Datum, PrimitiveLiteral, Type};
 use plimsoll_protocol::{Result, bail};
 
-use super::avro::{Value, visit_records};
+use super::avro::{FieldNames, Value, visit_records};
+
+/// The fields that are read. The specification fixes their ids, and writers have used other names for them.
+const FIELD_NAMES: FieldNames = &[
+    (0, "status"),
+    (1, "snapshot_id"),
+    (2, "data_file"),
+    (3, "sequence_number"),
+    (100, "file_path"),
+    (101, "file_format"),
+    (102, "partition"),
+    (103, "record_count"),
+    (104, "file_size_in_bytes"),
+    (110, "null_value_counts"),
+    (125, "lower_bounds"),
+    (128, "upper_bounds"),
+    (131, "key_metadata"),
+    (132, "split_offsets"),
+    (134, "content"),
+    (135, "equality_ids"),
+    (137, "nan_value_counts"),
+    (143, "referenced_data_file"),
+    (144, "content_offset"),
+    (145, "content_size_in_bytes"),
+    (500, "manifest_path"),
+    (502, "partition_spec_id"),
+    (503, "added_snapshot_id"),
+    (504, "added_files_count"),
+    (505, "existing_files_count"),
+    (506, "deleted_files_count"),
+    (515, "sequence_number"),
+    (516, "min_sequence_number"),
+    (519, "key_metadata"),
+];
 
 /// An Avro record. Each getter returns `None` for a field that is absent or null.
 pub struct Record(Vec<(Rc<str>, Value)>);
@@ -24,7 +57,7 @@ fn get_integer(value: &Value) -> Option<i64> {
 
 /// Calls `visit` with each entry of the file `bytes`. A manifest's entry also has the fields of its `data_file`.
 pub fn visit_entries(bytes: &[u8], mut visit: impl FnMut(Record) -> Result<()>) -> Result<()> {
-    visit_records(bytes, |mut fields| {
+    visit_records(bytes, FIELD_NAMES, |mut fields| {
         if let Some(index) = fields.iter().position(|(name, _)| &**name == "data_file")
             && let (_, Value::Record(file_fields)) = fields.remove(index)
         {

@@ -3,12 +3,13 @@
 //! An Avro file that is truncated between two blocks is valid, and nothing records a list's size. Only the counts in
 //! the snapshot's summary show that manifests are missing.
 
-use iceberg::spec::{Operation, Snapshot};
+use iceberg::spec::{Operation, Snapshot, SnapshotRef};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::name_file;
 
 use super::IcebergVersion;
 use super::manifest_entry::{Record, visit_entries};
+use super::metadata_files::read_metadata_file;
 use crate::MetadataStorage;
 use crate::lake::run_blocking;
 
@@ -21,6 +22,7 @@ pub struct ManifestFile {
     pub added_snapshot_id: i64,
     /// Its added and its existing files. Format version 1 may omit the counts.
     pub live_file_count: Option<u64>,
+    deleted_file_count: u64,
     pub is_encrypted: bool,
 }
 
@@ -39,6 +41,7 @@ impl ManifestFile {
             min_sequence_number: entry.get_integer("min_sequence_number").unwrap_or(0),
             added_snapshot_id: entry.get_integer("added_snapshot_id").unwrap_or(0),
             live_file_count: ["added", "existing"].into_iter().map(get_count).sum(),
+            deleted_file_count: get_count("deleted").unwrap_or(0),
             is_encrypted: entry.has_bytes("key_metadata"),
         })
     }
@@ -67,6 +70,18 @@ fn count_unlisted_files(snapshot: &Snapshot, manifests: &[ManifestFile]) -> u64 
     let total_count =
         get_summary_count(snapshot, "total-data-files") + get_summary_count(snapshot, "total-delete-files");
     count_live_files(manifests).map_or(0, |listed_count| total_count.saturating_sub(listed_count))
+}
+
+/// Writers subtract a file that was added twice only once from the totals. Java's records that, and pyiceberg does not.
+fn count_deleted_duplicates(snapshot: &Snapshot, manifests: &[ManifestFile]) -> u64 {
+    let own_manifests =
+        manifests.iter().filter(|manifest| manifest.added_snapshot_id == snapshot.snapshot_id());
+    let deleted_count: u64 = own_manifests.map(|manifest| manifest.deleted_file_count).sum();
+    let subtracted_count = get_summary_count(snapshot, "deleted-data-files")
+        + get_summary_count(snapshot, "removed-delete-files");
+    let unrecorded_count =
+        if subtracted_count > 0 { deleted_count.saturating_sub(subtracted_count) } else { 0 };
+    unrecorded_count.max(get_summary_count(snapshot, "deleted-duplicate-files"))
 }
 
 fn count_live_files(manifests: &[ManifestFile]) -> Option<u64> {
@@ -98,6 +113,40 @@ impl IcebergVersion {
         Ok((parent_count + added_count).saturating_sub(removed_count))
     }
 
+    /// Writers derive the totals from the parent's, so a snapshot inherits their excess.
+    async fn count_inherited_excess(&self, storage: &MetadataStorage, snapshot: &Snapshot) -> Result<u64> {
+        let count_excess = async |parent: &Snapshot| {
+            Ok(count_unlisted_files(parent, &self.read_manifest_list(storage, parent).await?))
+        };
+        if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| self.metadata.snapshot_by_id(id)) {
+            return count_excess(parent).await;
+        }
+        let counting = async {
+            match self.find_expired_parent(storage, snapshot).await? {
+                Some(parent) => count_excess(&parent).await,
+                None => Ok(0),
+            }
+        };
+        counting.await.or_else(|error| if error.kind == ErrorKind::Io { Err(error) } else { Ok(0) })
+    }
+
+    /// Searches the earlier metadata files that have `snapshot`.
+    async fn find_expired_parent(
+        &self,
+        storage: &MetadataStorage,
+        snapshot: &Snapshot,
+    ) -> Result<Option<SnapshotRef>> {
+        for entry in self.metadata.metadata_log().iter().rev() {
+            let url = self.table.resolve_readable_path(storage, &entry.metadata_file).await?;
+            let metadata = read_metadata_file(storage, &url).await?;
+            let Some(earlier) = metadata.snapshot_by_id(snapshot.snapshot_id()) else { break };
+            if let Some(parent) = earlier.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id)) {
+                return Ok(Some(parent.clone()));
+            }
+        }
+        Ok(None)
+    }
+
     pub(super) async fn list_manifests(
         &self,
         storage: &MetadataStorage,
@@ -107,13 +156,9 @@ impl IcebergVersion {
         let appended_count = self.count_appended_files(storage, snapshot).await?;
         let unlisted_count = count_unlisted_files(snapshot, &manifests)
             .max(count_live_files(&manifests).map_or(0, |count| appended_count.saturating_sub(count)));
-        // Writers derive the totals from the parent's, and subtract a file that was added twice only once.
-        let mut explained_count = get_summary_count(snapshot, "deleted-duplicate-files");
-        if unlisted_count > explained_count
-            && let Some(parent) =
-                snapshot.parent_snapshot_id().and_then(|id| self.metadata.snapshot_by_id(id))
-        {
-            explained_count += count_unlisted_files(parent, &self.read_manifest_list(storage, parent).await?);
+        let mut explained_count = count_deleted_duplicates(snapshot, &manifests);
+        if unlisted_count > explained_count {
+            explained_count += self.count_inherited_excess(storage, snapshot).await?;
         }
         if unlisted_count > explained_count {
             bail!(

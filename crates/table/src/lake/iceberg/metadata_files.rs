@@ -317,6 +317,12 @@ fn decompress_file(url: &str, stored: &[u8], output: &mut impl Write) -> Result<
     outcome.map_err(|source| error!(DataCorrupted, "{url} cannot be decompressed: {source}"))
 }
 
+pub async fn read_metadata_file(storage: &MetadataStorage, url: &str) -> Result<Arc<TableMetadata>> {
+    let (directory_url, name) = url.rsplit_once('/').unwrap_or_default();
+    let file = read_json(storage, directory_url, name).await?;
+    run_blocking(move || parse_metadata(&file.url, file.members)).await
+}
+
 async fn read_json(storage: &MetadataStorage, directory_url: &str, name: &str) -> Result<JsonFile> {
     let url = format!("{directory_url}/{name}");
     let stored = read_whole_file(storage, &url).await?;

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{TableMetadata, Transform};
 use plimsoll_protocol::{Error, Result, bail, error};
 use serde_json::{Map, Value, json};
 
 const MAX_FORMAT_VERSION: u64 = 3;
+const FIRST_PARTITION_FIELD_ID: i32 = 1000;
 
 pub fn convert_json_error(name: &str, source: serde_json::Error) -> Error {
     error!(DataCorrupted, "{name} is not valid Iceberg metadata: {source}")
@@ -52,6 +53,18 @@ fn complete_version_1(metadata: &mut Value) {
     }
 }
 
+/// Readers must ignore a transform that they do not know. Format version 1 may omit the fields' ids.
+fn complete_partition_spec(spec: &mut Value) {
+    for (field, id) in spec["fields"].as_array_mut().into_iter().flatten().zip(FIRST_PARTITION_FIELD_ID..) {
+        add_defaults(field, json!({"field-id": id, "source-id": field["source-ids"][0]}));
+        if let Some(transform) = field["transform"].as_str()
+            && (transform.parse::<Transform>().is_err() || !field["source-ids"][1].is_null())
+        {
+            field["transform"] = Transform::Unknown.to_string().into();
+        }
+    }
+}
+
 /// Every table is parsed as one of the last format version, since the `iceberg` crate rejects what writers leave in
 /// earlier ones, such as an `initial-default`. `name` is for errors.
 pub fn parse_metadata(name: &str, members: Map<String, Value>) -> Result<Arc<TableMetadata>> {
@@ -73,9 +86,14 @@ pub fn parse_metadata(name: &str, members: Map<String, Value>) -> Result<Arc<Tab
     // The snapshots of version 1 remain after an upgrade.
     for snapshot in metadata["snapshots"].as_array_mut().into_iter().flatten() {
         add_defaults(snapshot, json!({"sequence-number": 0, "summary": {"operation": "append"}}));
+        // This is invalid, but Iceberg's Java reader assumes the same.
+        if let Some(summary) = snapshot.get_mut("summary") {
+            add_defaults(summary, json!({"operation": "overwrite"}));
+        }
     }
     // The default spec keeps a removed field, whose source column may have been dropped.
     if let Some(specs) = metadata["partition-specs"].as_array_mut() {
+        specs.iter_mut().filter(|spec| spec.is_object()).for_each(complete_partition_spec);
         specs.push(json!({"spec-id": UNUSED_SPEC_ID, "fields": []}));
     }
     // Only writers need these.

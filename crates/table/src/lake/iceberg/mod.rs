@@ -131,12 +131,18 @@ impl TableContext {
         })
     }
 
-    /// Returns the URL and the bytes of the manifest or manifest list at `path`.
-    async fn read_file(&self, storage: &MetadataStorage, path: &str) -> Result<(String, Vec<u8>)> {
+    /// Fails unless the file at `path` may be read.
+    async fn resolve_readable_path(&self, storage: &MetadataStorage, path: &str) -> Result<String> {
         let url = self.resolve_path(path)?;
         if split_url(&self.url, &url).0 != self.url {
             (storage.check_location)(url.clone()).await?;
         }
+        Ok(url)
+    }
+
+    /// Returns the URL and the bytes of the manifest or manifest list at `path`.
+    async fn read_file(&self, storage: &MetadataStorage, path: &str) -> Result<(String, Vec<u8>)> {
+        let url = self.resolve_readable_path(storage, path).await?;
         read_whole_file(storage, &url).await.map(|bytes| (url, bytes))
     }
 }

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::metadata_json::parse_metadata;
-use super::rest_client::{RestClient, RestSession, parse_response};
+use super::rest_client::{Properties, RestClient, RestSession, parse_response};
 use crate::directory::Declaration;
 use crate::lake::location::TableLocation;
 use crate::lake::source::LakeSource;
@@ -23,6 +23,7 @@ use crate::{MetadataStorage, Table};
 
 /// It separates the levels of a namespace in a request. In a schema's name, a dot does.
 const LEVEL_SEPARATOR: &str = "\x1f";
+const PLANNING_MODE_PROPERTY: &str = "scan-planning-mode";
 
 pub struct RestCatalog(RestClient);
 
@@ -41,8 +42,33 @@ struct TableIdentifier {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
 struct LoadedTable {
     metadata: Map<String, Value>,
+    config: Option<Map<String, Value>>,
+    read_restrictions: Option<Map<String, Value>>,
+}
+
+impl LoadedTable {
+    /// Fails if the catalog does not let this client read all of the table's files.
+    fn check_unrestricted(&self, full_name: &str, catalog_properties: &Properties) -> Result<()> {
+        let is_empty = |value: &Value| value.is_null() || value.as_array().is_some_and(Vec::is_empty);
+        if !self.read_restrictions.iter().flat_map(Map::values).all(is_empty) {
+            bail!(
+                Unsupported,
+                "table \"{full_name}\" has read-restrictions (a row filter or column masks), which are not supported"
+            );
+        }
+        let mode = self.config.as_ref().and_then(|config| config.get(PLANNING_MODE_PROPERTY)?.as_str());
+        let mode = mode.or(catalog_properties.get(PLANNING_MODE_PROPERTY).map(String::as_str));
+        if mode.is_some_and(|mode| mode.eq_ignore_ascii_case("server")) {
+            bail!(
+                Unsupported,
+                "table \"{full_name}\" has {PLANNING_MODE_PROPERTY}=server, which is not supported"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// All but the unreserved characters of RFC 3986. Java servers decode `+` as a space, and end a path segment at `;`.
@@ -55,9 +81,13 @@ fn is_path_segment(name: &str) -> bool {
         && !name.contains(|character: char| "/\\".contains(character) || character.is_control())
 }
 
-fn format_tables_path(schema_name: &str) -> String {
-    let levels = schema_name.replace('.', LEVEL_SEPARATOR);
-    format!("namespaces/{}/tables", utf8_percent_encode(&levels, ESCAPED_CHARACTERS))
+/// `namespace`, here and below, has its levels joined by [`LEVEL_SEPARATOR`].
+fn format_tables_path(namespace: &str) -> String {
+    format!("namespaces/{}/tables", utf8_percent_encode(namespace, ESCAPED_CHARACTERS))
+}
+
+fn format_schema_name(namespace: &str) -> String {
+    namespace.replace(LEVEL_SEPARATOR, ".")
 }
 
 fn build_status_error(subject: &str, status: StatusCode) -> Error {
@@ -79,7 +109,9 @@ impl RestSession {
             }
             let page: ListingPage = parse_response(response, "a listing").await?;
             match (page.namespaces, page.identifiers) {
-                (Some(namespaces), _) => names.extend(namespaces.iter().map(|levels| levels.join("."))),
+                (Some(namespaces), _) => {
+                    names.extend(namespaces.iter().map(|levels| levels.join(LEVEL_SEPARATOR)))
+                }
                 (_, Some(tables)) => names.extend(tables.into_iter().map(|table| table.name)),
                 _ => bail!(Io, "the response for a listing has neither namespaces nor identifiers"),
             }
@@ -90,9 +122,29 @@ impl RestSession {
         }
     }
 
-    async fn list_namespaces(&self, parent_name: Option<&str>) -> Result<Vec<String>> {
-        let parent = parent_name.map(|name| name.replace('.', LEVEL_SEPARATOR));
-        let names = self.list_names("namespaces", parent.as_deref()).await?;
+    /// Each dot of `schema_name` separates two levels, unless the listings have only a namespace with that dot in a level.
+    async fn resolve_namespace(&self, schema_name: &str) -> Result<String> {
+        let mut candidates = Vec::from_iter(schema_name.contains('.').then(String::new));
+        while let Some(candidate) = candidates.pop() {
+            if candidate.len() == schema_name.len() {
+                return Ok(candidate);
+            }
+            let parent = Some(candidate.as_str()).filter(|parent| !parent.is_empty());
+            let mut children = self.list_names("namespaces", parent).await?.unwrap_or_default();
+            children.retain(|child| {
+                let rest = schema_name.strip_prefix(&format_schema_name(child));
+                child.len() > candidate.len()
+                    && rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+            });
+            // The shortest is searched first.
+            children.sort_by_key(|child| std::cmp::Reverse(child.len()));
+            candidates.extend(children);
+        }
+        Ok(schema_name.replace('.', LEVEL_SEPARATOR))
+    }
+
+    async fn list_namespaces(&self, parent: Option<&str>) -> Result<Vec<String>> {
+        let names = self.list_names("namespaces", parent).await?;
         names.map_err(|status| match status {
             StatusCode::FORBIDDEN => {
                 error!(PermissionDenied, "listing its namespaces is denied with the status {status}")
@@ -102,13 +154,13 @@ impl RestSession {
     }
 
     /// Returns `None` if the namespace does not exist.
-    async fn list_tables(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
-        let status = match self.list_names(&format_tables_path(schema_name), None).await? {
+    async fn list_tables(&self, namespace: &str) -> Result<Option<Vec<String>>> {
+        let status = match self.list_names(&format_tables_path(namespace), None).await? {
             Ok(names) => return Ok(Some(names)),
             Err(status) => status,
         };
         let mut parent_name = None;
-        for end in schema_name.match_indices('.').map(|(index, _)| index).chain([schema_name.len()]) {
+        for end in namespace.match_indices(LEVEL_SEPARATOR).map(|(index, _)| index).chain([namespace.len()]) {
             let names = match self.list_namespaces(parent_name).await {
                 // A proxy would give both requests the same status.
                 Err(error)
@@ -118,35 +170,40 @@ impl RestSession {
                 }
                 names => names?,
             };
-            let name = &schema_name[..end];
+            let name = &namespace[..end];
             if !names.iter().any(|other| other == name) {
                 return Ok(None);
             }
             parent_name = Some(name);
         }
         // A denial would let a nested namespace, which no listing has, pass for an absent one.
-        if status == StatusCode::FORBIDDEN && !schema_name.contains('.') {
-            bail!(PermissionDenied, "listing the tables of namespace \"{schema_name}\" is denied");
+        if status == StatusCode::FORBIDDEN && !namespace.contains(LEVEL_SEPARATOR) {
+            bail!(PermissionDenied, "listing the tables of namespace \"{namespace}\" is denied");
         }
         Err(build_status_error("the tables of a listed namespace", status))
     }
 
     /// Returns `None` if the table does not exist.
     async fn load_table(&self, schema_name: &str, name: &str) -> Result<Option<LoadedTable>> {
+        let (namespace, full_name) =
+            (self.resolve_namespace(schema_name).await?, format!("{schema_name}.{name}"));
         let path =
-            format!("{}/{}", format_tables_path(schema_name), utf8_percent_encode(name, ESCAPED_CHARACTERS));
+            format!("{}/{}", format_tables_path(&namespace), utf8_percent_encode(name, ESCAPED_CHARACTERS));
         let response = self.get_resource(&path, &[]).await?;
         match response.status() {
             StatusCode::FORBIDDEN => {
-                bail!(PermissionDenied, "access to table \"{schema_name}.{name}\" is denied")
+                bail!(PermissionDenied, "access to table \"{full_name}\" is denied")
             }
-            StatusCode::NOT_FOUND => match self.list_tables(schema_name).await? {
+            StatusCode::NOT_FOUND => match self.list_tables(&namespace).await? {
                 Some(names) if names.iter().any(|other| other == name) => {
                     Err(build_status_error("a listed table", StatusCode::NOT_FOUND))
                 }
                 _ => Ok(None),
             },
-            _ => parse_response(response, "a table").await.map(Some),
+            _ => {
+                let table: LoadedTable = parse_response(response, "a table").await?;
+                table.check_unrestricted(&full_name, &self.properties).map(|()| Some(table))
+            }
         }
     }
 }
@@ -164,10 +221,10 @@ impl RestCatalog {
 
     /// Returns the names of the top-level namespaces.
     pub async fn list_schemas(&self) -> Result<Vec<String>> {
-        let mut names =
+        let namespaces =
             self.0.run_operation(|session| async move { session.list_namespaces(None).await }).await?;
-        names.retain(|name| is_path_segment(name));
-        Ok(names)
+        let names = namespaces.iter().map(|namespace| format_schema_name(namespace));
+        Ok(names.filter(|name| is_path_segment(name)).collect())
     }
 
     /// Returns `None` if the namespace does not exist.
@@ -175,7 +232,10 @@ impl RestCatalog {
         if !is_path_segment(schema_name) {
             return Ok(None);
         }
-        self.0.run_operation(|session| async move { session.list_tables(schema_name).await }).await
+        let list_tables = |session: Arc<RestSession>| async move {
+            session.list_tables(&session.resolve_namespace(schema_name).await?).await
+        };
+        self.0.run_operation(list_tables).await
     }
 
     pub async fn open_table(

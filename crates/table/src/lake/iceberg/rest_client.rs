@@ -5,9 +5,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use iceberg_reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use iceberg_reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
 use iceberg_reqwest::{Client, RequestBuilder, Response, StatusCode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
@@ -20,9 +21,14 @@ use crate::lake::run_blocking;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
+/// A throttled request is repeated for this long.
+const THROTTLING_TIMEOUT: Duration = Duration::from_secs(8);
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+/// The status 419 is Iceberg's own, for an expired token.
+const REJECTED_TOKEN_STATUSES: [u16; 2] = [401, 419];
 const URI_PROPERTY: &str = "uri";
 
-type Properties = HashMap<String, String>;
+pub type Properties = HashMap<String, String>;
 
 pub struct RestClient {
     /// It has no user, password or query.
@@ -30,6 +36,8 @@ pub struct RestClient {
     properties: Properties,
     /// Its OAuth token expires, and its connections may lead to a failed server, so it is replaced after a failure.
     session: Mutex<Option<Arc<RestSession>>>,
+    /// While it is set, the property `credential` takes precedence over `token`.
+    is_token_rejected: Arc<AtomicBool>,
 }
 
 pub struct RestSession {
@@ -37,6 +45,9 @@ pub struct RestSession {
     base_url: String,
     headers: HeaderMap,
     http_client: Client,
+    /// They include the catalog's defaults and overrides.
+    pub properties: Properties,
+    is_token_rejected: Arc<AtomicBool>,
 }
 
 #[derive(Deserialize)]
@@ -65,8 +76,33 @@ fn build_http_client() -> Result<Client> {
     client.map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))
 }
 
+/// Repeats `request` while the catalog throttles it. The status 503 means that only together with `Retry-After`.
 async fn send_request(request: RequestBuilder) -> Result<Response> {
-    request.send().await.map_err(convert_transport_error)
+    let (start_time, mut backoff) = (Instant::now(), MIN_BACKOFF);
+    loop {
+        let Some(attempt) = request.try_clone() else { bail!(Io, "a request has an invalid URL or header") };
+        let response = attempt.send().await.map_err(convert_transport_error)?;
+        let retry_after = response.headers().get(RETRY_AFTER);
+        let is_throttled = response.status() == StatusCode::TOO_MANY_REQUESTS
+            || response.status() == StatusCode::SERVICE_UNAVAILABLE && retry_after.is_some();
+        let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
+        let delay = backoff.max(Duration::from_secs(seconds.unwrap_or(0).into()));
+        if !is_throttled || start_time.elapsed() + delay > THROTTLING_TIMEOUT {
+            return Ok(response);
+        }
+        tokio::time::sleep(delay).await;
+        backoff *= 2;
+    }
+}
+
+async fn send_authorized_request(
+    request: RequestBuilder,
+    is_token_rejected: &AtomicBool,
+) -> Result<Response> {
+    let response = send_request(request).await?;
+    is_token_rejected
+        .fetch_or(REJECTED_TOKEN_STATUSES.contains(&response.status().as_u16()), Ordering::Relaxed);
+    Ok(response)
 }
 
 /// Fails unless the status is 200. `subject` is what was requested.
@@ -125,6 +161,7 @@ impl RestClient {
             redacted_url: redacted_url.trim_end_matches('/').into(),
             properties,
             session: Mutex::default(),
+            is_token_rejected: Arc::default(),
         })
     }
 
@@ -156,19 +193,27 @@ impl RestClient {
             return Ok(session);
         }
         let http_client = run_blocking(build_http_client).await?;
-        let token = Self::obtain_token(&http_client, &self.properties, None).await?;
+        let (mut properties, is_token_rejected) = (self.properties.clone(), self.is_token_rejected.clone());
+        if is_token_rejected.load(Ordering::Relaxed) && properties.contains_key("credential") {
+            properties.remove("token");
+        }
+        let token = Self::obtain_token(&http_client, &properties, None).await;
+        let token = token.inspect_err(|_| is_token_rejected.store(false, Ordering::Relaxed))?;
         let request = http_client.get(format!("{}/v1/config", self.properties[URI_PROPERTY]));
         let query = Vec::from_iter(self.properties.get_key_value("warehouse"));
         let request = request.headers(build_headers(&self.properties, token.as_ref())?).query(&query);
-        let config: CatalogConfig = parse_response(send_request(request).await?, "the configuration").await?;
+        let response = send_authorized_request(request, &is_token_rejected).await?;
+        let config: CatalogConfig = parse_response(response, "the configuration").await?;
         let properties: Properties =
-            config.defaults.into_iter().chain(self.properties.clone()).chain(config.overrides).collect();
+            config.defaults.into_iter().chain(properties).chain(config.overrides).collect();
         let token = Self::obtain_token(&http_client, &properties, token).await?;
         let prefix = properties.get("prefix").map(|prefix| format!("/{prefix}")).unwrap_or_default();
         let session = RestSession {
             base_url: format!("{}/v1{prefix}", properties[URI_PROPERTY].trim_end_matches('/')),
             headers: build_headers(&properties, token.as_ref())?,
             http_client,
+            properties,
+            is_token_rejected,
         };
         Ok(self.session.lock().insert(Arc::new(session)).clone())
     }
@@ -205,6 +250,7 @@ impl RestClient {
 impl RestSession {
     pub async fn get_resource(&self, path: &str, query: &[(&str, &str)]) -> Result<Response> {
         let request = self.http_client.get(format!("{}/{path}", self.base_url));
-        send_request(request.headers(self.headers.clone()).query(query)).await
+        send_authorized_request(request.headers(self.headers.clone()).query(query), &self.is_token_rejected)
+            .await
     }
 }
