@@ -15,7 +15,7 @@
 
 use std::sync::Arc;
 
-use plimsoll_page::{Batch, MAX_BATCH_BYTES};
+use plimsoll_page::{Batch, CodedBatch, MAX_BATCH_BYTES};
 use plimsoll_protocol::Result;
 
 /// The scratch of one task for its source, including the pages that it reads from disk.
@@ -36,6 +36,11 @@ pub(crate) fn get_spill_copy_bytes(row_bytes: usize) -> usize {
 pub trait Output {
     /// Passes a batch on. It may suspend the task, as [`Self::yield_cpu`] does.
     fn emit(&mut self, batch: Batch) -> Result<()>;
+
+    /// Like [`Self::emit`]. The batch has at most [`plimsoll_page::MAX_BATCH_ROWS`] rows, which may all be unselected.
+    fn emit_coded(&mut self, batch: CodedBatch) -> Result<()> {
+        batch.materialize(&mut |batch| self.emit(batch))
+    }
 
     /// Lets more urgent tasks run, and fails if the query was cancelled.
     /// Loops that emit nothing call it about once a millisecond.
@@ -60,6 +65,16 @@ pub trait Output {
 
 pub trait Operator: Send + Sync {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()>;
+
+    /// Whether [`Self::push_coded`] is faster than materializing its rows. The operator may get both kinds of batches.
+    fn accepts_codes(&self) -> bool {
+        false
+    }
+
+    /// `batch` has a selected row.
+    fn push_coded(&self, batch: CodedBatch, output: &mut dyn Output) -> Result<()> {
+        batch.materialize(&mut |batch| self.push(batch, output))
+    }
 
     /// Returns an upper bound on the bytes that the operator adds to a row from its own state.
     fn get_max_row_bytes(&self) -> usize {

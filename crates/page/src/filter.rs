@@ -49,7 +49,7 @@ impl RowFilter {
 }
 
 #[cfg(target_arch = "x86_64")]
-mod avx512 {
+pub(crate) mod avx512 {
     use std::arch::x86_64::*;
 
     use arrow::array::{Array, ArrayData, ArrayRef, make_array};
@@ -107,7 +107,7 @@ mod avx512 {
     }
 
     #[target_feature(enable = "bmi2,popcnt")]
-    fn compress_bits(bits: &BooleanBuffer, words: &[u64], row_count: usize) -> BooleanBuffer {
+    pub fn compress_bits(bits: &BooleanBuffer, words: &[u64], row_count: usize) -> BooleanBuffer {
         let (mut output, mut position) = (vec![0u64; row_count / 64 + 2], 0);
         for (bits, &word) in bits.bit_chunks().iter_padded().zip(words) {
             let selected = u128::from(_pext_u64(bits, word)) << (position % 64);

@@ -5,6 +5,7 @@
 
 mod batch;
 pub mod bit_packing;
+mod coded;
 mod coding;
 mod column;
 mod column_decoder;
@@ -24,6 +25,9 @@ mod tagged;
 pub use batch::{
     ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_ROW_BYTES, OVERSIZE_ROW_COPIES,
     get_decoded_width,
+};
+pub use coded::{
+    CodedBatch, CodedColumn, Codes, Mapping, expand_bits, gather_bits, gather_codes, select_code_range,
 };
 pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,

@@ -48,27 +48,40 @@ pub fn collect_bits(mut flags: Vec<u8>) -> BooleanBuffer {
     BooleanBuffer::new(Buffer::from_vec(bytes), 0, row_count)
 }
 
-/// Like [`BooleanBuffer::set_indices`], but with about one unpredictable branch for every 16 set bits.
-pub fn list_set_bits(bits: &BooleanBuffer) -> Vec<u32> {
-    const BLOCK_LENGTH: usize = 16;
-    let total_count = bits.count_set_bits();
-    let mut indexes = vec![0; total_count + BLOCK_LENGTH];
-    vectorize! {
-        let (indexes, mut count) = (&mut indexes[..], 0);
-        for (mut word, start) in bits.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-            let end = count + word.count_ones() as usize;
-            // The next word overwrites the excess.
-            while count < end {
-                for index in &mut indexes[count..][..BLOCK_LENGTH] {
-                    *index = start + word.trailing_zeros();
-                    word &= word.wrapping_sub(1);
-                }
-                count += BLOCK_LENGTH;
-            }
-            count = end;
-        }
+/// By byte, the indexes of its set bits.
+pub(crate) static BIT_INDEXES: [[u8; 8]; 256] = {
+    let (mut indexes, mut index) = ([[0; 8]; 256], 0);
+    while index < 8 * indexes.len() {
+        let (byte, bit) = (index / 8, index % 8);
+        indexes[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u8;
+        index += 1;
     }
-    indexes.truncate(total_count);
+    indexes
+};
+
+/// Like [`BooleanBuffer::set_indices`], but without a branch for each set bit.
+pub fn list_set_bits(bits: &BooleanBuffer) -> Vec<u32> {
+    let mut indexes = Vec::<u32>::with_capacity(bits.count_set_bits() + 8);
+    let count = vectorize! {
+        let (output, mut count) = (indexes.as_mut_ptr(), 0);
+        for (word, start) in bits.bit_chunks().iter_padded().zip((0u32..).step_by(64)) {
+            if word == 0 {
+                continue;
+            }
+            for shift in [0, 8, 16, 24, 32, 40, 48, 56] {
+                let (byte, mut group) = ((word >> shift) as u8, [start + shift; 8]);
+                for (index, offset) in group.iter_mut().zip(&BIT_INDEXES[usize::from(byte)]) {
+                    *index += u32::from(*offset);
+                }
+                // SAFETY: `count` is at most the number of set bits, and `indexes` has room for 8 more.
+                unsafe { output.add(count).cast::<[u32; 8]>().write(group) };
+                count += byte.count_ones() as usize;
+            }
+        }
+        count
+    };
+    // SAFETY: the loop has written every element before `count`.
+    unsafe { indexes.set_len(count) };
     indexes
 }
 
