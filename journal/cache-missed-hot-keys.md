@@ -16,3 +16,9 @@ only the first. With a spill quota of 8 MB, both failed with the cache, and spil
 
 A sample can still miss a key, as when a row group's first rows are unsorted and unlike its later ones. So a cached plan that exceeds the
 spill quota runs again without the cache. A query that exceeds it either way now fails one attempt later.
+
+## Samples that time out
+
+A segment's samples shared the planner's timeout of 2 s, and a late one was simply left out. [On 400 machines](main-job-on-400-machines.md), one of the 13 segments of the events
+so had no hot key. One worker held 55 times the mean of the hot rows, and `route_day`'s first stage ended at 3.0 s instead of its median of 1.4 s, for as long as the segment lived.
+A plan can be bad once, but a segment lasts. Its samples are now awaited, and 10 s without one fails the fill.

@@ -5,13 +5,14 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_page::Batch;
-use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::{ColumnId, Digest};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn, ScanSpec, Split};
+use plimsoll_protocol::{Result, error};
+use plimsoll_storage::{SILENCE_TIMEOUT, limit_running_time};
 
 use crate::file::load_footers;
 use crate::row_sample::sample_row_group;
@@ -116,7 +117,7 @@ impl CacheInput {
     }
 
     /// Returns rows of `columns` from some evenly spaced row groups of the files, which have `row_counts`. Each batch has
-    /// the number of rows that it stands for. A row group that cannot be read in time has none.
+    /// the number of rows that it stands for. A segment keeps its hot keys, so this waits for slow storage.
     pub async fn sample_rows(
         &self,
         file_indexes: &[usize],
@@ -138,12 +139,18 @@ impl CacheInput {
         let samples = chosen.into_iter().zip(0..count).map(|((row_group, weight), index)| async move {
             let (start, length) = (row_group.rows.start, row_group.rows.end - row_group.rows.start);
             let stratum = start + length * index / count..start + (length * (index + 1)).div_ceil(count);
-            Some((
-                sample_row_group(self.table.source.get_storage(), columns, &row_group, stratum).await?,
-                weight,
-            ))
+            let sample =
+                sample_row_group(self.table.source.get_storage(), columns, &row_group, stratum).await;
+            sample.map(|batch| batch.zip(Some(weight)))
         });
-        Ok(futures::future::join_all(samples).await.into_iter().flatten().collect())
+        let (mut samples, mut batches) = (FuturesUnordered::from_iter(samples), Vec::new());
+        let build_timeout_error = || error!(Io, "no sample of the keys was read in {SILENCE_TIMEOUT:?}");
+        while let Some(sample) =
+            limit_running_time(SILENCE_TIMEOUT, samples.next()).await.ok_or_else(build_timeout_error)?
+        {
+            batches.extend(sample?);
+        }
+        Ok(batches)
     }
 
     /// Returns the scan of a fill: `columns`, and then each row's index in the fill's files and its position in that file.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use plimsoll_expr::get_scalar;
 use plimsoll_page::{Batch, mix};
 use plimsoll_protocol::expr::Scalar;
@@ -107,7 +107,7 @@ pub async fn sample_column(
         };
         load_chunk_sample(storage.clone(), column.clone(), row_group)
     });
-    let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
+    let samples = tokio::time::timeout(SAMPLING_TIMEOUT, try_join_all(loads)).await.ok()?.ok()?;
     let samples: Vec<_> = samples.into_iter().collect::<Option<_>>()?;
     let bounds = samples.iter().flat_map(|sample| &sample.quarter_bounds);
     let is_clustered = bounds.clone().any(|(min, _)| {
@@ -123,14 +123,14 @@ pub async fn sample_column(
     concat(&Vec::from_iter(slices.iter().map(AsRef::as_ref))).ok()
 }
 
-/// Returns a sample of `row_group`, whose first columns are `columns`, if it can be read in time. Its first rows stand for
+/// Returns a sample of `row_group`, whose first columns are `columns`, if it can be decoded. Its first rows stand for
 /// all, unless they look sorted. The sample is then of `stratum`, a non-empty range of its rows.
 pub async fn sample_row_group(
     storage: &MetadataStorage,
     columns: &[ScanColumn],
     row_group: &RowGroup,
     stratum: Range<u64>,
-) -> Option<Batch> {
+) -> Result<Option<Batch>> {
     let load_samples = |rows: Range<u64>| async move {
         let loads = columns.iter().zip(&row_group.columns).map(|(column, source)| {
             let chunk = RowGroup {
@@ -141,23 +141,23 @@ pub async fn sample_row_group(
             };
             load_chunk_sample(storage.clone(), column.clone(), chunk)
         });
-        let samples = tokio::time::timeout(SAMPLING_TIMEOUT, join_all(loads)).await.ok()?;
-        samples.into_iter().collect::<Option<Vec<_>>>()
+        try_join_all(loads).await.map(Option::<Vec<_>>::from_iter)
     };
     let first_rows = row_group.rows.start..row_group.rows.end.min(row_group.rows.start + 4 * MAX_KEPT_ROWS);
-    let mut samples = load_samples(first_rows.clone()).await?;
+    let Some(mut samples) = load_samples(first_rows.clone()).await? else { return Ok(None) };
     if first_rows != row_group.rows && samples.iter().any(|sample| sample.is_sorted()) {
-        samples = load_samples(stratum).await.unwrap_or(samples);
+        samples = load_samples(stratum).await?.unwrap_or(samples);
     }
     let columns = Vec::from_iter(samples.iter().map(|sample| sample.values.clone()));
-    Some(Batch { row_count: columns.first()?.len(), columns })
+    Ok(samples.first().map(|sample| Batch { row_count: sample.values.len(), columns }))
 }
 
+/// Fails only if the storage does.
 async fn load_chunk_sample(
     storage: MetadataStorage,
     column: ScanColumn,
     row_group: RowGroup,
-) -> Option<Arc<ChunkSample>> {
+) -> Result<Option<Arc<ChunkSample>>> {
     let cache = &storage.caches.samples;
     let key = ChunkKey {
         url: row_group.url.clone(),
@@ -168,7 +168,7 @@ async fn load_chunk_sample(
         rows: row_group.rows.clone(),
     };
     if let Some(sample) = cache.samples.get(&key) {
-        return sample;
+        return Ok(sample);
     }
     // The thread holds the permit, so storage that hangs blocks a bounded number of threads.
     let permit = cache.reads.clone().acquire_owned().await;
@@ -181,7 +181,7 @@ async fn load_chunk_sample(
             }
         })
     });
-    reading.await.ok()?.ok()?
+    reading.await.map_err(|source| error!(Internal, "cannot sample a row group: {source}"))?
 }
 
 /// `row_group` has only `column`.

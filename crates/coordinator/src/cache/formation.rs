@@ -31,8 +31,7 @@ pub fn compute_target_row_count(shape: ClusterShape) -> u64 {
     (shape.pool_bytes / POOL_BYTES_PER_ROW).clamp(1, MAX_WORKER_ROW_COUNT) * u64::from(shape.worker_count)
 }
 
-/// Equal arguments give equal segments on every coordinator, unless a sample times out. If `is_forced`, small segments
-/// have hot keys too.
+/// Equal arguments give equal segments on every coordinator. If `is_forced`, small segments have hot keys too.
 pub async fn form_segments(
     scan: &Arc<Scan>,
     file_indexes: &[usize],
