@@ -21,7 +21,9 @@ use crate::cache_error;
 use crate::catalog::{Catalog, StoredHolding, Subscriber};
 use crate::disk::Disk;
 use crate::file::{CacheFile, Directory, ReadBuffer, WriteBuffer, plan_requests};
-use crate::format::{ALIGNMENT, Header, MAX_STRIPE_BYTES, TRAILER_BYTES, decode_metadata};
+use crate::format::{
+    ALIGNMENT, CHECKSUM_BYTES, Header, MAX_STRIPE_BYTES, TRAILER_BYTES, decode_metadata, encode_metadata,
+};
 
 /// A holding that nobody has read for this long is deleted.
 pub const IDLE_TIMEOUT: Duration = Duration::from_hours(24);
@@ -270,6 +272,28 @@ impl PartitionCache {
         let offset = offset
             .ok_or_else(|| cache_error!(Full, "the pieces in use exceed its {capacity_bytes} bytes"))?;
         Ok(WriteBuffer::new(file, offset..offset + length))
+    }
+
+    /// Returns the last write of `file`, and the encoded `header`, in which it sets the ranges of `manifest` and `index`.
+    pub(crate) fn build_footer(
+        &self,
+        file: &CacheFile,
+        manifest: &[u8],
+        index: &[u8],
+        mut header: Header,
+    ) -> Result<(WriteBuffer, Vec<u8>)> {
+        let locate_record =
+            |start: u64, content: &[u8]| start..start + (content.len() + CHECKSUM_BYTES) as u64;
+        header.manifest = locate_record(file.get_length(), manifest);
+        header.index = locate_record(header.manifest.end, index);
+        let header = encode_metadata(&header);
+        let records = [manifest, index, &header];
+        let length =
+            records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + TRAILER_BYTES;
+        let mut buffer = self.allocate_buffer(file, length)?;
+        let [.., range] = records.map(|content| buffer.append_record(content));
+        buffer.append_trailer([range.start, range.end].map(u64::to_le_bytes).as_flattened());
+        Ok((buffer, header))
     }
 
     /// Makes a complete `file` visible, given its encoded header.

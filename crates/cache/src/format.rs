@@ -26,12 +26,14 @@ use serde::{Deserialize, Serialize};
 use crate::cache_error;
 
 /// Raise it whenever the layout, a coding, the page format or the order of rows changes. Other files are deleted.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// The alignment of addresses, offsets and lengths that direct I/O requires.
 pub const ALIGNMENT: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;
 pub const TRAILER_BYTES: usize = size_of::<[u64; 2]>();
 pub const MAX_STRIPE_BYTES: usize = 1 << 20;
+/// The most memory of one decoded index. It suffices for about 100 million narrow rows, or 4 GB of wide ones.
+pub const MAX_INDEX_BYTES: usize = 1 << 20;
 pub const SECTION_NUMBER_COUNT: usize = 2 * BUCKET_COUNT;
 
 /// A row's *section number* is its bucket, plus [`BUCKET_COUNT`] if it is spread.
@@ -64,13 +66,15 @@ pub enum SystemColumn {
 pub const SYSTEM_COLUMN_COUNT: usize = SystemColumn::Position as usize + 1;
 
 /// The part of a file's metadata that stays in memory.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
     pub segment_id: SegmentId,
     pub columns: Arc<[ColumnId]>,
     /// By stored column.
     pub summaries: Vec<ColumnSummary>,
     pub buckets: BucketSet,
+    pub is_second_copy: bool,
+    /// That of all blocks.
     pub row_count: u64,
     pub max_row_bytes: usize,
     /// The byte ranges of those records.
@@ -109,9 +113,11 @@ impl ColumnSummary {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Block {
-    /// From the section number of its first row to that of its last one.
+    /// It bounds the section numbers of the rows that belong to the holding.
     pub sections: Range<u16>,
     pub row_count: u16,
+    /// Whether it was copied from another file, and may have rows outside `sections` or the holding's buckets.
+    pub is_clipped: bool,
 }
 
 /// The index lists them in the order of their rows, which need not be that of their offsets.

@@ -99,6 +99,11 @@ impl Cursor {
         self.holding.header.columns.len() + SystemColumn::SectionNumber as usize
     }
 
+    /// Whether `block` may have rows that the cursor does not emit.
+    fn has_other_rows(&self, block: &Block) -> bool {
+        block.is_clipped || intersects_range(&self.other_sections, &block.sections)
+    }
+
     /// Starts to read the next stripe, into scratch or else into `reservation`. Returns false if that cannot grow.
     pub fn start_read(&mut self, reader: &CacheReader, mut reservation: Option<Reservation>) -> Result<bool> {
         if self.pending.is_some() {
@@ -109,10 +114,7 @@ impl Cursor {
         };
         let stripe = &self.index.stripes[stripe_index];
         let mut columns = Vec::from_iter(self.columns.iter().map(|&(column, _)| column));
-        if stripe.blocks[blocks.clone()]
-            .iter()
-            .any(|block| intersects_range(&self.other_sections, &block.sections))
-        {
+        if stripe.blocks[blocks.clone()].iter().any(|block| self.has_other_rows(block)) {
             columns.push(self.get_section_column());
         }
         columns.sort_unstable();
@@ -178,12 +180,14 @@ impl Cursor {
             decode_chunk(chunk, index.map_or(&DataType::Int32, |index| &types[index]), row_count)
         };
         let batch = Batch::new(self.columns.iter().map(decode_column).collect::<Result<_>>()?, row_count);
-        if !intersects_range(&self.other_sections, sections) {
+        if !self.has_other_rows(&stripe.blocks[block]) {
             return Ok(Some(batch));
         }
         let numbers = decode_column(&(self.get_section_column(), None))?;
         let (numbers, mut mask) = (numbers.as_primitive::<Int32Type>().values(), vec![false; row_count]);
-        let find_row = |number: u16| numbers.partition_point(|&other| other < number.into());
+        let find_row = |number: u16| {
+            numbers.partition_point(|&other| other < number.clamp(sections.start, sections.end).into())
+        };
         self.sections
             .get_runs()
             .iter()

@@ -17,13 +17,11 @@ use super::FillSpec;
 use crate::disk::PendingAccess;
 use crate::file::{CacheFile, compute_buffer_cost};
 use crate::format::{
-    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_STRIPE_BYTES, Stripe, TRAILER_BYTES,
+    ALIGNMENT, Block, CHECKSUM_BYTES, ColumnSummary, Header, MAX_INDEX_BYTES, MAX_STRIPE_BYTES, Stripe,
     encode_metadata,
 };
 use crate::{PartitionCache, cache_error, coding};
 
-/// The most memory of one decoded index. It suffices for about 100 million narrow rows, or 4 GB of wide ones.
-const MAX_INDEX_BYTES: usize = 1 << 20;
 const MAX_PENDING_WRITE_COUNT: usize = 3;
 
 /// The blocks of one lane that have not been written yet.
@@ -88,7 +86,7 @@ impl FileWriter {
         if builder.byte_count + list_bytes + byte_count > MAX_STRIPE_BYTES {
             self.write_stripe(std::mem::take(builder))?;
         }
-        builder.blocks.push(Block { sections, row_count: batch.row_count as u16 });
+        builder.blocks.push(Block { sections, row_count: batch.row_count as u16, is_clipped: false });
         builder.chunks.push(chunks);
         builder.byte_count += byte_count;
         Ok(())
@@ -156,26 +154,20 @@ impl FileWriter {
             })?;
         }
         self.context.check_revocations()?;
-        let locate_record =
-            |start: u64, content: &[u8]| start..start + (content.len() + CHECKSUM_BYTES) as u64;
-        let manifest = locate_record(self.file.get_length(), &spec.manifest.0);
-        let header = encode_metadata(&Header {
+        let header = Header {
             segment_id: spec.manifest.compute_segment_id(),
             columns: spec.columns[..].into(),
             summaries: self.summaries.lock().clone(),
             buckets: spec.buckets.clone(),
+            is_second_copy: false,
             row_count: self.get_row_count(),
             max_row_bytes,
-            index: locate_record(manifest.end, &index),
-            manifest,
+            manifest: 0..0,
+            index: 0..0,
             index_bytes: self.index_bytes.load(Relaxed),
-        });
-        let records = [&spec.manifest.0[..], &index, &header];
-        let length =
-            records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + TRAILER_BYTES;
-        let (file, mut buffer) = (self.file.clone(), self.cache.allocate_buffer(&self.file, length)?);
-        let [.., range] = records.map(|content| buffer.append_record(content));
-        buffer.append_trailer([range.start, range.end].map(u64::to_le_bytes).as_flattened());
+        };
+        let file = self.file.clone();
+        let (buffer, header) = self.cache.build_footer(&file, &spec.manifest.0, &index, header)?;
         self.cache.directory.disk.run_access(move || file.write_buffer(buffer))?;
         self.cache.publish_holding(&self.file, &header, SystemTime::now())
     }
