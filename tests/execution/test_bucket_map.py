@@ -1,6 +1,8 @@
 """Node ids outlive processes, and a key returns to the same node in every wide query."""
 
 import shutil
+from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 
@@ -10,6 +12,7 @@ from harness.session import fetch_with_id
 from harness.store_documents import decode_document
 
 BUCKET_COUNT = 16_384
+NO_ABSENCE_TIMEOUT = "--node-absence-timeout=0s"
 # Nearly all of its CPU time is used on the worker that receives the key.
 ONE_KEY_SQL = """SELECT count(*) FROM (
         SELECT row_number() OVER (PARTITION BY value / 1000000 + {key}) AS n
@@ -19,7 +22,21 @@ ONE_KEY_SQL = """SELECT count(*) FROM (
 
 @pytest.fixture
 def config(data):
-    return ClusterConfig(data, worker_count=4, thread_count=1, worker_arguments=["--reported-speed=1"])
+    return ClusterConfig(
+        data, 4, 1, worker_arguments=["--reported-speed=1"], coordinator_arguments=[NO_ABSENCE_TIMEOUT]
+    )
+
+
+def find_map_path(tmp_path):
+    return max(tmp_path.glob("store/bucket_maps/" + "[0-9]" * 20), default=None)
+
+
+def list_present_nodes(tmp_path):
+    """Return the owners in the latest version of the map, or none if that is missing or damaged."""
+    with suppress(FileNotFoundError):
+        if (path := find_map_path(tmp_path)) and (content := path.read_bytes()).startswith(b"plimsoll"):
+            return [node for node in decode_document(content)["map"]["owners"]["nodes"] if node["is_present"]]
+    return []
 
 
 def fetch_by_node(endpoint, column):
@@ -92,6 +109,27 @@ def test_a_key_keeps_its_node_across_queries_coordinators_and_restarts(config, t
         assert list_owners(first) == owners
 
 
+def test_a_new_worker_takes_the_buckets_of_a_lost_one_on_all_coordinators(config, tmp_path):
+    with Cluster(replace(config, coordinator_arguments=[]), tmp_path, coordinator_count=3) as cluster:
+
+        def wait_for_map():
+            wait_for_balance(cluster, 4)
+            node_ids = {int(node_id, 16) for node_id in fetch_by_node(cluster, "pid")}
+
+            def read_buckets():
+                buckets = {node["id"]: frozenset(node["buckets"]) for node in list_present_nodes(tmp_path)}
+                return buckets.keys() == node_ids and set(buckets.values())
+
+            return wait_until(read_buckets, "the stored map has the active workers")
+
+        bucket_sets, lost = wait_for_map(), cluster.workers[0]
+        lost.kill()
+        for coordinator in cluster.coordinators:
+            wait_until(lambda it=coordinator: len(fetch_by_node(it, "pid")) == 3, "the worker is lost")
+        cluster.wait_for_workers([cluster.add_worker()])
+        assert wait_for_map() == bucket_sets
+
+
 def test_a_copied_disk_gets_a_new_node_id(config, tmp_path):
     with Cluster(config, tmp_path, coordinator_count=2) as cluster:
         original_pids = fetch_by_node(cluster, "pid")
@@ -122,14 +160,14 @@ def test_workers_that_share_the_default_directory_have_distinct_persistent_ids(c
 
 def test_a_damaged_node_id_and_a_damaged_map_are_replaced(config, tmp_path):
     with Cluster(config, tmp_path) as cluster:
-        map_path, node_ids = tmp_path / "store/bucket_map", fetch_by_node(cluster, "pid").keys()
-        wait_until(map_path.exists, "the map is saved")
+        node_ids = fetch_by_node(cluster, "pid").keys()
+        map_path = wait_until(lambda: find_map_path(tmp_path), "the map is saved")
         for path in (map_path, tmp_path / "cache/worker-0/node-0/node_id"):
             path.write_bytes(b"\xff" * 100)
         restart_worker(cluster, cluster.workers[0])
         wait_for_balance(cluster, 4)
         assert len(fetch_by_node(cluster, "pid").keys() - node_ids) == 1
-        wait_until(lambda: map_path.read_bytes().startswith(b"plimsoll"), "the map is saved again")
+        wait_until(lambda: list_present_nodes(tmp_path), "the map is saved again")
 
 
 def test_an_unusable_cache_directory_is_refused(tmp_path):
@@ -141,21 +179,24 @@ def test_an_unusable_cache_directory_is_refused(tmp_path):
 
 
 def test_gradual_shutdown_keeps_the_owners_of_buckets(tmp_path):
-    map_path, worker_count = tmp_path / "store/bucket_map", 100
+    worker_count = 100
 
     def wait_for_owners(node_count):
         def read_owners():
-            present = [
-                node for node in decode_document(map_path.read_bytes())["map"]["nodes"] if node["weight"]
-            ]
+            present = list_present_nodes(tmp_path)
             owners = {bucket: node["id"] for node in present for bucket in node["buckets"]}
             return len(present) == node_count and owners
 
         return wait_until(read_owners, f"the stored map has {node_count} nodes", 120)
 
-    config = ClusterConfig(None, worker_count, 1, worker_arguments=["--reported-speed=1"])
+    config = ClusterConfig(
+        None,
+        worker_count,
+        1,
+        worker_arguments=["--reported-speed=1"],
+        coordinator_arguments=[NO_ABSENCE_TIMEOUT],
+    )
     with Cluster(config, tmp_path) as cluster:
-        wait_until(map_path.exists, "the map is stored")
         owners = wait_for_owners(worker_count)
         for stopped_count, worker in enumerate(cluster.workers[:-1], 1):
             worker.stop()

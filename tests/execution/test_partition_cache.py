@@ -1,8 +1,10 @@
 """Recurring keys are shuffled once, and the partition cache never changes an answer."""
 
+import os
 import random
 import re
 import shutil
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,8 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness.cluster import Cluster, ClusterConfig
+from harness.cluster import Cluster, ClusterConfig, build_faketime_environment
 from harness.process import wait_until
+from harness.programs import require_program
 from harness.reference import assert_same_rows, connect_duckdb
 from harness.session import fetch_with_id
 from harness.workload import QUERY_NAMES, VARIANT, draw_query
@@ -102,11 +105,31 @@ def wait_for_complete_segments(endpoint, segment_count):
     wait_until(lambda: endpoint.fetch_value(sql) == segment_count, f"{segment_count} segments are complete")
 
 
-def list_piece_files(cluster, worker_index):
+def wait_for_second_replicas(cluster, segment_count=2):
+    sql = "SELECT count(*) FROM system.partition_cache WHERE replica_count >= 2"
+    wait_until(
+        lambda: cluster.fetch_value(sql) == segment_count, f"{segment_count} segments have two replicas"
+    )
+
+
+def kill_worker(cluster, worker):
+    worker.kill()
+    wait_until(lambda: worker.pid not in cluster.list_worker_pids(), "the worker is lost")
+
+
+def check_warm_query(cluster, fill_count=2):
+    usage = check_query(cluster)
+    assert usage.partition_cache_read_bytes > 0
+    assert count_fills(cluster) == fill_count
+    return usage
+
+
+def list_piece_files(cluster, worker_index, table_name):
+    """A file's manifest has the table's name, after its length."""
     paths = []
-    for path in (cluster.state_directory / f"cache/worker-{worker_index}").rglob("*"):
+    for path in (cluster.state_directory / f"cache/worker-{worker_index}").rglob("pieces-*"):
         with suppress(FileNotFoundError):
-            if path.is_file() and path.stat().st_size > 1000:
+            if bytes([len(table_name)]) + table_name.encode() in path.read_bytes():
                 paths.append(path)
     return paths
 
@@ -122,9 +145,9 @@ def test_a_warm_query_shuffles_only_its_groups(cluster):
         """SELECT table_name, key_names, file_count, row_count, hot_key_count, complete_column_count
         FROM system.partition_cache ORDER BY 1"""
     ) == [("facts", "id", FILE_COUNT, FILE_COUNT * FILE_ROW_COUNT, 2, 2), ("keys", "id", 1, KEY_COUNT, 0, 2)]
-    disk_bytes = cluster.fetch_value("SELECT sum(disk_bytes) FROM system.partition_cache")
-    worker_sql = "SELECT sum(partition_cache_bytes) FROM system.workers"
-    wait_until(lambda: cluster.fetch_value(worker_sql) == disk_bytes, "the workers report their caches")
+    sql = """SELECT sum(disk_bytes) = (SELECT sum(partition_cache_bytes) FROM system.workers)
+        FROM system.partition_cache"""
+    wait_until(lambda: cluster.fetch_value(sql), "the workers report their caches")
 
 
 @pytest.mark.parametrize(("order", "null_placement"), [("ascending", "at_start"), ("descending", "at_end")])
@@ -200,28 +223,110 @@ def test_restarts_and_other_coordinators_need_no_fill(cluster):
     assert count_fills(cluster) == 0
 
 
-def test_a_lost_or_added_worker_moves_only_its_share(cluster):
+def test_lost_and_added_workers_need_no_fill_even_of_a_segment_that_has_lost_a_file(cluster, tables):
+    check_query(cluster)
+    (tables / "facts/day=7/71.parquet").unlink()
+    for worker in cluster.workers[:4]:
+        wait_for_second_replicas(cluster)
+        kill_worker(cluster, worker)
+        check_warm_query(cluster)
+        cluster.wait_for_workers([cluster.add_worker()])
+        check_warm_query(cluster)
+
+
+def test_a_shrinking_cluster_restores_its_second_replicas(tables, tmp_path):
+    config = ClusterConfig(tables, 4, 1, coordinator_arguments=["--node-absence-timeout=1s"])
+    with Cluster(config, tmp_path / "state") as cluster:
+        check_query(cluster)
+        for worker in cluster.workers[:3]:
+            wait_for_second_replicas(cluster)
+            kill_worker(cluster, worker)
+            check_warm_query(cluster)
+
+
+def test_a_slow_worker_keeps_its_buckets_and_causes_no_fill(cluster):
+    check_query(cluster)
+    worker = cluster.workers[0]
+    for speed, weight in [(0.2, 3 / 16), (0.01, 0)]:
+        assert worker.stop() == 0
+        worker.command = [re.sub("(--reported-speed=).*", rf"\g<1>{speed}", word) for word in worker.command]
+        worker.start()
+        cluster.wait_for_workers([worker])
+        sql = f"SELECT weight = {weight} AND bucket_count = 4096 FROM system.workers WHERE pid = {worker.pid}"
+        wait_until(lambda sql=sql: cluster.fetch_value(sql), f"the worker has the weight {weight}")
+        check_warm_query(cluster)
+
+
+def test_a_rolling_restart_and_a_paused_worker_need_no_fill(cluster):
+    check_query(cluster)
+    for worker in cluster.workers:
+        wait_for_second_replicas(cluster)
+        assert worker.stop() == 0
+        check_warm_query(cluster)
+        worker.start()
+        cluster.wait_until_whole()
+    wait_for_second_replicas(cluster)
+    cluster.workers[0].pause()
+    check_warm_query(cluster)
+
+
+def test_workers_that_drain_together_hand_their_pieces_over(cluster):
+    check_query(cluster)
+    with ThreadPoolExecutor(3) as executor:
+        stops = [executor.submit(worker.stop) for worker in cluster.workers[:3]]
+        check_warm_query(cluster)
+    assert [stop.result() for stop in stops] == [0] * 3
+    check_warm_query(cluster)
+
+
+def test_only_the_buckets_that_have_lost_both_replicas_are_filled_again(cluster):
+    for _ in range(4):
+        cluster.add_worker()
+    wait_for_buckets(cluster, 8)
     full_bytes = check_query(cluster).shuffled_bytes
-    cluster.add_worker()
-    wait_for_buckets(cluster, 5)
-    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
-    cluster.workers[0].kill()
-    wait_for_buckets(cluster, 4)
-    assert 0.1 * full_bytes < check_query(cluster).shuffled_bytes < 0.35 * full_bytes
+    wait_for_second_replicas(cluster)
+    for worker in cluster.workers[:2]:
+        kill_worker(cluster, worker)
+    assert check_query(cluster).shuffled_bytes < 0.35 * full_bytes
     assert check_query(cluster).shuffled_bytes < 0.05 * full_bytes
 
 
+@pytest.mark.parametrize("size", ["0", "4KiB"])
+def test_one_worker_without_a_usable_cache_leaves_the_buckets_to_the_others(cluster, size):
+    cluster.wait_for_workers([cluster.add_worker(f"--partition-cache-size={size}")])
+    check_warm_query(cluster)
+    wait_for_second_replicas(cluster)
+    check_warm_query(cluster)
+
+
+def damage_facts(cluster, damage):
+    for path in list_piece_files(cluster, 0, "facts"):
+        if damage == "delete":
+            path.unlink()
+        else:
+            path.write_bytes(bytes(path.stat().st_size))
+
+
 @pytest.mark.parametrize("damage", ["overwrite", "delete"])
-def test_a_damaged_piece_is_filled_again(cluster, damage):
-    check_query(cluster)
-    path = max(list_piece_files(cluster, 1), key=lambda path: path.stat().st_size)
-    if damage == "delete":
-        path.unlink()
-    else:
-        path.write_bytes(bytes(path.stat().st_size))
-    usage = check_query(cluster)
-    assert (usage.attempt_count, count_fills(cluster)) == (2, 3)
-    assert check_query(cluster).attempt_count == 1
+def test_a_damaged_piece_is_read_from_its_other_replica(tables, tmp_path, damage):
+    with Cluster(ClusterConfig(tables, worker_count=1), tmp_path / "state") as cluster:
+        wait_for_buckets(cluster, 1)
+        check_query(cluster)
+        cluster.wait_for_workers([cluster.add_worker()])
+        wait_for_second_replicas(cluster)
+        damage_facts(cluster, damage)
+        wait_until(lambda: check_warm_query(cluster).attempt_count == 2, "a query reads the damaged piece")
+        wait_for_second_replicas(cluster)
+        assert check_warm_query(cluster).attempt_count == 1
+
+
+@pytest.mark.parametrize("damage", ["overwrite", "delete"])
+def test_a_damaged_piece_without_a_second_replica_is_filled_again(tables, tmp_path, damage):
+    with Cluster(ClusterConfig(tables, worker_count=1), tmp_path / "state") as cluster:
+        cluster.wait_for_workers([cluster.add_worker("--partition-cache-size=0")])
+        check_query(cluster)
+        damage_facts(cluster, damage)
+        assert [check_warm_query(cluster, fill_count=3).attempt_count for _ in range(2)] == [2, 1]
 
 
 def test_a_shared_pass_reads_the_cache(cluster):
@@ -274,10 +379,27 @@ def test_the_pieces_of_a_dropped_table_are_deleted(cluster):
     cluster.execute("CREATE TABLE copied AS SELECT * FROM facts")
     with cluster.connect(options=FORCE) as connection:
         connection.execute(JOIN_SQL.replace("facts", "copied"))
-    assert len(list_piece_files(cluster, 0)) == 2
+    wait_for_second_replicas(cluster)
+    assert list_piece_files(cluster, 0, "copied")
     cluster.execute("DROP TABLE copied")
-    wait_until(lambda: len(list_piece_files(cluster, 0)) == 1, "the table's pieces are deleted")
+    wait_until(lambda: not list_piece_files(cluster, 0, "copied"), "the table's pieces are deleted")
     wait_for_complete_segments(cluster, 1)
+
+
+@pytest.mark.parametrize(("day_count", "is_kept"), [(6, True), (8, False)])
+def test_pieces_in_use_and_their_copies_expire_a_week_after_their_fill(cluster, day_count, is_kept):
+    require_program("faketime")
+    check_query(cluster)
+    wait_for_second_replicas(cluster)
+    for worker in cluster.workers:
+        worker.kill()
+    worker, offset_seconds = cluster.workers[0], day_count * 86_400
+    for path in list_piece_files(cluster, 0, "facts"):
+        os.utime(path, (time.time() + offset_seconds,) * 2)
+    worker.environment = {**worker.environment, **build_faketime_environment(offset_seconds)}
+    worker.start()
+    cluster.wait_for_workers([worker])
+    wait_until(lambda: bool(list_piece_files(cluster, 0, "facts")) == is_kept, "expired pieces are deleted")
 
 
 def test_the_policy_caches_only_what_recurs(freight, tmp_path):

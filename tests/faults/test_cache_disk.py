@@ -10,9 +10,9 @@ from harness.mounts import hang_directory, require_mount_namespace, restart_in_n
 from harness.process import run_command, wait_until
 from harness.session import fetch_with_id
 
-ROW_COUNTS = {"large": 160_000, "medium": 23_000, "small": 1000}
+ROW_COUNTS = {"large": 80_000, "medium": 23_000, "small": 1000}
 KEY_BYTES = 1000
-CAPACITY_SQL = "SELECT min(partition_cache_capacity_bytes) FROM system.workers WHERE state = 'active'"
+CAPACITY_SQL = "SELECT max(partition_cache_capacity_bytes) FROM system.workers WHERE state = 'active'"
 
 
 @pytest.fixture(scope="module")
@@ -26,9 +26,11 @@ def data(tmp_path_factory):
 
 @pytest.fixture
 def cluster(data, tmp_path):
+    """Only the first of its two workers has a cache."""
     require_mount_namespace("/dev/fuse", "/dev/loop-control")
-    config = ClusterConfig(data, thread_count=1, worker_arguments=["--reported-speed=1"])
+    config = ClusterConfig(data, worker_count=1, thread_count=1, worker_arguments=["--reported-speed=1"])
     with Cluster(config, tmp_path) as cluster:
+        cluster.wait_for_workers([cluster.add_worker("--partition-cache-size=0")])
         yield cluster
     (tmp_path / "disk.image").unlink(missing_ok=True)
 
@@ -107,3 +109,17 @@ def test_a_hung_cache_disk_is_unused_until_it_answers(cluster):
         )
     wait_until(lambda: cluster.fetch_value(CAPACITY_SQL) > 0, "the cache is on")
     assert reads_cache(cluster, "small")
+
+
+def test_second_replicas_replace_a_hung_cache_disk(cluster):
+    worker, directory = cluster.workers[0], cluster.state_directory / "cache/worker-0"
+    restart_in_namespace(cluster, worker)
+    cluster.wait_for_workers([cluster.add_worker()])
+    assert reads_cache(cluster, "small")
+    copy_sql = "SELECT min(replica_count) FROM system.partition_cache"
+    wait_until(lambda: cluster.fetch_value(copy_sql) == 2, "each piece has two replicas")
+    with hang_directory(worker, directory):
+        run_grouping(cluster, "small", "state")
+        capacity_sql = f"{CAPACITY_SQL} AND pid = {worker.pid}"
+        wait_until(lambda: cluster.fetch_value(capacity_sql) == 0, "the worker's cache is off")
+        assert run_grouping(cluster, "small", "partition_cache_read_bytes > 10 * shuffled_bytes")

@@ -71,7 +71,7 @@ def test_store_in_an_existing_or_restored_directory_is_private(tmp_path):
             )
             assert cluster.coordinators[0].stop() == 0
         public_names = {path.relative_to(store).parts[0] for path in list_public_files(store)}
-        assert public_names <= {"format", "probe", "catalog_head", "bucket_map", "lineage"}
+        assert public_names <= {"format", "probe", "catalog_head", "lineage"}
         # A copy does not keep the modes.
         for path in store.rglob("*"):
             path.chmod(0o755 if path.is_dir() else 0o644)

@@ -51,6 +51,9 @@ class History:
             "restart on a full disk": workers.restart_on_full_disk if can_mount else workers.restart_worker,
             "damage pieces": workers.damage_pieces,
             "remove a worker": workers.remove_worker,
+            "remove a worker that has second replicas": workers.remove_copied_worker,
+            "damage pieces that have second replicas": workers.damage_copied_pieces,
+            "interrupt a transfer": workers.interrupt_transfer,
             "add a worker": workers.add_worker,
         }
 

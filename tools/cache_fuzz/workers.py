@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from harness.mounts import start_in_namespace
 from harness.process import Process, run_command
 
 MIN_WORKER_COUNT, MAX_WORKER_COUNT = 2, 5
+COPY_TIMEOUT_SECONDS = 1.5
 
 
 def get_cache_directory(worker: Process) -> Path:
@@ -89,6 +91,37 @@ class Workers:
         if len(self.running) > MIN_WORKER_COUNT:
             self.stopped.append(self.running.pop(self.rng.randrange(len(self.running))))
             self.stopped[-1].kill()
+
+    def wait_for_second_replicas(self) -> None:
+        """It gives up after a while, since a small cache has no room for them."""
+        deadline = time.monotonic() + COPY_TIMEOUT_SECONDS
+        sql = "SELECT 1 FROM system.partition_cache WHERE replica_count = 1"
+        while self.cluster.fetch_rows(sql) and time.monotonic() < deadline:
+            time.sleep(0.05)
+
+    def remove_copied_worker(self) -> None:
+        self.wait_for_second_replicas()
+        self.remove_worker()
+
+    def damage_copied_pieces(self) -> None:
+        self.wait_for_second_replicas()
+        self.damage_pieces()
+
+    def interrupt_transfer(self) -> None:
+        """Make a worker copy all its pieces, and kill it or one of its sources once it has begun."""
+        self.wait_for_second_replicas()
+        receiver, victim = self.rng.choices(self.running, k=2)
+        directory = get_cache_directory(receiver)
+        receiver.kill()
+        for path in directory.rglob("pieces-*"):
+            path.unlink()
+        receiver.start()
+        deadline = time.monotonic() + COPY_TIMEOUT_SECONDS
+        while not any(directory.rglob("pieces-*")) and time.monotonic() < deadline:
+            time.sleep(0.001)
+        victim.kill()
+        victim.start()
+        self.cluster.wait_for_workers(self.running)
 
     def add_worker(self) -> None:
         if self.stopped and self.rng.random() < 0.7:

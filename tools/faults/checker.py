@@ -33,6 +33,7 @@ Ending = Literal["brief", "lasting", "cancelling"]
 LEASE_EXPIRY_SECONDS = 13
 # Three times the default `--orphan-timeout`.
 COLLECTION_SECONDS = 90
+NODE_ABSENCE_SECONDS = 60
 BUCKET_COUNT = 16_384
 POLL_SECONDS = 0.3
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
@@ -336,13 +337,22 @@ class Checker:
         expected_rows = [(len(self.cluster.workers), BUCKET_COUNT)]
 
         def is_repaired() -> bool:
-            is_saved = self.testbed.store.read_object("bucket_map").startswith(b"plimsoll")
+            try:
+                is_saved = self.testbed.store.read_object(
+                    self.testbed.store.find_bucket_map_key()
+                ).startswith(b"plimsoll")
+            except FileNotFoundError:
+                return False
             return is_saved and all(
                 each.fetch_rows(sql) == expected_rows for each in self.cluster.coordinators
             )
 
         try:
-            wait_until(is_repaired, "the bucket map is saved and has every worker", RECOVERY_SECONDS)
+            wait_until(
+                is_repaired,
+                "the bucket map is saved and has every worker",
+                NODE_ABSENCE_SECONDS + RECOVERY_SECONDS,
+            )
         except TimeoutError as error:
             self.report_violation(str(error))
 

@@ -33,7 +33,9 @@ def lose_store_replies(testbed: Testbed) -> Injection:
 
 
 def damage_bucket_map(testbed: Testbed) -> Injection:
-    return injection.repeat_action(lambda: testbed.store.write_object("bucket_map", b"damaged"), None, 0.2)
+    return injection.repeat_action(
+        lambda: testbed.store.write_object(testbed.store.find_bucket_map_key(), b"damaged"), None, 0.2
+    )
 
 
 def select_coordinator_faults(store_kind: str) -> dict[str, CoordinatorFault]:

@@ -131,6 +131,11 @@ class Store:
             # The coordinator replaced or removed the object after the listing.
             return False
 
+    def find_bucket_map_key(self) -> str:
+        """Return the key of the bucket map's latest version, or else of its first."""
+        keys = [key for key in self.list_keys("bucket_maps") if "#" not in key]
+        return max(keys, default=f"bucket_maps/{1:020}")
+
     def read_object(self, key: str) -> bytes:
         with self.filesystem.open_input_stream(key) as stream:
             return bytes(stream.read())

@@ -18,7 +18,7 @@ use plimsoll_spill::{
 };
 
 use crate::cache_error;
-use crate::catalog::{Catalog, StoredHolding, Subscriber};
+use crate::catalog::{Catalog, EvictionRank, StoredHolding, Subscriber};
 use crate::disk::Disk;
 use crate::file::{CacheFile, Directory, ReadBuffer, WriteBuffer, plan_requests};
 use crate::format::{
@@ -27,6 +27,8 @@ use crate::format::{
 
 /// A holding that nobody has read for this long is deleted.
 pub const IDLE_TIMEOUT: Duration = Duration::from_hours(24);
+/// So is one whose rows were scanned this long ago, which bounds how long a deleted row stays on a worker's disk.
+pub const MAX_AGE: Duration = Duration::from_hours(7 * 24);
 /// The precision with which the time of a holding's last use survives a restart.
 const USE_TIME_PRECISION: Duration = Duration::from_mins(10);
 /// The most that the cache takes of its own and the free space together, without and with an explicit size.
@@ -224,7 +226,7 @@ impl PartitionCache {
             .start_detached_access(Box::new(move || cache.enforce_limits(SystemTime::now())));
     }
 
-    /// Measures the free space, and deletes the holdings that exceed the capacity or are idle at `now`.
+    /// Measures the free space, and deletes the holdings that exceed the capacity or have expired at `now`.
     pub fn run_maintenance(self: &Arc<Self>, now: SystemTime) -> Result<()> {
         let cache = self.clone();
         self.directory.disk.run_access(move || {
@@ -242,8 +244,8 @@ impl PartitionCache {
         self.capacity_bytes
             .store((available_bytes / 100 * percent).min(self.size_bytes.unwrap_or(u64::MAX)), Relaxed);
         let unsaved_uses = self.access_catalog(|catalog| {
-            catalog.remove_idle_holdings(now - IDLE_TIMEOUT);
-            self.try_free_bytes(catalog, 0);
+            catalog.remove_expired_holdings(now - IDLE_TIMEOUT, now - MAX_AGE);
+            self.try_free_bytes(catalog, 0, None);
             catalog.take_unsaved_uses(USE_TIME_PRECISION)
         });
         // After a failure, a restart only deletes the holding earlier.
@@ -251,22 +253,41 @@ impl PartitionCache {
         self.directory.delete_unused_files();
     }
 
-    /// Evicts holdings until `bytes` more fit in the capacity. Returns whether they do.
-    fn try_free_bytes(&self, catalog: &mut Catalog, bytes: u64) -> bool {
+    /// Evicts holdings up to `max_rank` until `bytes` more fit in the capacity. Returns whether they do.
+    fn try_free_bytes(&self, catalog: &mut Catalog, bytes: u64, max_rank: Option<EvictionRank>) -> bool {
         while self.directory.used_bytes.load(Relaxed) + bytes > self.capacity_bytes.load(Relaxed) {
-            if catalog.evict_holding(false).is_none() {
+            if catalog.evict_holding(false, max_rank).is_none() {
                 return false;
             }
         }
         true
     }
 
-    /// Extends `file` by at least `length` bytes, and returns their buffer.
-    pub(crate) fn allocate_buffer(&self, file: &CacheFile, length: usize) -> Result<WriteBuffer> {
+    /// Fails unless evictions up to `max_rank` would make room for a file of `disk_bytes` with `header`.
+    pub(crate) fn check_room(&self, disk_bytes: u64, header: &Header, max_rank: EvictionRank) -> Result<()> {
+        let CacheStatus { used_bytes, capacity_bytes } = self.get_status();
+        let fits = self.access_catalog(|catalog| {
+            let (evictable_bytes, evictable_heap_bytes) = catalog.measure_evictable_bytes(max_rank);
+            used_bytes + disk_bytes <= capacity_bytes + evictable_bytes
+                && catalog.heap_bytes + StoredHolding::measure_heap_bytes(header)
+                    <= self.catalog_bytes + evictable_heap_bytes
+        });
+        fits.then_some(())
+            .ok_or_else(|| cache_error!(Full, "it has no room for a copy of {disk_bytes} bytes"))
+    }
+
+    /// Extends `file` by at least `length` bytes, and returns their buffer. It evicts no holding above `max_rank`.
+    pub(crate) fn allocate_buffer(
+        &self,
+        file: &CacheFile,
+        length: usize,
+        max_rank: Option<EvictionRank>,
+    ) -> Result<WriteBuffer> {
         let (length, capacity_bytes) =
             (length.next_multiple_of(ALIGNMENT) as u64, self.get_status().capacity_bytes);
         let offset = self.access_catalog(|catalog| {
-            let fits = file.get_length() + length <= capacity_bytes && self.try_free_bytes(catalog, length);
+            let fits = file.get_length() + length <= capacity_bytes
+                && self.try_free_bytes(catalog, length, max_rank);
             fits.then(|| file.add_length(length))
         });
         let offset = offset
@@ -281,6 +302,7 @@ impl PartitionCache {
         manifest: &[u8],
         index: &[u8],
         mut header: Header,
+        max_rank: Option<EvictionRank>,
     ) -> Result<(WriteBuffer, Vec<u8>)> {
         let locate_record =
             |start: u64, content: &[u8]| start..start + (content.len() + CHECKSUM_BYTES) as u64;
@@ -290,7 +312,7 @@ impl PartitionCache {
         let records = [manifest, index, &header];
         let length =
             records.iter().map(|content| content.len() + CHECKSUM_BYTES).sum::<usize>() + TRAILER_BYTES;
-        let mut buffer = self.allocate_buffer(file, length)?;
+        let mut buffer = self.allocate_buffer(file, length, max_rank)?;
         let [.., range] = records.map(|content| buffer.append_record(content));
         buffer.append_trailer([range.start, range.end].map(u64::to_le_bytes).as_flattened());
         Ok((buffer, header))
@@ -315,7 +337,7 @@ impl PartitionCache {
             }
             while catalog.heap_bytes + heap_bytes > self.catalog_bytes {
                 catalog
-                    .evict_holding(false)
+                    .evict_holding(false, None)
                     .ok_or_else(|| cache_error!(Full, "the pieces in use fill its catalog"))?;
             }
             catalog.add_holding(file.clone(), header, use_time);
@@ -332,7 +354,7 @@ impl Reclaimable for PartitionCache {
     fn reclaim_space(&self) -> bool {
         let holding = self.access_catalog(|catalog| {
             catalog
-                .evict_holding(true)
+                .evict_holding(true, None)
                 .inspect(|holding| self.directory.schedule_deletion(holding.file.number))
         });
         let directory = self.directory.clone();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use plimsoll_memory::get_allocation_bytes;
@@ -16,6 +17,26 @@ const HOLDINGS_PER_REPORT: usize = 256;
 const HOLDING_BYTES: usize = 384;
 
 pub type Subscriber = Box<dyn Fn(CacheReport) + Send>;
+
+/// The holding with the least rank is evicted first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EvictionRank(SystemTime);
+
+impl EvictionRank {
+    /// A second replica ranks as if its last use were this much earlier.
+    const SECOND_REPLICA_PENALTY: Duration = Duration::from_hours(1);
+    /// A transfer evicts only what ranks this much lower than its own holding, so transfers do not undo each other.
+    const TRANSFER_MARGIN: Duration = Duration::from_mins(10);
+
+    pub fn new(use_time: SystemTime, is_second_replica: bool) -> Self {
+        Self(if is_second_replica { use_time - Self::SECOND_REPLICA_PENALTY } else { use_time })
+    }
+
+    /// Returns the highest rank that the transfer of a holding of this rank may evict.
+    pub fn compute_transfer_limit(self) -> Self {
+        Self(self.0 - Self::TRANSFER_MARGIN)
+    }
+}
 
 pub struct StoredHolding {
     pub id: HoldingId,
@@ -37,10 +58,21 @@ impl StoredHolding {
         HOLDING_BYTES + list_bytes.map(get_allocation_bytes).iter().sum::<usize>()
     }
 
+    fn get_second_replica_bytes(&self) -> u64 {
+        if self.header.is_second_replica { self.file.get_length() } else { 0 }
+    }
+
     fn describe_holding(&self) -> Holding {
-        let Header { segment_id, ref columns, ref buckets, row_count, .. } = self.header;
+        let Header { segment_id, ref columns, ref buckets, is_second_replica, .. } = self.header;
         let (columns, buckets) = (columns.clone(), buckets.clone());
-        Holding { id: self.id, segment_id, columns, buckets, row_count, disk_bytes: self.file.get_length() }
+        Holding {
+            id: self.id,
+            segment_id,
+            columns,
+            buckets,
+            is_second_replica,
+            disk_bytes: self.file.get_length(),
+        }
     }
 }
 
@@ -49,6 +81,16 @@ struct Entry {
     last_use_time: SystemTime,
     /// The modification time of the file, which preserves the order of use across a restart.
     saved_use_time: SystemTime,
+}
+
+impl Entry {
+    fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.holding) > 1
+    }
+
+    fn get_rank(&self) -> EvictionRank {
+        EvictionRank::new(self.last_use_time, self.holding.header.is_second_replica)
+    }
 }
 
 #[derive(Default)]
@@ -82,6 +124,15 @@ impl Catalog {
         entries.map(|(_, entry)| entry.holding.clone()).collect()
     }
 
+    /// Returns it with the time of its last use.
+    pub fn find_holding(
+        &self,
+        segment_id: SegmentId,
+        id: HoldingId,
+    ) -> Option<(Arc<StoredHolding>, SystemTime)> {
+        self.entries.get(&(segment_id, id)).map(|entry| (entry.holding.clone(), entry.last_use_time))
+    }
+
     /// Also removes the holdings that have no piece which the new one lacks.
     pub fn add_holding(&mut self, file: Arc<CacheFile>, header: Header, last_use_time: SystemTime) {
         let mut redundant_holdings = self.list_holdings(header.segment_id);
@@ -92,6 +143,7 @@ impl Catalog {
         self.added_count += 1;
         self.heap_bytes += StoredHolding::measure_heap_bytes(&header);
         let holding = Arc::new(StoredHolding { id: HoldingId(self.added_count), file, header });
+        holding.file.directory.second_replica_bytes.fetch_add(holding.get_second_replica_bytes(), Relaxed);
         self.send_report(&CacheReport::Added(vec![holding.describe_holding()]));
         self.entries
             .insert(holding.get_key(), Entry { holding, last_use_time, saved_use_time: last_use_time });
@@ -102,6 +154,11 @@ impl Catalog {
     pub fn remove_holding(&mut self, holding: &StoredHolding) {
         if self.entries.remove(&holding.get_key()).is_some() {
             self.heap_bytes -= StoredHolding::measure_heap_bytes(&holding.header);
+            holding
+                .file
+                .directory
+                .second_replica_bytes
+                .fetch_sub(holding.get_second_replica_bytes(), Relaxed);
             self.send_report(&CacheReport::Removed(vec![holding.id]));
         }
     }
@@ -110,18 +167,39 @@ impl Catalog {
         self.entries.entry(holding.get_key()).and_modify(|entry| entry.last_use_time = time);
     }
 
-    /// Removes the least recently used holding that no reader refers to, or if there is none and `includes_pinned`, any.
-    pub fn evict_holding(&mut self, includes_pinned: bool) -> Option<Arc<StoredHolding>> {
-        let is_pinned = |entry: &Entry| Arc::strong_count(&entry.holding) > 1;
-        let entry = self.entries.values().min_by_key(|entry| (is_pinned(entry), entry.last_use_time))?;
-        let holding = (includes_pinned || !is_pinned(entry)).then(|| entry.holding.clone())?;
+    /// Removes the holding of the least rank that no reader refers to, and spares those above `max_rank`. If it
+    /// `is_for_spill`, second replicas go first, and pinned holdings go too once there is no other.
+    pub fn evict_holding(
+        &mut self,
+        is_for_spill: bool,
+        max_rank: Option<EvictionRank>,
+    ) -> Option<Arc<StoredHolding>> {
+        let entries =
+            self.entries.values().filter(|entry| max_rank.is_none_or(|rank| entry.get_rank() <= rank));
+        let is_deferred = |entry: &Entry| is_for_spill && !entry.holding.header.is_second_replica;
+        let entry = entries.min_by_key(|entry| (entry.is_pinned(), is_deferred(entry), entry.get_rank()))?;
+        let holding = (is_for_spill || !entry.is_pinned()).then(|| entry.holding.clone())?;
         self.remove_holding(&holding);
         Some(holding)
     }
 
-    /// Removes the holdings that were last used before `time`.
-    pub fn remove_idle_holdings(&mut self, time: SystemTime) {
-        let entries = self.entries.values().filter(|entry| entry.last_use_time < time);
+    /// Returns the disk and heap bytes that evicting all unpinned holdings up to `max_rank` would free.
+    pub fn measure_evictable_bytes(&self, max_rank: EvictionRank) -> (u64, usize) {
+        let entries =
+            self.entries.values().filter(|entry| !entry.is_pinned() && entry.get_rank() <= max_rank);
+        entries.fold((0, 0), |(disk_bytes, heap_bytes), Entry { holding, .. }| {
+            (
+                disk_bytes + holding.file.get_length(),
+                heap_bytes + StoredHolding::measure_heap_bytes(&holding.header),
+            )
+        })
+    }
+
+    /// Removes the holdings that were last used before `min_use_time`, or filled before `min_fill_time`.
+    pub fn remove_expired_holdings(&mut self, min_use_time: SystemTime, min_fill_time: SystemTime) {
+        let entries = (self.entries.values()).filter(|entry| {
+            entry.last_use_time < min_use_time || entry.holding.header.filled_at < min_fill_time
+        });
         for holding in Vec::from_iter(entries.map(|entry| entry.holding.clone())) {
             self.remove_holding(&holding);
         }

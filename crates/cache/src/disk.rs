@@ -137,6 +137,29 @@ impl Disk {
         self.start_access(None, access)?.wait_for_result(self)
     }
 
+    /// Like [`Self::run_access`], without blocking the thread. `reservation` pays for what `access` holds.
+    pub async fn await_access<T: Send + 'static>(
+        &self,
+        reservation: Arc<Reservation>,
+        access: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, mut receiver) = tokio::sync::oneshot::channel();
+        let _access = self.start_access(Some(reservation), move || {
+            _ = sender.send(access());
+            Ok(())
+        })?;
+        loop {
+            match tokio::time::timeout(POLL_INTERVAL, &mut receiver).await {
+                Ok(result) => {
+                    return result
+                        .expect("an access sends its result")
+                        .map_err(|source| self.record_error(source));
+                }
+                Err(_) => self.check_response()?,
+            }
+        }
+    }
+
     /// Waits until the sender of `completion` is dropped. A cancelled task waits only if `job` has started, since the
     /// queue of a slow disk may take minutes.
     fn wait_for_completion(&self, job: &QueuedJob, completion: &mpsc::Receiver<()>) -> Result<()> {

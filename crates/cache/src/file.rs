@@ -1,5 +1,5 @@
 //! The cache's directory and files. They use direct I/O, because a cgroup charges the page cache to the worker. Only while
-//! all of them fit in its memory are they read through the page cache, whose clean pages the kernel can always evict.
+//! the first replicas fit in its memory are they read through the page cache, whose clean pages the kernel can always evict.
 //!
 //! A file is open only during an access, so the cache needs few descriptors, and a deletion frees its space at once.
 //! The functions that return [`io::Result`] block, and run on the [`Disk`]'s threads.
@@ -31,6 +31,8 @@ pub struct Directory {
     page_cache_bytes: u64,
     /// The size of all files that a writer, a reader or the catalog refers to.
     pub used_bytes: AtomicU64,
+    /// The part of that in published second replicas, which are seldom read.
+    pub second_replica_bytes: AtomicU64,
     /// Once it is set, no file is deleted.
     pub is_closed: AtomicBool,
     /// The numbers of the files that wait for their deletion.
@@ -41,8 +43,19 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(path: PathBuf, disk: Disk, page_cache_bytes: u64) -> Arc<Self> {
-        let (meter, used_bytes, is_closed, unused_numbers, deleter) = Default::default();
-        Arc::new(Self { path, disk, meter, page_cache_bytes, used_bytes, is_closed, unused_numbers, deleter })
+        let (meter, used_bytes, second_replica_bytes, is_closed, unused_numbers, deleter) =
+            Default::default();
+        Arc::new(Self {
+            path,
+            disk,
+            meter,
+            page_cache_bytes,
+            used_bytes,
+            second_replica_bytes,
+            is_closed,
+            unused_numbers,
+            deleter,
+        })
     }
 
     fn get_file_path(&self, number: u64) -> PathBuf {
@@ -129,7 +142,9 @@ impl CacheFile {
     }
 
     pub fn fill_buffer(&self, mut buffer: ReadBuffer) -> io::Result<ReadBuffer> {
-        let is_direct = self.directory.used_bytes.load(Relaxed) > self.directory.page_cache_bytes;
+        let Directory { used_bytes, second_replica_bytes, page_cache_bytes, .. } = &*self.directory;
+        let is_direct = used_bytes.load(Relaxed)
+            > page_cache_bytes + second_replica_bytes.load(Relaxed).min(*page_cache_bytes);
         let (file, bytes) =
             (self.open_file(File::options().read(true), is_direct)?, &mut buffer.bytes.allocation);
         let meter = &self.directory.meter;
@@ -218,6 +233,21 @@ impl WriteBuffer {
         self.bytes.allocation.extend_from_slice(content);
         self.bytes.allocation.extend_from_slice(&compute_checksum(content, self.file_number, start));
         start..self.get_end()
+    }
+
+    /// Returns the new bytes, into which the caller copies the records of another file.
+    pub fn append_zeros(&mut self, length: usize) -> &mut [u8] {
+        let start = self.bytes.allocation.len();
+        self.bytes.allocation.resize(start + length, 0);
+        &mut self.bytes.allocation[start..]
+    }
+
+    /// Makes the copied record at `range` of the buffer valid in this file.
+    pub fn replace_checksum(&mut self, range: Range<usize>) {
+        let offset = self.offset + range.start as u64;
+        let record = &mut self.bytes.allocation[self.bytes.start..][range];
+        let (content, checksum) = record.split_last_chunk_mut().expect("a record has a checksum");
+        *checksum = compute_checksum(content, self.file_number, offset);
     }
 
     /// Appends zeros and then `trailer`, up to an aligned length.

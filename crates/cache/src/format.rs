@@ -15,6 +15,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{ValueRange, mix};
@@ -45,6 +46,11 @@ pub enum Section {
 }
 
 impl Section {
+    /// Returns the numbers of both sections of `buckets`.
+    pub(crate) fn list_all_numbers(buckets: &BucketSet) -> BucketSet {
+        Self::Spread.list_numbers(buckets).compute_union(buckets)
+    }
+
     pub(crate) fn list_numbers(self, buckets: &BucketSet) -> BucketSet {
         let shift_run = |run: &Range<u16>| run.start + BUCKET_COUNT as u16..run.end + BUCKET_COUNT as u16;
         match self {
@@ -73,7 +79,9 @@ pub struct Header {
     /// By stored column.
     pub summaries: Vec<ColumnSummary>,
     pub buckets: BucketSet,
-    pub is_second_copy: bool,
+    pub is_second_replica: bool,
+    /// The end of the earliest fill that its rows come from, on this worker's clock.
+    pub filled_at: SystemTime,
     /// That of all blocks.
     pub row_count: u64,
     pub max_row_bytes: usize,

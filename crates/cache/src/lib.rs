@@ -2,7 +2,7 @@
 //!
 //! One fill leaves one immutable file, a [holding](plimsoll_protocol::cache::piece::Holding). A [`CacheWriter`] sorts
 //! and publishes it, the [`PartitionCache`] lists, reports and evicts it, and a [`CacheReader`] combines the columns and
-//! buckets of several.
+//! buckets of several. A [`transfer`] creates a holding from those of other workers.
 //!
 //! The cache is never needed. Each of its own errors is a failure of [`Resource::Cache`], after which the query is retried.
 
@@ -13,13 +13,15 @@ mod disk;
 mod file;
 mod format;
 mod read;
+mod transfer;
 mod write;
 
-pub use cache::{CacheConfig, IDLE_TIMEOUT, PartitionCache};
+pub use cache::{CacheConfig, IDLE_TIMEOUT, MAX_AGE, PartitionCache};
 pub use format::Section;
 use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, error};
 pub use read::{CacheReader, RangeReader, ReadCounters, ReadSpec};
+pub use transfer::{TransferNetwork, TransferStream};
 pub use write::{CacheWriter, FillSpec};
 
 #[cold]

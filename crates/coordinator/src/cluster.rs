@@ -33,6 +33,8 @@ pub struct ClusterConfig {
     pub limits: QueueLimits,
     /// The memory for the unassigned splits of all scans.
     pub split_queue_bytes: usize,
+    /// How long an absent node stays in the bucket map.
+    pub node_absence_timeout: Duration,
 }
 
 pub(crate) struct State {
@@ -137,7 +139,7 @@ impl Cluster {
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
         });
         spawn_essential_task(serve_workers(Arc::downgrade(&shared), listener));
-        spawn_essential_task(synchronize_bucket_map(Arc::downgrade(&shared)));
+        spawn_essential_task(synchronize_bucket_map(Arc::downgrade(&shared), config.node_absence_timeout));
         Ok(Self { shared })
     }
 
@@ -174,7 +176,7 @@ async fn serve_workers(cluster: Weak<Shared>, mut listener: Listener) {
     loop {
         tokio::select! {
             _ = ticks.tick() => match cluster.upgrade() {
-                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.cache.handle_tick(now); }),
+                Some(shared) => shared.update_state(|state, now| { state.scheduler.handle_tick(now); state.handle_cache_tick(now); }),
                 None => return,
             },
             (connection, address) = listener.accept() => {

@@ -18,7 +18,7 @@ pub(crate) fn deliver_message(shared: Arc<Shared>, connection: ConnectionId, mes
     let deliver = move |shared: &Arc<Shared>, message| {
         spawn_collection_check(shared, &message);
         shared.update_state(|state, now| match message {
-            WorkerMessage::Cache(report) => state.cache.directory.handle_report(connection, report, now),
+            WorkerMessage::Cache(report) => state.cache.handle_report(connection, report, now),
             message => state.scheduler.handle_message(connection, message, now),
         });
     };

@@ -1,7 +1,7 @@
 //! The tasks that drive the endpoint with sockets and a timer.
 //!
 //! A worker that dials sends its own id, the id that it expects and the stripe, and the other answers with a
-//! [`HandshakeResponse`].
+//! [`HandshakeResponse`]. A connection of [`TRANSFER_STRIPE`] belongs to the partition cache instead of the endpoint.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -14,7 +14,7 @@ use plimsoll_protocol::execution::{Peer, WorkerId};
 use plimsoll_protocol::{Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -37,15 +37,22 @@ const MAX_CONCURRENT_RELOADS: usize = 2;
 /// The first and the longest interval at which a socket's send queue is polled. The kernel offers no notification.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const TRANSFER_STRIPE: u8 = u8::MAX;
+/// Bounds the memory of the transfers' connections that wait for their turn. Further ones are closed.
+const MAX_QUEUED_TRANSFER_COUNT: usize = 64;
 
 pub(crate) struct Network {
     pub(crate) endpoint: Arc<SharedEndpoint>,
     link: Link,
+    /// Its small socket buffers bound the bytes in flight, which credit does for exchanges.
+    transfer_link: Link,
     peer_timeout: Duration,
     /// See [`crate::Transport::set_min_peer_timeout`].
     pub(crate) min_peer_timeout: Mutex<Duration>,
     dial_permits: Semaphore,
     reload_permits: Arc<Semaphore>,
+    transfer_sender: mpsc::Sender<Connection>,
+    pub(crate) transfer_receiver: tokio::sync::Mutex<mpsc::Receiver<Connection>>,
     pub(crate) runtime: Handle,
     pub(crate) stopped: CancellationToken,
 }
@@ -53,6 +60,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn start_listening(config: TransportConfig) -> Result<(Arc<Self>, SocketAddr)> {
         let TransportConfig { worker_id, listen_address, link, limits, peer_timeout } = config;
+        let transfer_link = link.clone();
         let link = link.with_unsent_limit(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
         let listener = link.listen(listen_address)?;
         let address = listener.get_address();
@@ -63,7 +71,11 @@ impl Network {
                     network.spawn_task(network.clone().run_dialed_connection(peer, handle));
                 }
             });
+            let (transfer_sender, transfer_receiver) = mpsc::channel(MAX_QUEUED_TRANSFER_COUNT);
             Network {
+                transfer_link,
+                transfer_sender,
+                transfer_receiver: transfer_receiver.into(),
                 endpoint: Arc::new(SharedEndpoint::new(worker_id, limits, dial)),
                 link,
                 peer_timeout,
@@ -80,7 +92,7 @@ impl Network {
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        // The box keeps the wrapper from holding a second copy of the task's state.
+        // The box keeps the wrapper from holding a second replica of the task's state.
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(Box::pin(task)));
     }
 
@@ -130,6 +142,12 @@ impl Network {
         let [ids @ .., stripe] = request;
         let ids = u128::from_be_bytes(ids);
         let (dialer_id, expected_id) = (WorkerId((ids >> 64) as u64), WorkerId(ids as u64));
+        if stripe == TRANSFER_STRIPE && expected_id == self.endpoint.worker_id {
+            if write_and_flush(&mut stream, &[HandshakeResponse::Accepted as u8]).await.is_ok() {
+                _ = self.transfer_sender.try_send(stream);
+            }
+            return;
+        }
         let decision = match expected_id == self.endpoint.worker_id && dialer_id != expected_id {
             true => self.endpoint.update_state(|endpoint| {
                 endpoint.accept_connection(ConnectionId { worker_id: dialer_id, stripe })
@@ -148,22 +166,34 @@ impl Network {
     }
 
     /// Each step has its own timeout, because on an overloaded cluster the sum of the steps proves no fault.
-    async fn dial_peer(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<(Connection, SendQueue)> {
+    async fn open_connection(&self, peer: &Peer, stripe: u8) -> Result<(Connection, u8)> {
         let (address, peer_timeout) = (peer.exchange_address, self.compute_peer_timeout());
         let ids = u128::from(self.endpoint.worker_id.0) << 64 | u128::from(peer.worker_id.0);
+        let link = if stripe == TRANSFER_STRIPE { &self.transfer_link } else { &self.link };
         let build_timeout_error =
             |_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}");
+        let mut stream =
+            timeout(peer_timeout, link.connect(address)).await.map_err(build_timeout_error)??;
+        write_and_flush(&mut stream, &[&ids.to_be_bytes()[..], &[stripe]].concat()).await?;
+        let response = timeout(peer_timeout, stream.read_u8()).await.map_err(build_timeout_error)?;
+        Ok((stream, response.map_err(convert_error)?))
+    }
+
+    pub(crate) async fn dial_transfer(&self, peer: &Peer) -> Result<Connection> {
+        let (stream, response) = self.open_connection(peer, TRANSFER_STRIPE).await?;
+        if response != HandshakeResponse::Accepted as u8 {
+            bail!(ConnectionFailure, "another process listens on {}", peer.exchange_address);
+        }
+        Ok(stream)
+    }
+
+    async fn dial_peer(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<(Connection, SendQueue)> {
+        let address = peer.exchange_address;
         // A peer that still holds a dead connection rejects the dial until its own timeout has passed.
         for _ in 0..=2 * self.peer_timeout.as_millis() / REDIAL_DELAY.as_millis() {
             let permit = self.dial_permits.acquire().await;
             self.endpoint.update_state(|endpoint| endpoint.begin_dial(handle))?;
-            let mut stream =
-                timeout(peer_timeout, self.link.connect(address)).await.map_err(build_timeout_error)??;
-            write_and_flush(&mut stream, &[&ids.to_be_bytes()[..], &[handle.id.stripe]].concat()).await?;
-            let response = timeout(peer_timeout, stream.read_u8())
-                .await
-                .map_err(build_timeout_error)?
-                .map_err(convert_error)?;
+            let (stream, response) = self.open_connection(peer, handle.id.stripe).await?;
             if response == HandshakeResponse::Accepted as u8 {
                 self.endpoint.update_state(|endpoint| endpoint.establish_connection(handle))?;
                 return Ok(attach_monitor(stream));

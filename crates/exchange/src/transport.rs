@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_link::Link;
+use plimsoll_link::{Connection, Link};
 use plimsoll_memory::QueryMemory;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{ExecutionId, Peer, QueryClass, WorkerId};
@@ -59,6 +59,15 @@ impl Transport {
     /// Lets a peer be silent for `timeout`, up to [`TransportConfig::peer_timeout`], however few peers there are.
     pub fn set_min_peer_timeout(&self, timeout: Duration) {
         *self.network.min_peer_timeout.lock() = timeout;
+    }
+
+    /// Opens a connection outside all exchanges, which `peer` gets from [`Self::accept_transfer`].
+    pub async fn dial_transfer(&self, peer: &Peer) -> Result<Connection> {
+        self.network.dial_transfer(peer).await
+    }
+
+    pub async fn accept_transfer(&self) -> Connection {
+        self.network.transfer_receiver.lock().await.recv().await.expect("the network holds the sender")
     }
 
     /// Applies to the execution's open outboxes and inboxes.

@@ -79,6 +79,17 @@ impl RoutingTable {
         }
     }
 
+    /// Like [`Self::new`], with the disjoint `buckets` of each partition. Any other bucket goes to the first destination.
+    pub fn from_buckets(nodes: &[(NodeId, Weight)], buckets: &[BucketSet]) -> Self {
+        let (table, mut owners) = (Self::new(nodes, None), [0; BUCKET_COUNT]);
+        for (&partition, destination) in table.node_order.iter().zip(0..) {
+            for run in buckets[usize::from(partition)].get_runs() {
+                owners[usize::from(run.start)..usize::from(run.end)].fill(destination);
+            }
+        }
+        Self { owners: Some(BucketOwners(Arc::new(owners))), ..table }
+    }
+
     /// Returns the most memory that a decoded table for `width` partitions takes.
     pub fn bound_bytes(width: usize) -> usize {
         width * (size_of::<Weight>() + size_of::<u16>())

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 pub const RESOURCE_NAMES: [&str; 4] = ["CPU", "spill disk", "network link", "cache disk"];
+pub const CPU_INDEX: usize = 0;
 pub const SPILL_DISK_INDEX: usize = 1;
 pub const DISK_INDEXES: [usize; 2] = [SPILL_DISK_INDEX, 3];
 

@@ -34,7 +34,7 @@ impl Cluster {
                 cluster.add_node();
             }
         }
-        cluster.map.rebalance_buckets(&cluster.weights);
+        cluster.rebalance_map();
         cluster
     }
 
@@ -52,7 +52,11 @@ impl Cluster {
     fn set_weight(&mut self, node: NodeId, weight: Weight) {
         self.weights.insert(node, weight);
         self.weights.retain(|_, weight| *weight > 0);
-        self.map.rebalance_buckets(&self.weights);
+        self.rebalance_map();
+    }
+
+    fn rebalance_map(&mut self) {
+        self.map.rebalance_buckets(&self.weights.keys().copied().collect());
     }
 
     fn list_owners(&self) -> Vec<NodeId> {
@@ -78,18 +82,17 @@ fn every_change_keeps_the_balance_and_only_a_returning_node_moves_extra_buckets(
         for _ in 0..200 {
             let (owners, old_counts, node) =
                 (cluster.list_owners(), cluster.map.count_buckets(), cluster.choose_node());
-            let (weight, mut cost_factor) = (cluster.rng.random_range(1..=FULL_WEIGHT), 1);
-            match cluster.rng.random_range(0..4) {
+            let mut cost_factor = 1;
+            match cluster.rng.random_range(0..3) {
                 0 if cluster.weights.len() > 1 => {
                     absent.push(node);
                     cluster.set_weight(node, 0);
                 }
                 1 if !absent.is_empty() => {
                     cost_factor = 2;
-                    cluster.set_weight(absent.remove(0), weight);
+                    cluster.set_weight(absent.remove(0), FULL_WEIGHT);
                 }
-                2 => _ = cluster.add_node(),
-                _ => cluster.set_weight(node, weight),
+                _ => _ = cluster.add_node(),
             }
             let counts = cluster.map.count_buckets();
             assert_eq!(counts.values().sum::<usize>(), BUCKET_COUNT);
@@ -105,6 +108,42 @@ fn every_change_keeps_the_balance_and_only_a_returning_node_moves_extra_buckets(
                 "seed {seed}"
             );
         }
+    }
+}
+
+#[test]
+fn an_execution_divides_the_buckets_by_weight_and_moves_only_the_difference() {
+    for (node_count, seed) in [(3, 1), (64, 2), (400, 3)] {
+        let mut cluster = Cluster::new(node_count, seed);
+        let (owners, map_counts) = (cluster.list_owners(), cluster.map.count_buckets());
+        cluster.weights.values_mut().for_each(|weight| *weight = cluster.rng.random_range(1..=FULL_WEIGHT));
+        let total_weight: f64 = cluster.weights.values().map(|&weight| f64::from(weight)).sum();
+        let (weighted_owners, mut gained_count) = (cluster.list_owners(), 0);
+        for (node, &weight) in &cluster.weights {
+            let count = weighted_owners.iter().filter(|owner| *owner == node).count();
+            assert!((count as f64 - BUCKET_COUNT as f64 * f64::from(weight) / total_weight).abs() < 2.0);
+            gained_count += count.saturating_sub(map_counts[node]);
+        }
+        assert_eq!(cluster.count_moved_buckets(&owners), gained_count);
+    }
+}
+
+#[test]
+fn the_second_replicas_of_a_node_are_on_about_eight_peers_and_a_replacement_takes_both_sets() {
+    for node_count in [64, 400] {
+        let mut cluster = Cluster::new(node_count, 0);
+        let mut buckets = cluster.map.list_node_buckets();
+        let peer_counts = buckets.values().map(|own| {
+            buckets.values().filter(|peer| !peer.second.compute_intersection(&own.owned).is_empty()).count()
+        });
+        let peer_counts = BTreeSet::from_iter(peer_counts);
+        assert!(peer_counts.iter().all(|count| (4..=12).contains(count)), "{peer_counts:?}");
+        let lost_node = cluster.choose_node();
+        cluster.weights.remove(&lost_node);
+        let (added_node, lost_buckets) = (cluster.add_node(), buckets.remove(&lost_node).unwrap());
+        let added_buckets = &cluster.map.list_node_buckets()[&added_node];
+        assert!(lost_buckets.owned.compute_difference(&added_buckets.owned).count_buckets() <= 1);
+        assert!(lost_buckets.second.compute_difference(&added_buckets.second).count_buckets() <= 2);
     }
 }
 
@@ -137,7 +176,7 @@ fn a_rolling_restart_or_a_period_of_slowness_moves_nothing() {
                 cluster.set_weight(batch[0].0, weight);
                 assert!(cluster.count_moved_buckets(&owners) > 0);
                 cluster.weights.extend(batch.iter().copied());
-                cluster.map.rebalance_buckets(&cluster.weights);
+                cluster.rebalance_map();
             }
             assert_eq!(cluster.count_moved_buckets(&owners), 0, "{node_count} nodes, weight {weight}");
         }
@@ -174,19 +213,28 @@ fn a_gradual_shutdown_moves_nothing() {
             cluster.add_node();
         }
         let (owners, mut nodes) = (cluster.list_owners(), cluster.shuffle_nodes());
+        let node_buckets = cluster.map.list_node_buckets();
         nodes.iter().for_each(|(node, _)| cluster.set_weight(*node, 0));
         if replacement_count > 0 {
             nodes.shuffle(&mut cluster.rng);
         }
         for batch in nodes.chunks(batch_length) {
             cluster.weights.extend(batch.iter().copied());
-            cluster.map.rebalance_buckets(&cluster.weights);
+            cluster.rebalance_map();
         }
         assert_eq!(
             cluster.count_moved_buckets(&owners),
             0,
             "{node_count} nodes in batches of {batch_length}"
         );
+        let moved = cluster.map.list_node_buckets().into_iter();
+        let moved_count: usize = moved
+            .map(|(node, buckets)| {
+                buckets.second.compute_difference(&node_buckets[&node].second).count_buckets()
+            })
+            .sum();
+        // A node forgets the second replicas of the buckets that it has owned meanwhile.
+        assert!(moved_count < BUCKET_COUNT / 4, "{moved_count} second replicas of {node_count} nodes");
     }
 }
 
@@ -198,7 +246,7 @@ fn the_map_stays_small_while_nodes_are_replaced() {
         cluster.set_weight(node, 0);
         cluster.add_node();
     }
-    assert!(postcard::to_stdvec(&cluster.map).unwrap().len() < 16 * BUCKET_COUNT);
+    assert!(postcard::to_stdvec(&cluster.map).unwrap().len() < 2 * 16 * BUCKET_COUNT);
 }
 
 #[test]
@@ -253,5 +301,41 @@ fn the_routing_table_is_compact() {
         let nodes = cluster.shuffle_nodes();
         let byte_count = postcard::to_stdvec(&RoutingTable::new(&nodes, Some(&cluster.map))).unwrap().len();
         assert!(byte_count <= max_bytes, "{byte_count} bytes for {node_count} nodes with seed {seed}");
+    }
+}
+
+#[test]
+fn each_bucket_has_another_second_replica_and_a_change_moves_few() {
+    let list_second_replicas = |cluster: &Cluster| {
+        let mut holders = vec![None; BUCKET_COUNT];
+        for (node, buckets) in cluster.map.list_node_buckets() {
+            assert!(buckets.second.compute_intersection(&buckets.owned).is_empty());
+            assert!(buckets.second.count_buckets() <= BUCKET_COUNT / cluster.weights.len() * 3 / 2);
+            assert!(
+                buckets
+                    .second
+                    .iterate_buckets()
+                    .all(|bucket| holders[usize::from(bucket)].replace(node).is_none())
+            );
+        }
+        Vec::from_iter(holders.into_iter().map(Option::unwrap))
+    };
+    for (node_count, seed) in [(3, 0), (4, 1), (16, 0), (64, 2), (400, 0), (1000, 0)] {
+        let mut cluster = Cluster::new(node_count, seed);
+        for round in 0..10 {
+            let node = cluster.choose_node();
+            for (node, weight) in
+                [(node, 0), (if round % 2 == 0 { node } else { NodeId(round) }, FULL_WEIGHT)]
+            {
+                let previous = list_second_replicas(&cluster);
+                cluster.set_weight(node, weight);
+                let moved_count = list_second_replicas(&cluster)
+                    .iter()
+                    .zip(&previous)
+                    .filter(|(new, old)| new != old)
+                    .count();
+                assert!(moved_count <= 2 * BUCKET_COUNT / node_count, "{moved_count} on {node_count} nodes");
+            }
+        }
     }
 }

@@ -57,6 +57,10 @@ pub struct CoordinatorConfig {
     #[arg(long, value_name = "FILE")]
     pub tls_key: Option<PathBuf>,
 
+    /// How long an absent worker keeps its buckets. A shorter time only copies more cached rows, so it is for tests
+    #[arg(long, hide = true, value_name = "DURATION", default_value = "60s")]
+    pub node_absence_timeout: humantime::Duration,
+
     #[command(flatten)]
     pub service: ServiceConfig,
 

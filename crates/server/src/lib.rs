@@ -83,7 +83,13 @@ impl Coordinator {
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
         let split_queue_bytes = config.service.get_split_queue_bytes();
         let cluster = Cluster::start(
-            ClusterConfig { address, link, limits: config.limits, split_queue_bytes },
+            ClusterConfig {
+                address,
+                link,
+                limits: config.limits,
+                split_queue_bytes,
+                node_absence_timeout: config.node_absence_timeout.into(),
+            },
             store.clone(),
         )?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;

@@ -186,6 +186,7 @@ fn list_segment_columns(segments: &[SegmentInfo]) -> Columns {
         ("hot_key_count", build_integers(segments, |segment| segment.hot_key_count)),
         ("complete_column_count", build_integers(segments, |segment| segment.complete_column_count)),
         ("disk_bytes", build_integers(segments, |segment| segment.disk_bytes)),
+        ("replica_count", build_integers(segments, |segment| segment.replica_count)),
     ]
 }
 

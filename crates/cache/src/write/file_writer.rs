@@ -96,7 +96,7 @@ impl FileWriter {
         if blocks.is_empty() {
             return Ok(());
         }
-        let mut buffer = self.cache.allocate_buffer(&self.file, byte_count)?;
+        let mut buffer = self.cache.allocate_buffer(&self.file, byte_count, None)?;
         let mut stripe = Stripe { offset: buffer.get_end(), blocks, chunk_offsets: vec![0] };
         for column in 0..chunks[0].len() {
             let (start, mut summary) = (buffer.get_end(), ColumnSummary::EMPTY);
@@ -159,7 +159,8 @@ impl FileWriter {
             columns: spec.columns[..].into(),
             summaries: self.summaries.lock().clone(),
             buckets: spec.buckets.clone(),
-            is_second_copy: false,
+            is_second_replica: false,
+            filled_at: SystemTime::now(),
             row_count: self.get_row_count(),
             max_row_bytes,
             manifest: 0..0,
@@ -167,7 +168,7 @@ impl FileWriter {
             index_bytes: self.index_bytes.load(Relaxed),
         };
         let file = self.file.clone();
-        let (buffer, header) = self.cache.build_footer(&file, &spec.manifest.0, &index, header)?;
+        let (buffer, header) = self.cache.build_footer(&file, &spec.manifest.0, &index, header, None)?;
         self.cache.directory.disk.run_access(move || file.write_buffer(buffer))?;
         self.cache.publish_holding(&self.file, &header, SystemTime::now())
     }

@@ -201,7 +201,9 @@ impl TestWorker {
             CacheReport::Removed(ids) => {
                 ids.iter().for_each(|id| assert!(holdings.lock().remove(id).is_some()))
             }
-            CacheReport::Manifest(..) => panic!("a subscriber gets only changes"),
+            CacheReport::Manifest(..) | CacheReport::TransfersEnded(_) => {
+                panic!("a subscriber gets only changes")
+            }
         };
         self.cache.add_subscriber(ConnectionId(0), Box::new(apply_report));
     }

@@ -5,3 +5,4 @@ mod faults;
 mod harness;
 mod limits;
 mod round_trips;
+mod transfers;

@@ -39,7 +39,7 @@ fn generate_integers(rng: &mut StdRng, row_count: usize) -> Vec<i128> {
     (0..row_count).map(generate_value).collect()
 }
 
-fn generate_column(rng: &mut StdRng, data_type: &DataType, row_count: usize) -> ArrayRef {
+pub fn generate_column(rng: &mut StdRng, data_type: &DataType, row_count: usize) -> ArrayRef {
     let integers = generate_integers(rng, row_count);
     let (max_padding, prefix) =
         (*[0, 0, 40, 100_000].choose(rng).unwrap(), *["", "Zürich ", "00"].choose(rng).unwrap());
@@ -60,7 +60,7 @@ fn generate_column(rng: &mut StdRng, data_type: &DataType, row_count: usize) -> 
     Column { values, nulls: Some(nulls) }.into_array(data_type)
 }
 
-fn choose_subset(rng: &mut StdRng, buckets: &BucketSet) -> BucketSet {
+pub fn choose_subset(rng: &mut StdRng, buckets: &BucketSet) -> BucketSet {
     let (run_length, salt, percent) =
         (1 << rng.random_range(0..12), rng.random::<u64>(), rng.random_range(30..160));
     buckets
@@ -76,7 +76,7 @@ fn choose_columns(rng: &mut StdRng, column_count: usize) -> Vec<usize> {
 }
 
 /// Returns whether the worker had every piece of the random read.
-fn check_random_read(
+pub fn check_random_read(
     rng: &mut StdRng,
     worker: &TestWorker,
     segments: &[Segment],

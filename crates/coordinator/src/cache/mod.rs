@@ -8,14 +8,17 @@
 //!
 //! [`coverage`], [`directory`] and [`policy`] do no I/O. [`planning`] connects them for one plan, and [`consultation`] for
 //! one [`scan`]. [`formation`] makes new segments, and [`fills`] runs their fills under the scheduler.
+//! [`replication`] has workers copy pieces, and [`holders`] chooses among those that have them.
 
 mod consultation;
 mod coverage;
 mod directory;
 mod fills;
 mod formation;
+mod holders;
 mod planning;
 mod policy;
+mod replication;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -29,14 +32,20 @@ use fills::PendingFill;
 pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
 pub(crate) use planning::{MAX_CONSULTED_FILE_COUNT, Requester, apply_cache, apply_cached_rows};
-use plimsoll_protocol::cache::piece::{Layout, SegmentId};
-use plimsoll_protocol::control::LEASE_DURATION;
+use plimsoll_protocol::cache::piece::{CacheCommand, CacheReport, Layout, SegmentId};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION};
 use plimsoll_protocol::execution::QueryId;
 
 use policy::Policy;
+use replication::Replicator;
 use serde::Serialize;
 
 use crate::Cluster;
+use crate::cluster::State;
+use crate::scheduler::{CacheAccess, Effect, Scheduler};
+
+/// How long queries wait for the pieces of one worker, before they fill them from the files.
+const HANDOVER_TIMEOUT: Duration = LEASE_DURATION;
 
 /// One segment of which some worker holds pieces.
 #[derive(Clone, Debug, Serialize)]
@@ -51,6 +60,8 @@ pub struct SegmentInfo {
     pub hot_key_count: u64,
     /// The columns that a query can read without a fill.
     pub complete_column_count: u64,
+    /// The fewest workers that have those columns of one bucket.
+    pub replica_count: u64,
     pub disk_bytes: u64,
 }
 
@@ -60,12 +71,15 @@ pub struct FillTotals {
     pub finished_count: u64,
     pub failed_count: u64,
     pub shuffled_bytes: u64,
+    /// What workers have copied from each other on its orders.
+    pub copied_bytes: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct PartitionCache {
     pub directory: Directory,
     policy: Policy,
+    replicator: Replicator,
     fills: BTreeMap<QueryId, PendingFill>,
     /// A query holds one from choosing its fills until it has submitted them, so that others do not choose the same.
     layout_locks: HashMap<Layout, Arc<tokio::sync::Mutex<()>>>,
@@ -73,8 +87,24 @@ pub(crate) struct PartitionCache {
 }
 
 impl PartitionCache {
-    pub fn handle_tick(&mut self, now: Duration) {
+    pub fn handle_report(&mut self, connection: ConnectionId, report: CacheReport, now: Duration) {
+        if let CacheReport::TransfersEnded(outcome) = report {
+            self.totals.copied_bytes += outcome.byte_count;
+            self.replicator.end_order(connection, outcome, now);
+        }
+        self.directory.handle_report(connection, report, now);
+    }
+
+    fn handle_tick(&mut self, scheduler: &Scheduler, now: Duration) {
         self.directory.advance_tick(&self.fills.values().map(|fill| fill.source.segment.id).collect(), now);
+        self.replicator.advance_tick(
+            &mut self.directory,
+            &scheduler.buckets.map,
+            &scheduler.list_caching_workers(),
+            // Copies would take links and disks from the fills that queries wait for.
+            self.fills.values().any(|fill| !fill.requester_ids.is_empty()),
+            now,
+        );
         self.layout_locks.retain(|_, lock| Arc::strong_count(lock) > 1);
     }
 
@@ -92,17 +122,56 @@ impl PartitionCache {
         let entries = self.directory.iterate_entries();
         let protected = entries.filter(|(id, entry)| own_ids.contains(id) || entry.last_use_time >= use_time);
         protected
-            .map(|(_, entry)| entry.disk_bytes)
+            .map(|(_, entry)| entry.disk_bytes - entry.second_replica_bytes)
             .chain(self.fills.values().map(|fill| fill.disk_bytes))
             .sum()
+    }
+}
+
+impl State {
+    pub fn handle_cache_tick(&mut self, now: Duration) {
+        let (mut draining, sources) =
+            (self.scheduler.list_draining_workers(), self.list_awaited_sources(now));
+        draining.retain(|connection| !sources.contains_key(connection));
+        if !draining.is_empty() {
+            self.cache
+                .directory
+                .effects
+                .push(Effect::Send(draining, CoordinatorMessage::Cache(CacheCommand::AllowExit)));
+        }
+        self.cache.handle_tick(&self.scheduler, now);
+    }
+
+    /// Whether plans should wait for a transfer, instead of filling its pieces from the files.
+    fn is_handover_pending(&mut self, now: Duration) -> bool {
+        self.list_awaited_sources(now).into_values().any(|start_time| now < start_time + HANDOVER_TIMEOUT)
+    }
+
+    /// Returns the workers with pieces that their best holders lack, but will soon have, and since when that has been so.
+    fn list_awaited_sources(&mut self, now: Duration) -> BTreeMap<ConnectionId, Duration> {
+        let Some(access) = self.find_current_access() else { return BTreeMap::new() };
+        let handovers = self.cache.directory.list_handovers(&access.ownership);
+        self.cache.replicator.list_awaited_sources(&handovers, &self.scheduler, now)
+    }
+
+    fn find_current_access(&mut self) -> Option<CacheAccess> {
+        self.find_cache_access(&[], self.scheduler.get_shape(Duration::ZERO).ok()??)
+    }
+
+    /// Like [`Scheduler::find_cache_access`], with each bucket at its [best holder](holders).
+    fn find_cache_access(&mut self, query_ids: &[QueryId], shape: ClusterShape) -> Option<CacheAccess> {
+        let access = self.scheduler.find_cache_access(query_ids, shape)?;
+        Some(CacheAccess {
+            ownership: self.cache.directory.holders.choose_best_holders(access.ownership),
+            ..access
+        })
     }
 }
 
 impl Cluster {
     pub fn list_cached_segments(&self) -> Vec<SegmentInfo> {
         let mut infos: Vec<_> = self.shared.update_state(|state, _| {
-            let shape = state.scheduler.get_shape(Duration::ZERO).ok().flatten();
-            let access = shape.and_then(|shape| state.scheduler.find_cache_access(&[], shape));
+            let access = state.find_current_access();
             let directory = &mut state.cache.directory;
             let entries = directory.iterate_entries().filter(|(_, entry)| entry.disk_bytes > 0);
             let segments = Vec::from_iter(
@@ -112,6 +181,9 @@ impl Cluster {
                 let held =
                     access.as_ref().map(|access| directory.get_held_buckets(segment.id, &access.ownership));
                 let held = held.unwrap_or_default();
+                let columns =
+                    Vec::from_iter(held.iterate_columns().filter(|column| held.is_column_complete(column)));
+                let runs = directory.list_replicas([(segment.id, &columns[..])]);
                 SegmentInfo {
                     segment_id: format!("{:?}", segment.id.0),
                     table_url: segment.manifest.layout.table_url.clone(),
@@ -120,10 +192,8 @@ impl Cluster {
                     file_count: segment.manifest.files.len() as u64,
                     row_count: segment.row_count,
                     hot_key_count: segment.manifest.hot_keys.len() as u64,
-                    complete_column_count: held
-                        .iterate_columns()
-                        .filter(|column| held.is_column_complete(column))
-                        .count() as u64,
+                    complete_column_count: columns.len() as u64,
+                    replica_count: runs.iter().map(|(_, replicas)| replicas.len() as u64).min().unwrap_or(0),
                     disk_bytes,
                 }
             };

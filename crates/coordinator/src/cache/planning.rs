@@ -18,11 +18,13 @@ use super::scan::{Scan, compute_saving};
 use crate::ExecutablePlan;
 use crate::cluster::Shared;
 use crate::execution::PlanningOutcome;
+use crate::scheduler::CacheAccess;
 
 /// The CPU nanoseconds that an execution costs each of its workers, however few rows it has.
 const EXECUTION_COST: f64 = 2e6;
 /// A plan that would save less than this, beyond the cost of running on all workers, does not consult the cache.
 const MIN_SAVING: f64 = 100e6;
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The files of all plans that consult the cache at once. Each takes about 80 bytes.
 pub const MAX_CONSULTED_FILE_COUNT: usize = 1 << 21;
 
@@ -92,9 +94,8 @@ pub async fn apply_cache(
         let saving: f64 = plan.candidates.iter().map(|(candidate, _)| compute_saving(candidate)).sum();
         plan.is_forced || saving >= MIN_SAVING + EXECUTION_COST * f64::from(shape.worker_count)
     });
-    let query_ids = requester.get_query_ids();
-    let find_access = || shared.update_state(|state, _| state.scheduler.find_cache_access(query_ids, shape));
-    let Some((cacheable, access)) = cacheable.and_then(|cacheable| Some((cacheable, find_access()?))) else {
+    let Some(cacheable) = cacheable else { return PlanningOutcome::Plan(cold_plan) };
+    let Some(access) = wait_for_access(shared, &requester).await else {
         return PlanningOutcome::Plan(cold_plan);
     };
     let CacheablePlan { candidates, is_forced, plan_with_cache, plan_fill } = cacheable;
@@ -162,6 +163,22 @@ pub async fn apply_cache(
         chosen.plan.uses_partition_cache().then_some(consultation.access.ownership);
     chosen.cache_usage.uncached_layouts = uncached_layouts;
     PlanningOutcome::Plan(chosen)
+}
+
+/// First waits for the pieces that their best holders have yet to copy, so that no passing state causes a scan. If the workers have
+/// changed since planning began, the cached plan suits none and is replaced, whereas a cold one might run once they return.
+async fn wait_for_access(shared: &Shared, requester: &Requester) -> Option<CacheAccess> {
+    loop {
+        let (access, is_ready) = shared.update_state(|state, now| {
+            let shape = state.scheduler.get_shape(Duration::ZERO).ok()??;
+            let access = state.find_cache_access(requester.get_query_ids(), shape)?;
+            Some((access, matches!(requester, Requester::Explain) || !state.is_handover_pending(now)))
+        })?;
+        if is_ready {
+            return Some(access);
+        }
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    }
 }
 
 /// Waits until the other plans that consult the cache have few enough files. A plan of few files does not wait.

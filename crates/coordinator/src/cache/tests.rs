@@ -8,7 +8,6 @@ use plimsoll_protocol::cache::piece::{
     SegmentFile, SegmentManifest,
 };
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage};
-use plimsoll_protocol::partition_map::FULL_WEIGHT;
 use rand::prelude::*;
 
 use super::coverage::{Offer, Overlap, Segment, Selection, choose_compaction, divide_files, select_segments};
@@ -133,11 +132,8 @@ fn appended_files_leave_few_segments_and_are_shuffled_a_few_times() {
 }
 
 fn build_ownership(map: &mut BucketMap, node_ids: impl Iterator<Item = u64> + Clone) -> Arc<Ownership> {
-    map.rebalance_buckets(&node_ids.clone().map(|id| (NodeId(id), FULL_WEIGHT)).collect());
-    Arc::new(Ownership::new(
-        map.clone().into(),
-        node_ids.map(|id| (ConnectionId(id), (NodeId(id), FULL_WEIGHT))).collect(),
-    ))
+    map.rebalance_buckets(&node_ids.clone().map(NodeId).collect());
+    Arc::new(Ownership::new(map, &Vec::from_iter(node_ids.map(|id| (ConnectionId(id), NodeId(id), true)))))
 }
 
 fn report_fill(
@@ -149,8 +145,14 @@ fn report_fill(
 ) {
     for (&connection, owner) in &ownership.owners {
         let (segment_id, columns, buckets) = (segment.id, columns.into(), owner.buckets.clone());
-        let holding =
-            Holding { id: HoldingId(id), segment_id, columns, buckets, row_count: 0, disk_bytes: 1 };
+        let holding = Holding {
+            id: HoldingId(id),
+            segment_id,
+            columns,
+            buckets,
+            is_second_replica: false,
+            disk_bytes: 1,
+        };
         directory.handle_report(connection, CacheReport::Added(vec![holding]), Duration::ZERO);
     }
 }
@@ -201,11 +203,44 @@ fn a_bucket_is_held_exactly_if_its_owner_has_every_column() {
                 assert_eq!(missing.contains_bucket(bucket), !needed.iter().all(is_held));
             }
         }
+        let runs =
+            directory.list_replicas(needed.iter().map(|column| (segment.id, std::slice::from_ref(column))));
+        assert!(runs.iter().flat_map(|(run, _)| run.clone()).eq(0..BUCKET_COUNT as u16));
+        for (run, replicas) in runs {
+            for bucket in [run.start, run.end - 1] {
+                let is_replica = |&id: &ConnectionId| {
+                    let holdings = model.range((id, 0)..(id, u64::MAX)).map(|(_, holding)| holding);
+                    needed.iter().all(|column| {
+                        holdings.clone().any(|(columns, buckets)| {
+                            columns.contains(column) && buckets.contains_bucket(bucket)
+                        })
+                    })
+                };
+                assert_eq!(replicas, Vec::from_iter((0..4).map(ConnectionId).filter(is_replica)));
+            }
+        }
         assert_eq!(
             directory.iterate_entries().map(|(_, entry)| entry.disk_bytes).sum::<u64>(),
             model.len() as u64
         );
     }
+}
+
+#[test]
+fn pieces_that_two_workers_hold_in_part_are_handed_over() {
+    let (mut directory, mut map) = (Directory::default(), BucketMap::default());
+    (0..2).for_each(|id| directory.add_worker(ConnectionId(id)));
+    for id in 0..2 {
+        let ownership = build_ownership(&mut map, id..id + 1);
+        report_fill(&mut directory, &build_segment([(id as usize, 1)]), &ownership, 0, &[build_column(0)]);
+    }
+    let ownership = directory.holders.choose_best_holders(build_ownership(&mut map, 0..2));
+    let handovers = directory.list_handovers(&ownership).into_iter();
+    assert!(handovers.map(|handover| (handover.source.0, handover.receiver.0)).eq([(0, 1), (1, 0)]));
+    for id in 0..2 {
+        report_fill(&mut directory, &build_segment([(id, 1)]), &ownership, 1 + id as u64, &[build_column(0)]);
+    }
+    assert!(directory.list_handovers(&ownership).is_empty());
 }
 
 #[test]

@@ -1,20 +1,20 @@
 //! This coordinator's copy of the [`BucketMap`], and what it knows of the nodes.
 //!
-//! The map follows the registered workers, and weights that have lasted. A worker that is briefly slow, paused or left out
-//! stays in it, and only the executions that start meanwhile give its buckets to others.
+//! Only a new worker or a lasting absence changes the map. A worker that is slow, paused, left out or restarting stays in it,
+//! and the executions that start meanwhile use the other replicas of its buckets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use plimsoll_protocol::bucket_map::{BucketMap, NodeClaim, NodeId, NodeWeights};
 use plimsoll_protocol::cache::piece::BucketSet;
-use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT};
-use plimsoll_protocol::execution::WorkerId;
+use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT, TICK_INTERVAL};
+use plimsoll_protocol::execution::{Peer, WorkerId};
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, RoutingTable, Weight};
 use plimsoll_protocol::plan::{Distribution, Output, QueryPlan};
 
-/// A node's weight in the map is its highest in the current period of this many ticks, and in the one before.
-const WEIGHT_PERIOD_TICK_COUNT: u64 = 600;
+use super::Scheduler;
 
 /// One registered worker.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,70 +23,98 @@ pub struct NodeProcess {
     pub worker_id: WorkerId,
     pub connection: ConnectionId,
     pub weight: Weight,
+    pub has_cache: bool,
 }
 
-/// The buckets of each of a set of workers, by the map's own weights. A plan that uses the partition cache keeps them
-/// from its planning to its end.
+/// A worker that has a cache.
+pub struct CachingWorker {
+    pub node_id: NodeId,
+    pub peer: Peer,
+    /// Whether it is not silent, draining or left out for a fault.
+    pub is_reliable: bool,
+    pub is_silent: bool,
+}
+
+/// The buckets of each of a set of workers. A plan that uses the partition cache keeps them from its planning to its end.
+#[derive(PartialEq)]
 pub struct Ownership {
     pub owners: BTreeMap<ConnectionId, Owner>,
-    map: Arc<BucketMap>,
 }
 
+#[derive(PartialEq)]
 pub struct Owner {
-    node: (NodeId, Weight),
+    node_id: NodeId,
+    /// If not, it gets no buckets.
+    pub has_cache: bool,
     pub buckets: BucketSet,
 }
 
 impl Ownership {
-    /// The ids of `nodes` are distinct.
-    pub fn new(map: Arc<BucketMap>, mut nodes: Vec<(ConnectionId, (NodeId, Weight))>) -> Self {
-        nodes.sort_unstable_by_key(|(_, node)| *node);
-        let mut buckets = vec![Vec::new(); nodes.len()];
-        let ranks = map.list_owners(&nodes.iter().map(|(_, node)| *node).collect());
-        ranks.into_iter().zip(0..).for_each(|(rank, bucket)| buckets[usize::from(rank)].push(bucket));
-        let owners = nodes.into_iter().zip(buckets).map(|((connection, node), buckets)| {
-            (connection, Owner { node, buckets: BucketSet::from_iter(buckets) })
+    /// Follows `map`. The ids of `nodes` are distinct. Each comes with whether it has a cache, and at least one has.
+    pub fn new(map: &BucketMap, nodes: &[(ConnectionId, NodeId, bool)]) -> Self {
+        let weights = NodeWeights::from_iter(
+            nodes.iter().filter(|(.., has_cache)| *has_cache).map(|(_, node_id, _)| (*node_id, FULL_WEIGHT)),
+        );
+        let mut lists = vec![Vec::new(); weights.len()];
+        map.list_owners(&weights)
+            .into_iter()
+            .zip(0..)
+            .for_each(|(rank, bucket)| lists[usize::from(rank)].push(bucket));
+        let mut sets =
+            BTreeMap::from_iter(weights.into_keys().zip(lists.into_iter().map(BucketSet::from_iter)));
+        let owners = nodes.iter().map(|&(connection, node_id, has_cache)| {
+            (connection, Owner { node_id, has_cache, buckets: sets.remove(&node_id).unwrap_or_default() })
         });
-        Self { owners: owners.collect(), map }
+        Self { owners: owners.collect() }
+    }
+
+    /// Returns the same workers with `buckets`, which is in their order.
+    pub fn replace_buckets(&self, buckets: Vec<BucketSet>) -> Self {
+        let owners = self.owners.iter().zip(buckets);
+        Self {
+            owners: owners
+                .map(|((connection, owner), buckets)| (*connection, Owner { buckets, ..*owner }))
+                .collect(),
+        }
     }
 
     /// `connections` lists the owners by partition.
     pub fn build_routing_table(&self, connections: &[ConnectionId]) -> RoutingTable {
-        RoutingTable::new(
-            &Vec::from_iter(connections.iter().map(|connection| self.owners[connection].node)),
-            Some(&self.map),
-        )
+        let owners = connections.iter().map(|connection| &self.owners[connection]);
+        let (nodes, buckets): (Vec<_>, Vec<_>) =
+            owners.map(|owner| ((owner.node_id, FULL_WEIGHT), owner.buckets.clone())).unzip();
+        RoutingTable::from_buckets(&nodes, &buckets)
     }
 }
 
 #[derive(Default)]
 pub struct BucketTracker {
     pub map: Arc<BucketMap>,
-    last_ownership: Option<Arc<Ownership>>,
-    /// By registered node, for the previous period and the current one.
-    max_weights: BTreeMap<NodeId, [Weight; 2]>,
+    last_ownership: Option<(Arc<BucketMap>, Arc<Ownership>)>,
+    registered_count: usize,
+    /// The registered nodes that have a cache, or all if none has one.
+    present_ids: BTreeSet<NodeId>,
+    /// For the other nodes of the map.
+    absence_durations: BTreeMap<NodeId, Duration>,
     /// For how many ticks each of these workers has had the node id of an earlier one.
     duplicate_tick_counts: BTreeMap<ConnectionId, u32>,
-    tick: u64,
 }
 
 impl BucketTracker {
     /// Returns the workers that must draw a new node id. A duplicate must outlast a lease, since the earlier process
     /// may be its predecessor on a machine that has lost power.
     pub fn advance_tick(&mut self, mut processes: Vec<NodeProcess>) -> Vec<NodeProcess> {
-        self.tick += 1;
         processes.sort_unstable();
-        let (max_weights, tick_counts) =
-            (std::mem::take(&mut self.max_weights), std::mem::take(&mut self.duplicate_tick_counts));
-        let mut duplicates = Vec::new();
+        let has_any_cache = processes.iter().any(|process| process.has_cache);
+        let present = processes.iter().filter(|process| process.has_cache || !has_any_cache);
+        self.present_ids = present.map(|process| process.claim.node_id).collect();
+        self.registered_count = processes.len();
+        let advance_absence = |&node_id| (node_id, self.get_absence_duration(node_id) + TICK_INTERVAL);
+        // After an outage of all workers, the first one that returns must not get all buckets.
+        let mapped_ids = if processes.is_empty() { BTreeSet::new() } else { self.map.list_nodes() };
+        self.absence_durations = mapped_ids.difference(&self.present_ids).map(advance_absence).collect();
+        let (tick_counts, mut duplicates) = (std::mem::take(&mut self.duplicate_tick_counts), Vec::new());
         for claimants in processes.chunk_by(|left, right| left.claim.node_id == right.claim.node_id) {
-            let NodeProcess { claim: NodeClaim { node_id, .. }, weight, .. } = claimants[0];
-            let [previous, current] = max_weights.get(&node_id).copied().unwrap_or([FULL_WEIGHT; 2]);
-            let is_new_period = self.tick.is_multiple_of(WEIGHT_PERIOD_TICK_COUNT);
-            self.max_weights.insert(
-                node_id,
-                if is_new_period { [current, weight] } else { [previous, current.max(weight)] },
-            );
             for process in &claimants[1..] {
                 let tick_count = tick_counts.get(&process.connection).unwrap_or(&0) + 1;
                 self.duplicate_tick_counts.insert(process.connection, tick_count);
@@ -96,26 +124,36 @@ impl BucketTracker {
         duplicates
     }
 
-    /// Returns the nodes that the map should have.
-    pub fn list_weights(&self) -> NodeWeights {
-        self.max_weights
-            .iter()
-            .map(|(node_id, [previous, current])| (*node_id, *previous.max(current)))
-            .collect()
+    fn get_absence_duration(&self, node_id: NodeId) -> Duration {
+        self.absence_durations.get(&node_id).copied().unwrap_or_default()
     }
 
-    /// Returns the same value as the last call, unless the nodes or the map have changed. `processes` is by connection.
+    /// Returns the nodes that `map` should have. An absent node stays for `absence_timeout`, unless a new one replaces it.
+    pub fn choose_nodes(&self, map: &BucketMap, absence_timeout: Duration) -> BTreeSet<NodeId> {
+        let mapped_ids = map.list_nodes();
+        let mut absent_ids = Vec::from_iter(mapped_ids.difference(&self.present_ids).copied());
+        absent_ids.sort_by_key(|node_id| self.get_absence_duration(*node_id));
+        absent_ids
+            .truncate(absent_ids.len().saturating_sub(self.present_ids.difference(&mapped_ids).count()));
+        absent_ids.retain(|node_id| self.get_absence_duration(*node_id) < absence_timeout);
+        self.present_ids.iter().copied().chain(absent_ids).collect()
+    }
+
+    /// Returns the same value as the last call, unless the nodes or the map have changed. `processes` is by connection,
+    /// and one has a cache.
     pub fn get_ownership(&mut self, processes: &[NodeProcess]) -> Arc<Ownership> {
-        let weights = self.map.list_weights();
+        let nodes = processes.iter().zip(list_node_ids(processes));
         let nodes =
-            Vec::from_iter(processes.iter().zip(list_node_ids(processes)).map(|(process, node_id)| {
-                (process.connection, (node_id, weights.get(&node_id).copied().unwrap_or(FULL_WEIGHT)))
-            }));
-        self.last_ownership.take_if(|last| {
-            let last_nodes = last.owners.iter().map(|(connection, owner)| (*connection, owner.node));
-            last.map != self.map || !last_nodes.eq(nodes.iter().copied())
+            Vec::from_iter(nodes.map(|(process, node_id)| (process.connection, node_id, process.has_cache)));
+        self.last_ownership.take_if(|(last_map, last)| {
+            let last_nodes =
+                last.owners.iter().map(|(connection, owner)| (*connection, owner.node_id, owner.has_cache));
+            *last_map != self.map || !last_nodes.eq(nodes.iter().copied())
         });
-        self.last_ownership.get_or_insert_with(|| Arc::new(Ownership::new(self.map.clone(), nodes))).clone()
+        self.last_ownership
+            .get_or_insert_with(|| (self.map.clone(), Arc::new(Ownership::new(&self.map, &nodes))))
+            .1
+            .clone()
     }
 
     /// `processes` is by partition. Only an execution on most of the nodes follows the map.
@@ -128,8 +166,29 @@ impl BucketTracker {
                     if plan.stages[consumer].width as usize == processes.len()
             )
         });
-        let follows_map = has_wide_hash_exchange && processes.len() > (self.max_weights.len() / 2).max(1);
+        let follows_map = has_wide_hash_exchange && processes.len() > (self.registered_count / 2).max(1);
         RoutingTable::new(&Vec::from_iter(nodes), follows_map.then_some(&self.map))
+    }
+}
+
+impl Scheduler {
+    pub fn list_draining_workers(&self) -> Vec<ConnectionId> {
+        let draining =
+            self.membership.iterate_members().filter(|(_, member)| member.registration.status.is_draining);
+        draining.map(|(connection, _)| connection).collect()
+    }
+
+    pub fn list_caching_workers(&self) -> BTreeMap<ConnectionId, CachingWorker> {
+        let processes = self.membership.list_processes(&self.membership.list_connections());
+        let reliable = self.health.list_reliable(&self.membership, None, |_| true);
+        let workers = processes.iter().zip(list_node_ids(&processes)).filter_map(|(process, node_id)| {
+            let (connection, member) = (process.connection, &self.membership[process.connection]);
+            let (peer, is_reliable) =
+                (member.registration.peer.clone(), reliable.binary_search(&connection).is_ok());
+            let is_silent = member.heartbeats.is_silent();
+            process.has_cache.then_some((connection, CachingWorker { node_id, peer, is_reliable, is_silent }))
+        });
+        workers.collect()
     }
 }
 
@@ -153,25 +212,34 @@ mod tests {
 
     fn create_process(node_id: u64, claimed_at: u64, weight: Weight) -> NodeProcess {
         let claim = NodeClaim { node_id: NodeId(node_id), claimed_at };
-        NodeProcess { claim, worker_id: WorkerId(claimed_at), connection: ConnectionId(claimed_at), weight }
+        NodeProcess {
+            claim,
+            worker_id: WorkerId(claimed_at),
+            connection: ConnectionId(claimed_at),
+            weight,
+            has_cache: true,
+        }
     }
 
     #[test]
-    fn only_a_lasting_weight_enters_the_map() {
+    fn only_a_lasting_absence_or_a_new_node_changes_the_map() {
+        const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
         let mut tracker = BucketTracker::default();
-        let mut run_ticks = |tick_count, weight| {
-            let weights = (0..tick_count).map(|_| {
-                tracker.advance_tick(vec![create_process(1, 1, weight)]);
-                tracker.list_weights()[&NodeId(1)]
-            });
-            weights.min().unwrap()
+        let mut run_ticks = |seconds: u32, node_ids: &[u64], weight| {
+            for _ in 0..seconds * 1000 / TICK_INTERVAL.as_millis() as u32 {
+                tracker.advance_tick(node_ids.iter().map(|&id| create_process(id, id, weight)).collect());
+                let chosen_ids = tracker.choose_nodes(&tracker.map, ABSENCE_TIMEOUT);
+                Arc::make_mut(&mut tracker.map).rebalance_buckets(&chosen_ids);
+            }
+            Vec::from_iter(tracker.map.list_nodes().into_iter().map(|node_id| node_id.0))
         };
-        for _ in 0..5 {
-            assert_eq!(run_ticks(WEIGHT_PERIOD_TICK_COUNT - 100, 1), FULL_WEIGHT);
-            assert_eq!(run_ticks(1, FULL_WEIGHT), FULL_WEIGHT);
-        }
-        assert_eq!(run_ticks(2 * WEIGHT_PERIOD_TICK_COUNT, 8), 8);
-        assert_eq!(run_ticks(1, FULL_WEIGHT), FULL_WEIGHT);
+        assert_eq!(run_ticks(1, &[1, 2, 3], FULL_WEIGHT), [1, 2, 3]);
+        assert_eq!(run_ticks(59, &[1, 2], FULL_WEIGHT), [1, 2, 3]);
+        assert_eq!(run_ticks(1000, &[1, 2, 3], 1), [1, 2, 3]);
+        assert_eq!(run_ticks(59, &[1, 2], FULL_WEIGHT), [1, 2, 3]);
+        assert_eq!(run_ticks(1, &[1], FULL_WEIGHT), [1, 2]);
+        assert_eq!(run_ticks(1, &[1, 4], FULL_WEIGHT), [1, 4]);
+        assert_eq!(run_ticks(1, &[1, 4, 5], FULL_WEIGHT), [1, 4, 5]);
     }
 
     #[test]

@@ -69,11 +69,14 @@ impl Scheduler {
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
         }
+        let processes = self.membership.list_processes(&usable.connections);
+        let caching = processes.iter().filter(|process| process.has_cache).map(|process| process.connection);
+        let caching = Vec::from_iter(caching);
         let min_bytes =
-            self.membership.find_minimum(&usable.connections, |worker| worker.status.cache.capacity_bytes)?;
-        (usable.shape == Some(shape) && min_bytes > 0).then(|| CacheAccess {
-            ownership: self.buckets.get_ownership(&self.membership.list_processes(&usable.connections)),
-            capacity_bytes: min_bytes.saturating_mul(shape.worker_count.into()),
+            self.membership.find_minimum(&caching, |worker| worker.status.cache.capacity_bytes)?;
+        (usable.shape == Some(shape)).then(|| CacheAccess {
+            ownership: self.buckets.get_ownership(&processes),
+            capacity_bytes: min_bytes.saturating_mul(caching.len() as u64),
             may_wait,
         })
     }

@@ -70,8 +70,16 @@ impl WorkerHealth {
         members.filter_map(|(connection, member)| Some((connection, diagnose(member)?))).collect()
     }
 
-    pub fn record_speeds(&mut self, member: &mut Member, speeds: Speeds, now: Duration) -> Option<Outlier> {
-        let outlier = member.speed.record_speeds(speeds, self.median_rates, now)?;
+    pub fn record_speeds(
+        &mut self,
+        member: &mut Member,
+        speeds: Speeds,
+        is_filling: bool,
+        now: Duration,
+    ) -> Option<Outlier> {
+        let cache = member.registration.status.cache;
+        let is_caching = cache.capacity_bytes > 0 && (is_filling || cache.used_bytes > 0);
+        let outlier = member.speed.record_speeds(speeds, self.median_rates, is_caching, now)?;
         self.faults.record_fault(member.get_id(), Component::Speed, now);
         Some(outlier)
     }

@@ -22,6 +22,10 @@ use super::placement::{Capacity, Requirements};
 use super::retry::MAX_FAULT_COUNT;
 use super::speed::SpeedMonitor;
 
+/// A cache is unused if it is this many times smaller than the median, and smaller than this multiple of its worker's cap.
+/// It would otherwise limit what the whole cluster caches.
+const SMALL_CACHE_FACTOR: u64 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum WorkerState {
@@ -199,13 +203,20 @@ impl Membership {
     }
 
     pub fn list_processes(&self, connections: &[ConnectionId]) -> Vec<NodeProcess> {
+        let members = connections.iter().map(|connection| &self[*connection]);
+        let mut capacities =
+            Vec::from_iter(members.map(|member| member.registration.status.cache.capacity_bytes));
+        capacities.sort_unstable();
         let build_process = |&connection: &ConnectionId| {
-            let Registration { peer, status, .. } = &self[connection].registration;
+            let Registration { peer, status, memory_cap_bytes, .. } = &self[connection].registration;
+            let max_unused_bytes = (capacities[capacities.len() / 2] / SMALL_CACHE_FACTOR)
+                .min(memory_cap_bytes * SMALL_CACHE_FACTOR);
             NodeProcess {
                 claim: status.node,
                 worker_id: peer.worker_id,
                 connection,
                 weight: self.get_weight(connection),
+                has_cache: status.cache.capacity_bytes > max_unused_bytes,
             }
         };
         connections.iter().map(build_process).collect()

@@ -61,7 +61,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-pub use buckets::Ownership;
+pub use buckets::{CachingWorker, Ownership};
 pub use execution::UnitId;
 pub use fills::CacheAccess;
 use health::WorkerHealth;
@@ -355,7 +355,8 @@ impl Scheduler {
             }
             WorkerMessage::Status(status) => self.is_placement_stale |= member.record_status(status),
             WorkerMessage::Speeds(speeds) => {
-                if let Some(outlier) = self.health.record_speeds(member, speeds, now) {
+                let is_filling = self.workload.queries.values().any(|query| query.cache.is_fill);
+                if let Some(outlier) = self.health.record_speeds(member, speeds, is_filling, now) {
                     self.handle_outlier(connection, outlier, now);
                 }
             }

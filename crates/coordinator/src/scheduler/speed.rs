@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::LEASE_DURATION;
 use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
-use plimsoll_protocol::speed::{DISK_INDEXES, RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
+use plimsoll_protocol::speed::{CPU_INDEX, DISK_INDEXES, RESOURCE_NAMES, SPILL_DISK_INDEX, Speeds};
 
 use super::retry::{FAULT_TIMEOUT, MAX_DETECTION_DURATION};
 
 /// Smaller differences are noise, or are evened out by the splits that workers pull.
 const SLOW_RATIO: f64 = 0.6;
 const OUTLIER_RATIO: f64 = 0.3;
+/// A worker of the partition cache is left out only below this ratio, which is a fault. Among hundreds of machines, noisy
+/// neighbors keep several below [`OUTLIER_RATIO`] at all times.
+const CACHING_OUTLIER_RATIO: f64 = 0.125;
 /// A worker is slow if most of this many last samples were. A pause affects only one.
 const SAMPLE_COUNT: usize = 5;
 /// The least median of a disk that at most half of the workers have used. Beside it, a disk is an outlier if
@@ -35,6 +38,17 @@ pub struct Outlier {
 }
 
 impl Outlier {
+    /// Whether it shows a faulty disk, link or machine. A CPU must stay slow, since its noise passes.
+    fn is_fault(self, now: Duration) -> bool {
+        let timeout = if self.resource_index == CPU_INDEX {
+            self.compute_timeout(Duration::ZERO)
+        } else {
+            Duration::ZERO
+        };
+        DISK_INDEXES.contains(&self.resource_index)
+            || self.ratio < CACHING_OUTLIER_RATIO && now >= self.started_at + timeout
+    }
+
     /// Returns how long the slowness must last before an execution gives up `work_duration` to avoid it. The milder
     /// it is, the longer that takes, so that passing noise restarts nothing.
     pub fn compute_timeout(self, work_duration: Duration) -> Duration {
@@ -89,8 +103,15 @@ impl SpeedMonitor {
         samples.find(|(_, time)| now < *time + FAULT_TIMEOUT).map(|(rate, _)| rate)
     }
 
-    /// Updates the weight. While the worker is an outlier, every few samples return that.
-    pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<Outlier> {
+    /// Updates the weight. While the worker is an outlier, every few samples return that. It `is_caching` if it has
+    /// cached pieces, or is about to get some.
+    pub fn record_speeds(
+        &mut self,
+        speeds: Speeds,
+        medians: Rates,
+        is_caching: bool,
+        now: Duration,
+    ) -> Option<Outlier> {
         // A worker that was idle, for example while it was excluded, may have been fast meanwhile.
         if self.rates.iter().flatten().all(|(_, time)| now > *time + LEASE_DURATION) {
             self.slowness_start_time = None;
@@ -118,14 +139,19 @@ impl SpeedMonitor {
         let convert_ratio = |ratio: f64| ((ratio * f64::from(FULL_WEIGHT)) as Weight).max(1);
         match slow_samples.get(SAMPLE_COUNT / 2) {
             Some(&(ratio, resource_index)) if ratio < OUTLIER_RATIO => {
-                self.samples.clear();
-                self.weight = 1;
-                return self.slowness_start_time.map(|started_at| Outlier {
+                let is_nominal = medians[resource_index] == NOMINAL_DISK_RATE;
+                let outlier = self.slowness_start_time.map(|started_at| Outlier {
                     resource_index,
                     ratio,
-                    is_nominal: medians[resource_index] == NOMINAL_DISK_RATE,
+                    is_nominal,
                     started_at,
                 });
+                if !is_caching || outlier.is_some_and(|outlier| outlier.is_fault(now)) {
+                    self.samples.clear();
+                    self.weight = 1;
+                    return outlier;
+                }
+                self.weight = convert_ratio(ratio);
             }
             Some(&(ratio, _)) => self.weight = convert_ratio(ratio),
             None if lowest_ratio >= SLOW_RATIO => self.weight = (self.weight * 2).min(FULL_WEIGHT),
@@ -161,7 +187,9 @@ mod tests {
         let mut monitor = SpeedMonitor::default();
         let record = |&rate| {
             let speeds = [None, Some(Speed { rate, is_saturated }), None, None];
-            monitor.record_speeds(speeds, [0.0, 1.0, 0.0, 0.0], Duration::ZERO).map_or(monitor.weight, |_| 0)
+            monitor
+                .record_speeds(speeds, [0.0, 1.0, 0.0, 0.0], false, Duration::ZERO)
+                .map_or(monitor.weight, |_| 0)
         };
         rates.iter().map(record).collect()
     }
@@ -188,7 +216,7 @@ mod tests {
                 let medians = compute_median_rates(monitors.iter(), Duration::ZERO);
                 for monitor in &mut monitors[..spilling_count] {
                     outlier_count +=
-                        usize::from(monitor.record_speeds(speeds, medians, Duration::ZERO).is_some());
+                        usize::from(monitor.record_speeds(speeds, medians, false, Duration::ZERO).is_some());
                 }
             }
             assert_eq!(
@@ -206,11 +234,35 @@ mod tests {
             assert!(monitors[2..].iter_mut().all(|monitor| monitor.begin_disk_probe(Duration::ZERO)));
             for (monitor, rate) in monitors.iter_mut().zip(rates) {
                 let speeds = [None, Some(Speed { rate, is_saturated: false }), None, None];
-                monitor.record_speeds(speeds, Rates::default(), Duration::ZERO);
+                monitor.record_speeds(speeds, Rates::default(), false, Duration::ZERO);
             }
             assert_eq!(
                 compute_median_rates(monitors.iter(), Duration::ZERO)[SPILL_DISK_INDEX],
                 expected_median
+            );
+        }
+    }
+
+    #[test]
+    fn a_caching_worker_is_an_outlier_only_for_a_fault() {
+        for (index, rate, expected_seconds, expected_weight) in [
+            (0, 0.2, None, 3),
+            (0, 0.1, Some(14), 1),
+            (1, 0.2, Some(2), 1),
+            (2, 0.2, None, 3),
+            (2, 0.1, Some(2), 1),
+            (3, 0.2, Some(2), 1),
+        ] {
+            let (mut monitor, mut speeds) = (SpeedMonitor::default(), Speeds::default());
+            speeds[index] = Some(Speed { rate, is_saturated: true });
+            let seconds = (0..600).find(|&seconds| {
+                monitor.record_speeds(speeds, [1.0; 4], true, Duration::from_secs(seconds)).is_some()
+            });
+            assert_eq!(
+                (seconds, monitor.weight),
+                (expected_seconds, expected_weight),
+                "{}",
+                RESOURCE_NAMES[index]
             );
         }
     }

@@ -12,6 +12,8 @@ const BUSY_CPU_MICROSECONDS: u64 = 400_000;
 const IDLE_DIVISOR: u64 = 8;
 /// If more than this fraction of the workers are busy, rounded, the execution only has an uneven end.
 const MAX_OCCUPIED_DIVISOR: usize = 4;
+/// The same holds for this count, since among hundreds of machines dozens finish seconds after the median.
+const MAX_OCCUPIED_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct StragglerMonitor {
@@ -54,11 +56,10 @@ impl StragglerMonitor {
                 || self.occupied.iter().any(|worker| usable.binary_search(worker).is_ok());
             return has_ceased.then(|| std::mem::take(&mut self.occupied));
         }
-        (most >= BUSY_CPU_MICROSECONDS && active.len() <= (usable.len() + 2) / MAX_OCCUPIED_DIVISOR).then(
-            || {
-                self.occupied = active.clone();
-                active
-            },
-        )
+        let max_count = ((usable.len() + 2) / MAX_OCCUPIED_DIVISOR).min(MAX_OCCUPIED_COUNT);
+        (most >= BUSY_CPU_MICROSECONDS && active.len() <= max_count).then(|| {
+            self.occupied = active.clone();
+            active
+        })
     }
 }

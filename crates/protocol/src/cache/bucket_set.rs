@@ -16,7 +16,11 @@ pub struct BucketSet {
 
 impl BucketSet {
     pub fn create_full() -> Self {
-        Self::from_runs(std::iter::once(0..BUCKET_COUNT as Bucket))
+        Self::from_run(0..BUCKET_COUNT as Bucket)
+    }
+
+    pub fn from_run(run: Range<Bucket>) -> Self {
+        Self::merge_runs(vec![run])
     }
 
     /// `runs` may be in any order, and may overlap.
@@ -55,20 +59,41 @@ impl BucketSet {
     }
 
     pub fn contains_bucket(&self, bucket: Bucket) -> bool {
-        self.runs
-            .get(self.runs.partition_point(|run| run.end <= bucket))
-            .is_some_and(|run| run.start <= bucket)
+        self.intersects_range(&(bucket..bucket + 1))
     }
 
     pub fn contains_set(&self, other: &Self) -> bool {
-        other.compute_difference(self).is_empty()
+        other.runs.iter().all(|other| {
+            self.find_next_run(other.start)
+                .is_some_and(|run| run.start <= other.start && other.end <= run.end)
+        })
+    }
+
+    pub fn intersects_set(&self, other: &Self) -> bool {
+        other.runs.iter().any(|run| self.intersects_range(run))
+    }
+
+    /// `range` is not empty.
+    pub fn intersects_range(&self, range: &Range<Bucket>) -> bool {
+        self.find_next_run(range.start).is_some_and(|run| run.start < range.end)
+    }
+
+    /// Returns the first run that has `bucket` or a later one.
+    fn find_next_run(&self, bucket: Bucket) -> Option<&Range<Bucket>> {
+        self.runs.get(self.runs.partition_point(|run| run.end <= bucket))
     }
 
     pub fn compute_union(&self, other: &Self) -> Self {
+        if other.contains_set(self) {
+            return other.clone();
+        }
         Self::merge_runs([&*self.runs, &*other.runs].concat())
     }
 
     pub fn compute_intersection(&self, other: &Self) -> Self {
+        if other.contains_set(self) {
+            return self.clone();
+        }
         self.compute_difference(&self.compute_difference(other))
     }
 

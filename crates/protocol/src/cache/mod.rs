@@ -3,3 +3,4 @@
 pub mod bucket_set;
 pub mod piece;
 pub mod plan;
+pub mod transfer;

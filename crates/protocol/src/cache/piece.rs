@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use super::bucket_set::BucketSet;
+use super::transfer::{Transfer, TransferOutcome};
 use crate::{Result, bail};
 
 /// It bounds an encoded manifest, which takes about 20 bytes for each file.
@@ -111,7 +112,7 @@ impl EncodedManifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HoldingId(pub u64);
 
-/// What one fill left on one worker: the piece of each of `columns` in each of `buckets`, empty ones included. It is
+/// What one fill or transfer left on one worker: the piece of each of `columns` in each of `buckets`, empty ones included. It is
 /// published and evicted as a whole. A worker's holdings may overlap, and a read may combine several.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
@@ -119,8 +120,28 @@ pub struct Holding {
     pub segment_id: SegmentId,
     pub columns: Arc<[ColumnId]>,
     pub buckets: BucketSet,
-    pub row_count: u64,
+    /// Whether its worker was to be the second replica of its buckets. Such a holding is evicted first.
+    pub is_second_replica: bool,
     pub disk_bytes: u64,
+}
+
+/// Returns the buckets in which one worker has all of `columns`, given the columns and buckets of its holdings of a segment.
+pub fn find_held_buckets<'a>(
+    holdings: impl Iterator<Item = (&'a [ColumnId], &'a BucketSet)> + Clone,
+    columns: &[ColumnId],
+) -> BucketSet {
+    let find_buckets = |column| {
+        let sets = holdings
+            .clone()
+            .filter(|(columns, _)| columns.contains(column))
+            .map(|(_, buckets)| buckets.clone());
+        sets.reduce(|left, right| left.compute_union(&right)).unwrap_or_default()
+    };
+    columns
+        .iter()
+        .map(find_buckets)
+        .reduce(|left, right| left.compute_intersection(&right))
+        .unwrap_or_default()
 }
 
 /// From a worker, in order on each control connection. A new connection begins with `Added` for every holding.
@@ -130,6 +151,8 @@ pub enum CacheReport {
     Removed(Vec<HoldingId>),
     /// Answers [`CacheCommand::SendManifest`], with `None` if the worker cannot read it any more.
     Manifest(SegmentId, Option<EncodedManifest>),
+    /// Answers [`CacheCommand::RunTransfers`], after the `Added` of those that have succeeded.
+    TransfersEnded(TransferOutcome),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +160,10 @@ pub enum CacheCommand {
     SendManifest(SegmentId),
     /// Deletes every holding of the segments. Reads that have begun still finish.
     DropSegments(Vec<SegmentId>),
+    /// A coordinator sends the next one only after the answer.
+    RunTransfers(Vec<Transfer>),
+    /// Tells a draining worker that no other is waiting to copy its pieces.
+    AllowExit,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -129,6 +129,13 @@ pub async fn render_metrics(State(server): State<Arc<HttpServer>>) -> impl IntoR
         "Bytes that those sent between workers",
         fill_bytes,
     );
+    let copied_bytes = Counter::<u64>::default();
+    copied_bytes.inc_by(totals.copied_bytes);
+    registry.register(
+        "partition_cache_copied_bytes",
+        "Bytes of pieces that workers copied from each other",
+        copied_bytes,
+    );
     let connected = workers.iter().filter(|worker| worker.state != WorkerState::Lost);
     for (name, help, get_value) in WORKER_GAUGES {
         let values = connected.clone().map(|worker| (worker.address.to_string(), get_value(worker)));

@@ -5,8 +5,10 @@ pub(crate) const PROBE_KEY: &str = "probe";
 pub(crate) const CHECKPOINT_KEY: &str = "checkpoint";
 pub(crate) const HEAD_KEY: &str = "catalog_head";
 pub(crate) const LINEAGE_KEY: &str = "lineage";
-pub(crate) const BUCKET_MAP_KEY: &str = "bucket_map";
+/// Only releases up to 0.6.0 write it.
+const BUCKET_MAP_KEY: &str = "bucket_map";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
+pub(crate) const BUCKET_MAP_PREFIX: &str = "bucket_maps";
 pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 pub(crate) const CATALOG_PREFIX: &str = "catalog";
 pub(crate) const COMMIT_QUEUE_PREFIX: &str = "commit_queue";
@@ -20,8 +22,9 @@ pub(crate) const TABLE_PREFIX: &str = "tables";
 pub const EXPORT_PREFIX: &str = "exports";
 
 /// The prefixes that hold small objects, as opposed to parts.
-pub(crate) const DOCUMENT_PREFIXES: [&str; 8] = [
+pub(crate) const DOCUMENT_PREFIXES: [&str; 9] = [
     ACTIVITY_PREFIX,
+    BUCKET_MAP_PREFIX,
     CANCELLATION_PREFIX,
     CATALOG_PREFIX,
     COMMIT_QUEUE_PREFIX,
@@ -50,6 +53,7 @@ pub(crate) fn is_store_key(key: &str) -> bool {
     };
     match prefix {
         ACTIVITY_PREFIX => has_numbers(name, &[16], ""),
+        BUCKET_MAP_PREFIX => has_numbers(name, &[20], ""),
         CANCELLATION_PREFIX | EXPORT_INTENT_PREFIX | MANIFEST_PREFIX => has_numbers(name, &[32], ""),
         CATALOG_PREFIX => has_numbers(name.split(".discarded-").next().unwrap_or(name), &[20], ""),
         COMMIT_QUEUE_PREFIX => has_numbers(name, &[20, 16], "-"),

@@ -81,3 +81,24 @@ async fn a_newer_format_is_refused_by_name() {
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("store 1 ", "store 3 ")).unwrap();
     assert!(start_store(directory.path()).await.err().unwrap().message.contains("format version 3"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_version_of_the_bucket_map_is_created_once() {
+    use plimsoll_protocol::bucket_map::{BucketMap, NodeId};
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    let build_map = |node_id| {
+        let mut map = BucketMap::default();
+        map.rebalance_buckets(&[NodeId(node_id)].into());
+        map
+    };
+    assert_eq!(store.read_bucket_map().await.unwrap(), (0, None));
+    for (version, node_id, is_expected) in
+        [(1, 1, true), (1, 2, false), (2, 3, true), (3, 4, true), (1, 5, false)]
+    {
+        assert_eq!(store.create_bucket_map(version, build_map(node_id)).await.unwrap(), is_expected);
+    }
+    assert_eq!(store.read_bucket_map().await.unwrap(), (3, Some(build_map(4))));
+    assert!(store.create_bucket_map(4, build_map(6)).await.unwrap());
+    assert_eq!(directory.path().join("bucket_maps").read_dir().unwrap().count(), 2);
+}

@@ -11,6 +11,7 @@ mod preemption;
 mod slots;
 mod speed_meter;
 pub mod state;
+mod transfers;
 mod worker;
 
 use std::net::SocketAddr;
@@ -62,6 +63,10 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
         for address in &worker.config.coordinator {
             tokio::spawn(connection::maintain_connection(worker.clone(), address.clone()));
         }
+        tokio::spawn(transfers::run_orders(worker.clone()).boxed());
+        for _ in 0..transfers::SENDER_COUNT {
+            tokio::spawn(transfers::answer_requests(worker.clone()).boxed());
+        }
         // On a networking thread, so that heartbeats stop if that thread is stuck.
         tokio::spawn(run_ticks(worker.clone()));
         termination.recv().await;
@@ -95,8 +100,9 @@ async fn drain(worker: &Arc<Worker>) {
     worker.update_state(|state| state.set_status(status));
     // An idle worker would otherwise exit before it has sent that status, which coordinators count as a crash.
     let status_delivery = tokio::time::sleep(TICK_INTERVAL);
-    let (outcome, ()) =
-        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery);
+    let handover = tokio::time::timeout(timeout, worker.pieces_released.cancelled());
+    let (outcome, (), _) =
+        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery, handover);
     if outcome.is_err() {
         tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
     }

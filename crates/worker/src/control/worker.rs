@@ -32,6 +32,7 @@ use super::manifests::send_manifests;
 use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
+use super::transfers::TransferQueue;
 use crate::execution::{Executor, ExecutorConfig};
 
 /// The input cache's index takes at most this fraction of the unreserved heap.
@@ -58,15 +59,18 @@ pub struct Worker {
     pub start_time: Instant,
     pub pool: Arc<MemoryPool>,
     pub partition_cache: Arc<PartitionCache>,
+    pub transfers: TransferQueue,
+    pub transport: Arc<Transport>,
     /// Cancelled by SIGTERM.
     pub draining: CancellationToken,
     /// Cancelled once a draining worker has no executions.
     pub drained: CancellationToken,
+    /// Cancelled once other workers no longer need a draining one's pieces, or no coordinator can tell.
+    pub pieces_released: CancellationToken,
     budget: CapBudget,
     node: NodeIdentity,
     spill_directory: Arc<SpillDirectory>,
     cache_directory: Arc<SpillDirectory>,
-    transport: Arc<Transport>,
     /// The store's URL comes from the first coordinator that answers.
     executor: OnceCell<(Store, Executor)>,
     control: Mutex<Control>,
@@ -103,10 +107,12 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
+            pieces_released: CancellationToken::new(),
             spill_directory,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             node,
             partition_cache,
+            transfers: TransferQueue::default(),
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -220,6 +226,10 @@ impl Worker {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.control.lock().state.is_idle()
+    }
+
     /// Returns why the worker gets no queries, if it does not.
     pub fn find_unready_reason(&self) -> Option<&'static str> {
         if self.draining.is_cancelled() {
@@ -315,7 +325,12 @@ impl Worker {
                 Effect::Cache(connection, CacheCommand::SendManifest(segment_id)) => {
                     _ = connections[&connection].manifest_requests.send(segment_id)
                 }
+                Effect::Cache(connection, CacheCommand::RunTransfers(transfers)) => {
+                    self.transfers.add_order(transfers, connections[&connection].frames.clone())
+                }
+                Effect::Cache(_, CacheCommand::AllowExit) => self.pieces_released.cancel(),
                 Effect::Cache(_, CacheCommand::DropSegments(segment_ids)) => {
+                    self.transfers.cancel_orders(&segment_ids);
                     segment_ids.into_iter().for_each(|id| self.partition_cache.drop_segment(id))
                 }
                 Effect::Close(connection) => {
@@ -354,6 +369,11 @@ impl Worker {
         }
         if state.is_idle() && self.draining.is_cancelled() {
             self.drained.cancel();
+        }
+        if self.draining.is_cancelled()
+            && (connections.is_empty() || self.partition_cache.get_status().used_bytes == 0)
+        {
+            self.pieces_released.cancel();
         }
     }
 }
