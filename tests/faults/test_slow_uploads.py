@@ -1,45 +1,18 @@
 """An upload through a proxy that buffers it may be slow, but may not hang."""
 
 import math
-import re
 import socket
-import threading
 import time
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
-from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.proxy import Proxy, SharedRateLimit, forward_bytes, start_thread
 from harness.session import run_in_background
+from harness.upload_proxy import UploadProxy, start_proxied_worker
 
 DIGESTS_SQL = "SELECT md5(a || '-' || b) FROM generate_series(1, 1000) a, generate_series(1, {}) b"
-
-
-class UploadProxy(Proxy):
-    """Accepts each PUT of at least `min_hung_bytes` and never answers it, like a blocked gateway."""
-
-    def __init__(self, target_port, min_hung_bytes):
-        self.min_hung_bytes, self.has_hung = min_hung_bytes, threading.Event()
-        super().__init__(target_port)
-
-    def serve_connection(self, client):
-        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
-            passes_replies = threading.Event()
-            passes_replies.set()
-            start_thread(forward_bytes, target, client, passes_replies)
-            while data := client.recv(1 << 16):
-                header = re.match(rb"(?si)PUT .*?content-length: (\d+)", data)
-                if header and int(header[1]) >= self.min_hung_bytes:
-                    # Otherwise MinIO's idle timeout would close the connection.
-                    passes_replies.clear()
-                    self.has_hung.set()
-                    while client.recv(1 << 16):
-                        pass
-                    return
-                time.sleep(len(data) / self.request_rate if self.request_rate else 0)
-                target.sendall(data)
 
 
 class WriteDelayProxy(Proxy):
@@ -66,16 +39,6 @@ class SlowLinkProxy(Proxy):
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             start_thread(forward_bytes, target, client, self.passes_from_target)
             forward_bytes(client, target, self.passes_to_target, limit=self.request_limit)
-
-
-@contextmanager
-def start_proxied_worker(minio, proxy, directory, worker_count=1, **options):
-    store, environment = minio.get_url(directory.name), minio.client_environment
-    config = ClusterConfig(worker_count=0, store=store, environment=environment, **options)
-    with proxy, Cluster(config, directory) as cluster:
-        endpoint = {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
-        cluster.wait_for_workers([cluster.add_worker(environment=endpoint) for _ in range(worker_count)])
-        yield cluster
 
 
 def fetch_status(cluster, query_id, column):

@@ -7,6 +7,7 @@ pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
 mod credentials;
+mod descriptors;
 mod errors;
 mod fetcher;
 mod file_system;
@@ -40,6 +41,7 @@ use crate::access::AccessTracker;
 pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
 use crate::credentials::RetainedCredentials;
+pub use crate::descriptors::DescriptorPermits;
 pub use crate::errors::{
     convert_read_error, convert_storage_error, find_cause, identify_location, is_missing_object, name_file,
 };

@@ -13,6 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
 use plimsoll_protocol::Result;
+use plimsoll_storage::DescriptorPermits;
+use tokio::sync::SemaphorePermit;
 use tokio::task::spawn_blocking;
 
 use crate::Store;
@@ -21,19 +23,22 @@ use crate::objects::layout::FORMAT_KEY;
 pub(crate) const MISSING_FORMAT_MESSAGE: &str =
     "the file \"format\" does not exist; is the store mounted on this coordinator?";
 
+static PERMITS: DescriptorPermits = DescriptorPermits::new();
+
 struct PinnedDirectory {
     _descriptor: File,
+    _permit: SemaphorePermit<'static>,
     /// It is valid for as long as the descriptor is open.
     path: PathBuf,
 }
 
 impl PinnedDirectory {
-    fn open_store(directory: &Path) -> io::Result<Self> {
+    fn open_store(directory: &Path, permit: SemaphorePermit<'static>) -> io::Result<Self> {
         let build_error = || io::Error::other(MISSING_FORMAT_MESSAGE);
         let descriptor = super::skip_missing(File::open(directory))?.ok_or_else(build_error)?;
         let path = PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()));
         match path.join(FORMAT_KEY).try_exists()? {
-            true => Ok(Self { _descriptor: descriptor, path }),
+            true => Ok(Self { _descriptor: descriptor, _permit: permit, path }),
             false => Err(build_error()),
         }
     }
@@ -63,7 +68,10 @@ impl Store {
         let Some(directory) = self.get_attached_directory().map(Path::to_owned) else {
             return self.limit_request(key, request(self.objects.clone(), key.into())).await;
         };
-        let opening = async { spawn_blocking(move || PinnedDirectory::open_store(&directory)).await? };
+        let opening = async {
+            let permit = PERMITS.acquire_permit().await;
+            spawn_blocking(move || PinnedDirectory::open_store(&directory, permit)).await?
+        };
         let pinned = self.limit_request(key, opening).await?;
         let location = self.storage.resolve_url(&pinned.path.to_string_lossy())?;
         let (objects, path) = (Arc::new(PrefixStore::new(location.store, location.path)), key.into());
@@ -84,11 +92,14 @@ impl Store {
     ) -> Result<T> {
         let Some(directory) = self.directory.clone() else { return Ok(T::default()) };
         let (is_attached, name) = (self.is_attached.load(Relaxed), prefix.to_owned());
-        let access_pinned = move || {
-            let pinned = is_attached.then(|| PinnedDirectory::open_store(&directory)).transpose()?;
+        let access_pinned = move |permit| {
+            let pinned = is_attached.then(|| PinnedDirectory::open_store(&directory, permit)).transpose()?;
             access(&pinned.as_ref().map_or(&directory, |pinned| &pinned.path).join(name))
         };
-        let request = self.limit_request(prefix, async { spawn_blocking(access_pinned).await? });
+        let request = self.limit_request(prefix, async {
+            let permit = PERMITS.acquire_permit().await;
+            spawn_blocking(move || access_pinned(permit)).await?
+        });
         self.request_clock.observe_request(request, || false).await
     }
 }

@@ -30,13 +30,18 @@ const CHUNK_BYTES: u64 = 5 << 20;
 const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
 /// After this many trials have timed out, the other uploads that would be trials fail without one.
 const MAX_FAILED_TRIAL_COUNT: u32 = 8;
+/// An upload that a timeout has delayed fails once a later upload, which is no trial, has had no answer for this long.
+const MAX_TRIAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]
 pub(crate) struct UploadQueue {
-    last_timeout: Arc<Mutex<Option<UploadTimeout>>>,
+    turn: Arc<Mutex<()>>,
+    last_timeout: parking_lot::Mutex<Option<UploadTimeout>>,
     pub health: Arc<Health>,
     waits: AccessTracker,
+    /// The first chunk of the upload that has the turn.
+    first_chunks: AccessTracker,
 }
 
 /// An upload that has failed without an answer. The uploads that were waiting then are trials, as during an outage, since
@@ -63,7 +68,7 @@ struct Upload {
     location: Location,
     multipart: Option<IncompleteUpload>,
     probes: BoxFuture<'static, object_store::Error>,
-    last_timeout: OwnedMutexGuard<Option<UploadTimeout>>,
+    _turn: OwnedMutexGuard<()>,
     /// Whether the next chunk has only [`TRIAL_TIMEOUT`].
     is_trial: bool,
 }
@@ -91,8 +96,10 @@ impl Upload {
     /// If the query is cancelled, this goes on while another upload has waited for over [`MAX_SHORT_WAIT`]. Only the
     /// answer or the timeout tells that one whether the link is slow or the store hangs.
     async fn send_chunk(mut self, chunk: PutPayload, is_last: bool) -> Result<Self> {
-        let Self { destination, location, multipart, probes, last_timeout, is_trial } = &mut self;
+        let Self { destination, location, multipart, probes, is_trial, .. } = &mut self;
         let (store, key, start_time) = (&destination.store, location.path.as_ref(), Instant::now());
+        let UploadQueue { last_timeout, first_chunks, .. } = &*store.upload_queue;
+        let first_chunk = multipart.is_none().then(|| first_chunks.start_access());
         let request = async {
             let upload = match multipart {
                 Some(upload) => upload,
@@ -128,13 +135,14 @@ impl Upload {
             () = abandonment => Ok(()),
             source = probes => Err(source),
             () = sleep(TRIAL_TIMEOUT), if std::mem::take(is_trial) => {
-                return Err(last_timeout.as_mut().expect("a trial follows a timeout").fail_trial(store, key));
+                return Err(last_timeout.lock().as_mut().expect("a trial follows a timeout").fail_trial(store, key));
             }
         };
+        drop(first_chunk);
         match outcome {
             Ok(()) => {}
             Err(source) if find_cause(&source) == Cause::Unresponsive => {
-                **last_timeout =
+                *last_timeout.lock() =
                     Some(UploadTimeout { start_time, end_time: Instant::now(), failed_trial_count: 0 });
                 store.start_upload_outage();
                 return Err(build_timeout_error(store, key, &source, start_time));
@@ -154,13 +162,10 @@ impl Upload {
 impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
         let (store, start_time) = (&self.destination.store, Instant::now());
-        let wait = store.upload_queue.waits.start_access();
-        let mut last_timeout = store.upload_queue.last_timeout.clone().lock_owned().await;
-        drop(wait);
+        let turn = self.wait_for_turn(start_time).await?;
         self.destination.check_cancellation()?;
         let has_outage = store.upload_queue.health.has_outage();
-        let is_trial = match last_timeout
-            .as_mut()
+        let is_trial = match (store.upload_queue.last_timeout.lock().as_mut())
             .filter(|timeout| has_outage || timeout.has_delayed(self.destination, start_time))
         {
             Some(timeout) if timeout.failed_trial_count >= MAX_FAILED_TRIAL_COUNT => {
@@ -175,7 +180,7 @@ impl StagedPart<'_> {
             location,
             multipart: None,
             probes,
-            last_timeout,
+            _turn: turn,
             is_trial,
         };
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
@@ -187,6 +192,30 @@ impl StagedPart<'_> {
                 .map_err(|source| error!(Internal, "cannot upload {}: {source}", self.key))??;
         }
         Ok(())
+    }
+
+    /// A retry of the query that timed out can overtake an upload that was still waiting for scratch. That one must
+    /// not wait for a second timeout.
+    async fn wait_for_turn(&self, start_time: Instant) -> Result<OwnedMutexGuard<()>> {
+        let store = &self.destination.store;
+        let UploadQueue { turn, last_timeout, waits, first_chunks, .. } = &*store.upload_queue;
+        let _wait = waits.start_access();
+        let repeated_stall = async {
+            loop {
+                sleep(TRIAL_TIMEOUT).await;
+                if let Some(timeout) = &mut *last_timeout.lock()
+                    && timeout.has_delayed(self.destination, start_time)
+                    && first_chunks.get_stall_duration() > MAX_TRIAL_WAIT
+                {
+                    return timeout.fail_trial(store, self.key);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = turn.clone().lock_owned() => Ok(turn),
+            error = repeated_stall => Err(error),
+        }
     }
 
     /// Returns the chunk after the bytes in `digest`, and adds it. The last is returned only if the file is intact.

@@ -1,0 +1,27 @@
+# Two flaky tests with causes in the product
+
+A submission of this round was refused for a CI failure whose output is not on record, and its commits are lost. These two tests had failed before it, so they were examined first.
+
+## `test_hard_limit_refuses_sessions_and_keeps_descriptors_for_the_store`
+
+With a hard limit of 256 files, clients may take 176. Each request to a directory store holds up to three more, and 128 sessions send theirs at once, so the rest sufficed only if requests ended quickly.
+
+| Eight copies at a time on four cores | Failures |
+|---|---|
+| c4c2470c | 4 of 24, with `EMFILE` |
+| Requests take a permit, of which there is one for every 32 files | 0 of 96, in the `edit` profile |
+
+Running the test on quieter cores was rejected: it would have hidden the bug.
+
+## `test_queries_whose_uploads_hang_do_not_wait_for_their_timeouts_in_turn`
+
+A task that waits to upload holds scratch. If the last query gets none until the first has timed out, the first one's retry can overtake it, and it then waits for a second timeout of 42 s.
+The first attempts to reproduce this failed: 126 runs at the test's cap of 200 MB passed, also with busy cores and up to 12 queries. A cap of 110 to 125 MB, with 6 or 7 queries, shows it.
+
+| Runs in which every query was retried within 60 s | 110 MB | 115 MB | 120 MB |
+|---|---|---|---|
+| c4c2470c | 0 of 4 | 2 of 4 | 2 of 4 |
+| A delayed upload fails once the turn's holder has had no answer for 5 s | 1 of 4 | 3 of 4 | 4 of 4 |
+
+The remaining case is the known issue `more_writers_than_scratch`. Its likely cause, not confirmed, is that retries take the scratch before the last query gets any.
+Letting fresh uploads wait for delayed ones was not built: it adds 15 s to each attempt.
