@@ -10,6 +10,6 @@
 - **Still open.** While a sampled file is unreadable or slow, its logged bounds are trusted like those of an unsampled one: `checked_on_slow_storage` in `tests/known_bugs/test_lake_issues.py`.
 - **Tests.** `tests/lake/test_checks_during_outages.py`, whose five cases of outages failed without the fix. The status 503 in `tests/lake/test_skipped_objects.py` guards the undoing.
 - **A regression that stays.** On a server that queues requests for over 10 s, the search for moved metadata can itself overload it, and fail the query (`overloaded_metadata`). The alternative is old rows.
-  A long string that contradicts its log only in its last character is not noticed (`last_character`).
 - **Another that stays,** found by a later tester (a model). Each statement requests a footer with the status 503 again, which lowers the bucket's request rate: another table took 7 to 32 s instead of 1 to 2 s (`unavailable_skipped`).
   Not retrying a sampled footer after a 503 might fix it; there was no time.
+- **A later fix.** A long string that contradicted its log only in its last character was not noticed. A truncated minimum is a prefix of the logged one, and a truncated maximum is shorter than the logged one and one character above it; all else contradicts. `last_character` failed without that.

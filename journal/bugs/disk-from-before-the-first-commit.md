@@ -6,5 +6,5 @@
 - **Fix.** A store that has a `probe`, the recorded id and no first version keeps its id, so the recorded version is required.
 - **Cost.** An operator who deletes the whole catalog must also delete `probe`, as the error says.
 - **Test.** `test_disk_from_before_the_first_commit_is_refused` in `tests/store/test_old_disks.py`, which failed without the fix.
-- **Still open,** from the tester of the fix (a model), with no time for either. Such a disk of 0.5.0 has no `lineage`, and is accepted (`empty_disk`); keeping the record if it has a `probe` might fix that.
+- **A twin,** from the tester of the fix (a model). Such a disk of 0.5.0 has no `lineage`. It now keeps the record if it has a `probe`: `empty_disk` in `tests/store/test_store_lineage.py`, which failed without that.
   The fix refuses a coordinator after the restore of an empty snapshot, if a new one starts first (`restored_empty`). That refusal is milder than the loss, so the fix stays.

@@ -15,4 +15,5 @@
   `test_earlier_view_keeps_its_meaning_if_it_changes_during_a_replacement`, which failed without it.
 - **Still open,** from the same tester. A view whose text is invalid because another source has changed gets no bindings (`evolved_source`). Marking it too would make every view fail that is mended by replacing a table, so that was not built.
   The cost above is the known issue `follows_its_moved`.
-  The tester of the twin's fix (a model) found that a concurrent rename of a table still hides the view from the check (`concurrent_rename`). The commit could compare all dependents without bindings; there was no time.
+  The tester of the twin's fix (a model) found that a concurrent rename of a table hid the view from the check. The commit now fails if a dependent without bindings was not examined: `concurrent_rename`, which failed without that.
+  A wider check of renamed relations failed valid rotations of names, and dbt's concurrent renames.

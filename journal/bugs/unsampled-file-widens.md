@@ -10,5 +10,5 @@
 - **Rejected.** Converting the values that fit a `real` fails on `0.1`. Reading every footer first would end the bound on planning's requests.
 - **Still open.** A client that has described the statement gets 0A000 if its result's type is widened, and eight columns that fail one after another use up the runs (`tests/known_bugs/test_lake_issues.py`). An error while the query is planned names no file, so the arbitrary type of an all-NULL sample can refuse a literal: `test_type_of_a_null_sample_fails_no_literal` in `tests/known_bugs/test_table_issues.py`.
 - **Tests.** `tests/tables/test_widening.py`. They failed without the fix or with its first version, but for the two that check what must not change.
-- **A wrong answer,** found by the clients tester (a model), with no time for it. If the values convert to the type of an all-NULL sample, nothing fails, and `x / 2` follows that type: `test_null_sample_changes_no_quotient`.
-  Failing on any other type would start the widening, but also fail each described statement that returns the column.
+- **A wrong answer,** found by the clients tester (a model). If the values converted to the type of an all-NULL sample, `x / 2` followed that type. Another number type now starts the widening, unless both are integers: `test_null_sample_changes_no_quotient`, which failed without that.
+  So a described statement that returns such a column now gets 0A000. Reading footers until one has a value would end the bound on planning's requests for every table with an empty column.

@@ -1,5 +1,7 @@
 """Passwords, TLS and roles, over the PostgreSQL protocol and Flight SQL."""
 
+import re
+
 import adbc_driver_flightsql.dbapi as flight_sql
 import psycopg
 import pytest
@@ -8,6 +10,7 @@ import trustme
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
+from harness.wire import fetch_first_sasl_reply
 
 PASSWORD = "correct horse ü"
 
@@ -180,3 +183,22 @@ def test_new_user_does_not_inherit_relations_that_have_its_name_as_owner(start_c
         cluster.execute(f"CREATE USER alex PASSWORD '{PASSWORD}' ROLE writer")
         with cluster.connect("alex", password=PASSWORD) as second, raises_sqlstate("42501"):
             second.execute("DROP VIEW report")
+
+
+def test_salts_reveal_no_user_across_coordinators_commits_and_restarts(tmp_path, monkeypatch):
+    monkeypatch.delenv("PGSSLMODE", raising=False)
+
+    def fetch_salts(coordinator):
+        message = b"n,,n=,r=nonce"
+        names = [b"ada", b"unknown", b"other"]
+        replies = (fetch_first_sasl_reply(coordinator.port, name, message, len(message)) for name in names)
+        return [re.search(rb",s=([^,]+)", reply)[1] for reply in replies]
+
+    config = ClusterConfig(worker_count=0, admin_password="admin-password")
+    with Cluster(config, tmp_path, 2) as cluster:
+        cluster.execute("CREATE USER bob PASSWORD 'bob-password'; CREATE USER ada PASSWORD 'ada-password'")
+        salts, other_salts = map(fetch_salts, cluster.coordinators)
+        cluster.execute("DROP USER bob")
+    with Cluster(config, tmp_path) as cluster:
+        assert salts == other_salts == fetch_salts(cluster.coordinators[0])
+    assert len(set(salts)) == 3

@@ -1,14 +1,10 @@
 """Views of 0.5.0, which have no record of the columns that they read."""
 
-from contextlib import suppress
-
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from known_issues import check_equal, deterministic_issue, fetch_rows_or_sqlstate
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.session import fetch_after_change
 from harness.store_documents import remove_bindings
 
 pytestmark = deterministic_issue
@@ -43,19 +39,3 @@ def test_earlier_view_follows_its_moved_table(tmp_path):
         (lake / "first").rename(lake / "second")
         connection.execute(f"CREATE OR REPLACE EXTERNAL TABLE fees LOCATION '{lake}/second'")
         check_equal(fetch_rows_or_sqlstate(connection, "TABLE report"), [(500,)])
-
-
-def test_earlier_view_keeps_its_meaning_after_a_concurrent_rename(tmp_path):
-    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster, cluster.connect() as connection:
-        cluster.execute("CREATE TABLE archive AS SELECT 500::bigint AS price, 5::bigint AS weight")
-        cluster.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
-        cluster.execute("CREATE VIEW parcels AS TABLE archive UNION ALL TABLE recent")
-        remove_bindings(tmp_path / "store")
-        assert cluster.fetch_value("SELECT sum(price) FROM parcels") == 600
-        sql = "CREATE OR REPLACE TABLE latest AS SELECT weight, price FROM recent"
-        # The replacement has no row to fetch, or fails with 40001.
-        with suppress(psycopg.ProgrammingError, psycopg.errors.SerializationFailure):
-            fetch_after_change(cluster, sql, lambda: cluster.execute("ALTER TABLE recent RENAME TO latest"))
-        outcome = fetch_rows_or_sqlstate(connection, "SELECT sum(price) FROM parcels")
-        if outcome != "42703":
-            check_equal(outcome, [(600,)])

@@ -75,18 +75,6 @@ def test_commit_truncated_within_its_first_checksum_chunk_is_noticed(tmp_path):
         check_equal(fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM t"), "XX001")
 
 
-@deterministic_issue
-def test_last_character_of_a_footer_contradicts_the_log(tmp_path):
-    values = [f"PARCEL-000000000{digit}" for digit in "159"]
-    log = DeltaLog(tmp_path / "data/t")
-    log.commit_schema({"code": "string"})
-    statistics = {"numRecords": 3, "minValues": {"code": values[1]}, "maxValues": {"code": values[1]}}
-    log.commit_actions(log.write_file("0.parquet", {"code": values}, stats=statistics))
-    with start_cluster(tmp_path) as cluster:
-        counts = [cluster.fetch_value(f"SELECT count(*) FROM t WHERE code = '{value}'") for value in values]
-        check_equal(counts, [1, 1, 1])
-
-
 class SlowHandler(RequestHandler):
     def do_GET(self):
         time.sleep(6 if self.command == "HEAD" and "wrong_bounds" in self.path else 0)

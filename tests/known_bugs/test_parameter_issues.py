@@ -42,32 +42,10 @@ def test_untyped_window_offset(connection, call):
     check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "1")]), [[b"1"]])
 
 
-@pytest.mark.parametrize(
-    ("sql", "texts", "expected"),
-    [
-        ("SELECT CASE weight WHEN $1 THEN $1 / 2 END FROM parcels", ["5"], b"2.5"),
-        (
-            "SELECT scanned_at = $1 AND $1 BETWEEN $2 AND $2::date + 1 FROM parcels",
-            ["2026-03-01 12:00", "2026-03-01 13:00"],
-            b"f",
-        ),
-        ("SELECT date($1) FROM parcels", ["2026-03-05 23:00-08"], b"2026-03-06"),
-    ],
-)
-def test_parameter_has_the_type_of_its_first_use(connection, sql, texts, expected):
-    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text) for text in texts]), [[expected]])
-
-
 def test_padded_element_needs_no_more_memory(connection):
     text = "{" + ",".join(['"a "', *map(str, range(99_999))]) + "}"
     sql = "SELECT count(*) FROM unnest($1::varchar[])"
     check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[b"100000"]])
-
-
-def test_char_ignores_no_spaces_after_a_varchar_cast_in_a_key(connection):
-    sql = """SELECT DISTINCT ON ($1::varchar = code) coalesce($1, code) = code::char(3)
-        FROM (VALUES ('ab'::text)) AS codes (code)"""
-    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, "ab ")]), [[b"f"]])
 
 
 def test_untyped_upper_bound_gets_the_type_of_the_value(connection):

@@ -67,12 +67,6 @@ def test_guard_in_a_condition_beside_a_join_protects_a_subquery_output(connectio
     check_equal(fetch_rows_or_sqlstate(connection, sql), [(1,)])
 
 
-@pytest.mark.parametrize(
-    ("sql", "text"),
-    [
-        ("SELECT coalesce(id::varchar, $1) = '1' AND id::char(4) = $1 FROM items WHERE id = 1", "1  "),
-        ("SELECT id::char(4) = ANY ($1) AND id::text = ANY ($1) FROM items WHERE id = 1", '{"1  "}'),
-    ],
-)
-def test_char_ignores_spaces_of_a_parameter_with_two_uses(connection, sql, text):
-    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, text)]), [[b"t"]])
+def test_char_ignores_spaces_of_an_array_parameter_with_two_uses(connection):
+    sql = "SELECT id::char(4) = ANY ($1) AND id::text = ANY ($1) FROM items WHERE id = 1"
+    check_equal(fetch_text_or_sqlstate(connection, sql, [(None, '{"1  "}')]), [[b"t"]])

@@ -163,3 +163,43 @@ def test_failing_deletions_delay_no_renewal_of_the_activity(bucket, bucket_clust
             bucket.intercept_request = lambda *_: None
             connection.cancel_safe()
         assert outcome.result() == "57014"
+
+
+def test_late_write_of_its_coordinator_removes_no_claim(tmp_path, monkeypatch):
+    def delay_first_claim(handler, key, query, body):
+        if b'"temporary_query_ids":["' in body:
+            claim_keys.append(key)
+            if len(claim_keys) == 1:
+                condition.wait_for(is_released.is_set, 300)
+        return apply_request(handler, key, query, body)
+
+    claim_keys, is_released, apply_request = [], Event(), RequestHandler.apply_request
+    with MemoryBucket() as bucket:
+        condition = Condition(bucket.lock)
+        config = ClusterConfig(
+            worker_count=1,
+            store="s3://bucket/store",
+            environment=bucket.client_environment,
+            coordinator_arguments=["--orphan-timeout=3s"],
+        )
+        with Cluster(config, tmp_path, 2) as cluster, cluster.connect() as connection:
+            paused, other = cluster.coordinators
+            connection.execute("CREATE TEMP TABLE fees AS SELECT 10 AS amount")
+            monkeypatch.setattr(RequestHandler, "apply_request", delay_first_claim)
+            wait_until(lambda: len(claim_keys) > 2, "the request has timed out, and renewals succeed", 120)
+            connection.execute("INSERT INTO fees VALUES (20)")
+            paused.pause()
+            with condition:
+                is_released.set()
+                condition.notify_all()
+            for _ in range(4):
+                keys = set(bucket.list_keys("store/tables/"))
+                other.execute("CREATE TABLE marker AS SELECT 1 AS one; DROP TABLE marker")
+                wait_until(
+                    lambda keys=keys: set(bucket.list_keys("store/tables/")) <= keys, "it is collected"
+                )
+            paused.resume()
+            cluster.wait_until_whole()
+            assert connection.execute("SELECT sum(amount) FROM fees").fetchall() == [(30,)]
+            connection.close()
+            wait_until(lambda: not bucket.list_keys("store/tables/"), "the files are collected")

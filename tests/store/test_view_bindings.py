@@ -466,3 +466,15 @@ def test_earlier_view_keeps_its_meaning_if_it_changes_during_a_replacement(
     lake_cluster.execute(sql)
     with raises_sqlstate("42703"):
         lake_cluster.execute(f"TABLE {view_name}")
+
+
+def test_earlier_view_keeps_its_meaning_after_a_concurrent_rename(tmp_path):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE archive AS SELECT 500::bigint AS price, 5::bigint AS weight")
+        cluster.execute("CREATE TABLE recent AS SELECT 100::bigint AS price, 1::bigint AS weight")
+        cluster.execute("CREATE VIEW parcels AS TABLE archive UNION ALL TABLE recent")
+        remove_bindings(tmp_path / "store")
+        sql = "CREATE OR REPLACE TABLE latest AS SELECT weight, price FROM recent"
+        with raises_sqlstate("40001", 'view "parcels"'):
+            fetch_after_change(cluster, sql, lambda: cluster.execute("ALTER TABLE recent RENAME TO latest"))
+        assert cluster.fetch_value("SELECT sum(price) FROM parcels") == 600

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
@@ -154,3 +155,20 @@ def test_flight_sql_returns_the_result_of_the_last_run(cluster, readings):
     with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
         info = client.get_flight_info(build_flight_descriptor(f"SELECT min(x) FROM {readings}"))
         assert client.do_get(info.endpoints[0].ticket).read_all().column(0).to_pylist() == [0.1]
+
+
+@pytest.mark.parametrize(
+    ("null_type", "value", "expected"),
+    [(pa.int32(), 5.0, 2.5), (pa.float64(), 5, 2), (pa.float64(), 2**53 + 1, 2**52)],
+    ids=["integer_division", "float_division", "large_integer"],
+)
+def test_null_sample_changes_no_quotient(tmp_path, null_type, value, expected):
+    for name, file_count in [("small", 5), ("large", 260)]:
+        (directory := tmp_path / "data" / name).mkdir(parents=True)
+        for index in range(file_count):
+            values = pa.array([value]) if index == 2 else pa.array([None], null_type)
+            pq.write_table(pa.table({"x": values}), directory / f"{index:03}.parquet")
+    config = ClusterConfig(data=tmp_path / "data", worker_count=1)
+    with Cluster(config, tmp_path / "state") as cluster, cluster.connect() as connection:
+        assert connection.execute("SELECT max(x / 2) FROM small").fetchall() == [(expected,)]
+        assert connection.execute("SELECT max(x / 2) FROM large").fetchall() == [(expected,)]

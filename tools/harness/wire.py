@@ -60,3 +60,15 @@ def build_flight_descriptor(sql: str) -> flight.FlightDescriptor:
     type_url = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
     command = encode_protobuf_field(2, encode_protobuf_field(1, sql.encode()))
     return flight.FlightDescriptor.for_command(encode_protobuf_field(1, type_url) + command)
+
+
+def fetch_first_sasl_reply(port: int, user_name: bytes, first_message: bytes, length: int) -> bytes:
+    """Return the reply to a SASLInitialResponse that announces `length` bytes, or no bytes."""
+    startup = build_message(b"", struct.pack("!I", 3 << 16) + b"user\0" + user_name + b"\0\0")
+    response = build_message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", length) + first_message)
+    with socket.create_connection(("127.0.0.1", port), 60) as client, client.makefile("rb") as stream:
+        for request in [startup, response]:
+            client.sendall(request)
+            header = stream.read(5)
+            reply = header and stream.read(struct.unpack("!I", header[1:])[0] - 4)
+    return reply

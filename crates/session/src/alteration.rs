@@ -118,7 +118,7 @@ impl Execution<'_> {
                 );
             }
             let mut changes = vec![Change::SetRelation { key: key.clone(), relation: Some(relation.into()) }];
-            changes.extend(view_upgrades.plan_changes(catalog)?);
+            changes.extend(view_upgrades.plan_changes(catalog, &key)?);
             if let Some(written) = &rewritten {
                 changes.extend([
                     Change::RemoveAllFiles { relation_id },

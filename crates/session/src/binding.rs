@@ -47,7 +47,7 @@ pub struct BoundQuery {
     /// By the number of each kept parameter that has an [element placeholder](format_element_placeholder), whether
     /// another use of it comes first.
     pub untyped_arrays: HashMap<usize, bool>,
-    /// The numbers of the untyped parameters whose first use is a cast to `varchar` or `varchar[]`.
+    /// The numbers of the untyped parameters whose first use is a cast to `varchar[]`.
     pub varchar_numbers: HashSet<usize>,
     /// The query whose saved result this one returns unchanged.
     pub whole_result_id: Option<QueryId>,
@@ -84,12 +84,14 @@ pub fn count_parameters(tree: &impl ast::Visit) -> usize {
     parameter_count
 }
 
-/// BETWEEN is two comparisons, which share an operand.
-fn repeats_parameter(expr: &Expr) -> bool {
+/// BETWEEN is two comparisons, which share an operand. `date` casts a quoted literal, but converts a parameter to
+/// `timestamptz` first.
+fn needs_typed_parameter(expr: &Expr) -> bool {
     match expr {
         Expr::Between { expr: value, .. } => count_parameters(value) > 0,
         Expr::Function(call) => {
-            call.name.to_string() == "\"between symmetric\"" && count_parameters(&call.args) > 0
+            let name = call.name.0.last().and_then(|part| part.as_ident()).map(normalize_name);
+            matches!(name.as_deref(), Some("between symmetric" | "date")) && count_parameters(&call.args) > 0
         }
         _ => false,
     }
@@ -99,7 +101,7 @@ pub fn has_repeated_parameter(tree: &impl ast::Visit) -> bool {
     let mut numbers = HashSet::new();
     let search = ast::visit_expressions(tree, |expr| match get_parameter_number(expr) {
         Some(number) if !numbers.insert(number) => ControlFlow::Break(()),
-        None if repeats_parameter(expr) => ControlFlow::Break(()),
+        None if needs_typed_parameter(expr) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     search.is_break()
@@ -448,8 +450,8 @@ impl<'a> Binder<'a> {
         if !self.context.is_placeholder_kept(parameter) {
             **operand = self.build_literal(parameter)?;
         } else if matches!(
-            find_element_type(data_type).as_ref().unwrap_or(&*data_type),
-            DataType::Varchar(_) | DataType::CharacterVarying(_)
+            find_element_type(data_type),
+            Some(DataType::Varchar(_) | DataType::CharacterVarying(_))
         ) {
             let number = get_parameter_number(skip_parentheses(operand));
             self.varchar_numbers.extend(number.filter(|number| !self.kept_numbers.contains(number)));

@@ -435,7 +435,9 @@ impl Execution<'_> {
                     comments: Default::default(),
                     original_id: replaced.map(|replaced| replaced.get_original_id()),
                 };
-                changes.extend(view_upgrades.plan_changes(catalog)?);
+                if replaced.is_some() {
+                    changes.extend(view_upgrades.plan_changes(catalog, &key)?);
+                }
                 changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
                 changes.extend(replaced.and_then(|replaced| build_file_removal(replaced)));
                 changes.extend(

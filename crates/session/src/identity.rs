@@ -126,8 +126,8 @@ pub(crate) struct Credentials {
     bootstrap_user: User,
     /// Has a fixed salt, so that it is the same on every coordinator. It never leaves the process.
     bootstrap_password_hash: Vec<u8>,
-    /// Derives a stable salt for each unknown name, so that a login does not reveal which users exist.
-    mock_salt_key: hmac::Key,
+    /// Derives the salts of unknown names while the store's secret is unavailable.
+    fallback_secret: u64,
 }
 
 impl Credentials {
@@ -143,7 +143,7 @@ impl Credentials {
                 BOOTSTRAP_USER.as_bytes(),
                 SCRAM_ITERATION_COUNT,
             ),
-            mock_salt_key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
+            fallback_secret: rand::random(),
         })
     }
 }
@@ -187,10 +187,14 @@ impl Service {
     /// No password matches the entry of an unknown name. The wait for the store does not depend on `user_name`.
     pub async fn get_login_entry(&self, user_name: &str) -> LoginEntry {
         let is_stale = !self.try_refresh_catalog(CATALOG_REFRESH_TIMEOUT).await;
+        let timeout = if is_stale { Duration::ZERO } else { CATALOG_REFRESH_TIMEOUT };
+        let secret =
+            tokio::time::timeout(timeout, self.store.read_secret()).await.ok().and_then(Result::ok).flatten();
         let user = self.find_user(user_name).unwrap_or_else(|| {
-            let salt =
-                self.credentials.iter().map(|keys| hmac::sign(&keys.mock_salt_key, user_name.as_bytes()));
-            let salt = salt.flat_map(|tag| tag.as_ref()[..SALT_BYTES].to_vec()).collect();
+            // Like a user's salt, it is the same at each login and on each coordinator.
+            let secret = secret.or(self.credentials.as_ref().map(|credentials| credentials.fallback_secret));
+            let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.unwrap_or_default().to_le_bytes());
+            let salt = hmac::sign(&key, user_name.as_bytes()).as_ref()[..SALT_BYTES].to_vec();
             User { salt, ..build_locked_user() }
         });
         LoginEntry { user, is_stale }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, spawn_essential_task};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
@@ -27,6 +28,7 @@ const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a commit waits for the store to record its claims on temporary tables.
 const TEMPORARY_CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
+const CONCURRENT_DELETIONS: usize = 16;
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
@@ -54,6 +56,10 @@ pub struct WrittenActivity {
 /// What this coordinator last wrote as its claims on temporary tables.
 #[derive(Default)]
 pub struct WrittenTemporaryClaims {
+    /// An abandoned request can take effect after a later one, so a claim is never added to an existing object.
+    object_id: u64,
+    /// The objects that were replaced or whose creation has failed, and that are not yet deleted.
+    obsolete_ids: Vec<u64>,
     query_ids: BTreeSet<String>,
     written_at: Option<Instant>,
     /// Whether a later write has failed or been abandoned, and may have taken effect.
@@ -156,10 +162,17 @@ impl Service {
         let is_due = written.is_uncertain
             || written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
         if query_ids != written.query_ids || is_due {
+            let (previous_id, is_new) = (written.object_id, !query_ids.is_subset(&written.query_ids));
+            let object_id = if is_new { rand::random() } else { previous_id };
+            written.obsolete_ids.extend(is_new.then_some(object_id));
             written.is_uncertain = true;
-            self.store.write_temporary_claims(self.coordinator_id, &query_ids, may_use_reserve).await?;
-            *written =
-                WrittenTemporaryClaims { query_ids, written_at: Some(Instant::now()), is_uncertain: false };
+            self.store.write_temporary_claims(previous_id, object_id, &query_ids, may_use_reserve).await?;
+            if is_new {
+                written.obsolete_ids.pop();
+                written.obsolete_ids.extend(written.written_at.map(|_| previous_id));
+            }
+            (written.object_id, written.query_ids) = (object_id, query_ids);
+            (written.written_at, written.is_uncertain) = (Some(Instant::now()), false);
         }
         Ok(())
     }
@@ -193,7 +206,22 @@ impl Service {
     }
 
     async fn renew_temporary_claims(&self) -> Result<()> {
-        self.write_temporary_claims(&mut *self.temporary_claims.lock().await, false).await
+        let mut written = self.temporary_claims.lock().await;
+        let outcome = self.write_temporary_claims(&mut written, false).await;
+        let obsolete_ids = written.obsolete_ids.clone();
+        // A slow deletion must not delay a commit.
+        drop(written);
+        let delete_claims = |object_id| async move {
+            self.store.delete_temporary_claims(object_id).await?;
+            self.temporary_claims.lock().await.obsolete_ids.retain(|&other_id| other_id != object_id);
+            Ok(())
+        };
+        outcome.and(
+            stream::iter(obsolete_ids)
+                .map(Ok)
+                .try_for_each_concurrent(CONCURRENT_DELETIONS, delete_claims)
+                .await,
+        )
     }
 
     /// Lists the queries of `listed_query_ids`. A renewal adds the incomplete ones, and omits those that the history has.

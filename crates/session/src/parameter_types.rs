@@ -181,7 +181,6 @@ async fn infer_bound_types(
     {
         // Unlike those of a `text`, the trailing spaces of a `varchar` do not count beside a `char(n)`.
         let restore_varchar = |inferred_type: Type| match inferred_type {
-            Type::TEXT if varchar_numbers.contains(&number) => Type::VARCHAR,
             Type::TEXT_ARRAY if varchar_numbers.contains(&number) => Type::VARCHAR_ARRAY,
             other => other,
         };
@@ -198,12 +197,13 @@ async fn infer_bound_types(
         *value_type = match (SqlType::from_arrow(&data_type), untyped_arrays.contains_key(&number)) {
             (Ok(SqlType::Id(_)), true) => Type::TEXT_ARRAY,
             // Beside a `char(n)`, the trailing spaces of a `varchar` do not count either.
-            (Ok(SqlType::Bpchar), true) => Type::VARCHAR_ARRAY,
+            (Ok(SqlType::Bpchar | SqlType::Varchar), true) => Type::VARCHAR_ARRAY,
             // The elements of this type bind as quoted literals.
             (_, true) if inferred.is_none() => Type::VARCHAR_ARRAY,
             (_, true) => restore_varchar(get_postgres_type(&DataType::new_list(data_type, true))),
             _ if inferred.is_none() => Type::UNKNOWN,
             (Ok(SqlType::Bpchar), _) => Type::BPCHAR,
+            (Ok(SqlType::Varchar), _) => Type::VARCHAR,
             (Ok(SqlType::Id(IdType::Relation)), _) => Type::REGCLASS,
             (Ok(SqlType::Id(IdType::Type)), _) => Type::REGTYPE,
             (Ok(SqlType::Id(IdType::Schema)), _) => Type::REGNAMESPACE,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use plimsoll_planner::{BindingRecorder, NameBindings, RESPELLED_LABEL};
 use plimsoll_protocol::{ErrorKind, Result, bail};
-use plimsoll_store::{Catalog, Change, Column, Definition, Dependency, Relation, RelationKey, SchemaId};
+use plimsoll_store::{
+    Catalog, Change, Column, Definition, Dependency, Relation, RelationId, RelationKey, SchemaId,
+};
 
 use crate::definition::{find_dependents, get_dependencies};
 use crate::resolver::{Purpose, Resolver};
@@ -125,15 +127,39 @@ pub fn check_no_view_of_data_table(committed: &Catalog, catalog: &Catalog, key: 
     }
 }
 
-/// The views of an earlier release that depend on one relation, without and with their current bindings.
+/// Returns the views of an earlier release that depend on the relation at `key`.
+fn list_unbound_views<'a>(catalog: &'a Catalog, key: &RelationKey) -> Vec<(RelationKey, &'a Arc<Relation>)> {
+    let dependents = find_dependents(catalog, [key.clone()].into());
+    Vec::from_iter(catalog.list_relations().filter(|(view_key, view)| {
+        view_key != key
+            && dependents.contains(view_key)
+            && matches!(view.definition, Definition::View { bindings: None, .. })
+    }))
+}
+
+/// The views of an earlier release that depend on one relation.
 #[derive(Default)]
-pub struct ViewUpgrades(Vec<(RelationKey, Arc<Relation>, Arc<Relation>)>);
+pub struct ViewUpgrades {
+    /// Also has the views whose text is invalid.
+    examined_ids: BTreeSet<RelationId>,
+    /// Each view without and with its current bindings.
+    upgrades: Vec<(RelationKey, Arc<Relation>, Arc<Relation>)>,
+}
 
 impl ViewUpgrades {
-    /// Fails if one of the views has changed and still has no bindings, as after a rename or a comment.
-    pub fn plan_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
+    /// Fails if one of the views has changed and still has no bindings, as after a rename or a comment. Also fails if a
+    /// rename has made another such view depend on the relation at `changed_key`.
+    pub fn plan_changes(&self, catalog: &Catalog, changed_key: &RelationKey) -> Result<Vec<Change>> {
+        let views = list_unbound_views(catalog, changed_key);
+        if let Some((key, _)) = views.iter().find(|(_, view)| !self.examined_ids.contains(&view.id)) {
+            bail!(
+                SourceChanged,
+                "another transaction has renamed a relation of view \"{}\"; try again",
+                key.name
+            );
+        }
         let mut changes = Vec::new();
-        for (key, original, upgraded) in &self.0 {
+        for (key, original, upgraded) in &self.upgrades {
             let lacks_bindings = |view: &Relation| {
                 view.id == original.id && matches!(view.definition, Definition::View { bindings: None, .. })
             };
@@ -157,12 +183,8 @@ impl Session {
         catalog: &Catalog,
         key: &RelationKey,
     ) -> Result<ViewUpgrades> {
-        let dependents = find_dependents(catalog, [key.clone()].into());
-        let views = Vec::from_iter(catalog.list_relations().filter(|(view_key, view)| {
-            view_key != key
-                && dependents.contains(view_key)
-                && matches!(view.definition, Definition::View { bindings: None, .. })
-        }));
+        let views = list_unbound_views(catalog, key);
+        let examined_ids = views.iter().map(|(_, view)| view.id).collect();
         let is_repair = !views.is_empty() && self.is_relation_unreadable(key).await?;
         if is_repair && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning(
@@ -190,7 +212,7 @@ impl Session {
                 upgrades.push((view_key, view.clone(), upgraded.into()));
             }
         }
-        Ok(ViewUpgrades(upgrades))
+        Ok(ViewUpgrades { examined_ids, upgrades })
     }
 
     /// Returns whether the relation at `key` is a table that fails to open, or a view of one.

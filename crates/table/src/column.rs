@@ -7,7 +7,9 @@ use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use plimsoll_protocol::expr::{Scalar, get_type_tag};
 use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, PhysicalType};
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::types::{advise_declaration, format_type, is_convertible, is_exact_declaration};
+use plimsoll_scan::types::{
+    advise_declaration, format_type, get_engine_type, is_convertible, is_exact_declaration,
+};
 use plimsoll_scan::{FileColumn, Footer, RangeIndex};
 
 use crate::file::File;
@@ -55,6 +57,8 @@ pub struct TableColumn {
     /// A struct's fields, an array's elements, or a map's keys and values. If it is empty, files identify fields by their names.
     pub parts: Vec<TableColumn>,
     pub(crate) type_source: TypeSource,
+    /// Whether a partial sample has no value of it. Writers give such a column any type.
+    pub(crate) has_arbitrary_type: bool,
     /// Its type in the log, if it is declared with another. Its default and partition values have this type.
     pub(crate) logged_type: Option<DataType>,
     /// Its index in each file's [`crate::FileStatistics`].
@@ -161,6 +165,7 @@ impl TableColumn {
             variable_scale: None,
             parts: Vec::new(),
             type_source: TypeSource::Declaration,
+            has_arbitrary_type: false,
             logged_type: None,
             statistics_index: None,
             duration_unit: None,
@@ -309,7 +314,9 @@ impl TableColumn {
             _ => {}
         }
         let is_declared = matches!(self.type_source, TypeSource::Declaration | TypeSource::Log);
-        if is_convertible(&format, data_type) || is_declared && is_exact_declaration(&format, data_type) {
+        let is_readable =
+            is_convertible(&format, data_type) || is_declared && is_exact_declaration(&format, data_type);
+        if is_readable && !self.needs_stored_type(stored) {
             return Ok(Placement::Stored(index, format));
         }
         if stored.is_all_null {
@@ -321,6 +328,20 @@ impl TableColumn {
             describe_type(&format.stored_type),
             describe_type(data_type)
         )
+    }
+
+    /// Returns whether converting the values of `stored` to an arbitrary type could change an answer, such as a quotient.
+    pub(crate) fn needs_stored_type(&self, stored: &FileColumn) -> bool {
+        let (true, false, Ok((_, format))) = (self.has_arbitrary_type, stored.is_all_null, &stored.storage)
+        else {
+            return false;
+        };
+        get_engine_type(&format.stored_type).is_ok_and(|stored_type| {
+            let types = [&stored_type, &self.data_type];
+            stored_type != self.data_type
+                && types.into_iter().all(plimsoll_expr::is_number)
+                && !types.into_iter().all(DataType::is_integer)
+        })
     }
 
     fn locate_range<'a>(&self, index: &'a RangeIndex) -> Result<Placement<'a>> {

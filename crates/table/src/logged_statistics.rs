@@ -20,31 +20,37 @@ const FOOTER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A footer's bound of this length may be truncated, and so lie beyond every value.
 const MIN_TRUNCATED_BYTES: usize = 16;
 
-/// Returns whether the logged bounds exclude every string that a footer's `bound` can be truncated from. Those start with
-/// all but its last character, which may be rounded up.
-fn is_prefix_excluded(bound: &Scalar, logged_min: &Scalar, logged_max: &Scalar) -> bool {
-    let (Scalar::Text(bound), Scalar::Text(min), Scalar::Text(max)) = (bound, logged_min, logged_max) else {
+/// Returns whether a footer's `bound` can be `value` after a truncation, which increments a maximum's last character.
+fn may_be_truncated_maximum(bound: &str, value: &str) -> bool {
+    let mut prefix = bound.chars();
+    let (Some(last), Some(rest)) = (prefix.next_back(), value.strip_prefix(prefix.as_str())) else {
         return false;
     };
-    let prefix = bound.strip_suffix(|_: char| true).unwrap_or_default();
-    prefix > max.as_str() || prefix < min.as_str() && !min.starts_with(prefix)
+    // Writers differ in how they increment a character of several bytes.
+    let mut rest = rest.chars();
+    rest.next().is_some_and(|original| !last.is_ascii() || u32::from(original) + 1 == u32::from(last))
+        && rest.next().is_some()
 }
 
 /// Returns whether a footer's `stored` domain has a value that the `logged` one excludes.
 pub fn is_contradicted(logged: &Domain, stored: &Domain, has_null: bool) -> bool {
-    let is_attained = |bound: &Scalar| match bound {
-        Scalar::Text(text) => text.len() < MIN_TRUNCATED_BYTES,
-        _ => matches!(bound, Scalar::Integer(_)),
-    };
     let is_less = |left, right| compare_scalars(left, right).is_some_and(|order| order.is_lt());
     has_null && !logged.may_be_null
         || match (&logged.values, &stored.values) {
             (ValueSet::Empty, ValueSet::Between(..)) => true,
-            (ValueSet::Between(logged_min, logged_max), ValueSet::Between(min, max)) => {
-                is_attained(min) && is_less(min, logged_min)
-                    || is_attained(max) && is_less(logged_max, max)
-                    || [min, max].into_iter().any(|bound| is_prefix_excluded(bound, logged_min, logged_max))
+            (
+                ValueSet::Between(Scalar::Text(logged_min), Scalar::Text(logged_max)),
+                ValueSet::Between(Scalar::Text(min), Scalar::Text(max)),
+            ) => {
+                min < logged_min
+                    && !(min.len() >= MIN_TRUNCATED_BYTES && logged_min.starts_with(min.as_str()))
+                    || logged_max < max
+                        && !(max.len() >= MIN_TRUNCATED_BYTES && may_be_truncated_maximum(max, logged_max))
             }
+            (
+                ValueSet::Between(logged_min, logged_max),
+                ValueSet::Between(min @ Scalar::Integer(_), max @ Scalar::Integer(_)),
+            ) => is_less(min, logged_min) || is_less(logged_max, max),
             _ => false,
         }
 }

@@ -4,6 +4,7 @@
 //! literal, so the cast that it puts around the parameter has the answer.
 
 use std::collections::HashMap;
+use std::iter::zip;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast;
+use plimsoll_expr::SqlType;
 use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
 use super::function::{RANGE_OFFSETS, SqlFunction, build_call};
@@ -110,6 +112,15 @@ fn find_between_operands(expr: &Expr) -> Option<[&Expr; 3]> {
     }
 }
 
+/// Returns, for each argument of a simple CASE, the operand that it is compared with.
+fn list_case_operands(expr: &Expr) -> impl Iterator<Item = Option<&Expr>> {
+    let arguments = match expr {
+        Expr::ScalarFunction(call) if call.name() == "simple case" => &call.args[..call.args.len() - 1],
+        _ => &[],
+    };
+    (0..arguments.len()).map(|index| (index % 2 == 1).then(|| &arguments[0]))
+}
+
 #[derive(Default)]
 struct Inference {
     types: HashMap<String, DataType>,
@@ -118,6 +129,10 @@ struct Inference {
 }
 
 impl Inference {
+    fn is_untyped(&self, expr: &Expr) -> bool {
+        get_placeholder(expr).is_some_and(|placeholder| !self.types.contains_key(placeholder))
+    }
+
     fn record_type<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>, data_type: &DataType) {
         for expr in exprs.into_iter().filter(|_| !data_type.is_null()) {
             let Some(placeholder) = get_placeholder(expr) else { continue };
@@ -196,13 +211,18 @@ impl Inference {
     fn visit_expr(&mut self, expr: &Expr, schema: &DFSchema) -> Result<TreeNodeRecursion> {
         plimsoll_budget::check_budget();
         if let Expr::Column(column) = expr
-            && let Some((definition, input_schema)) = self.definitions.remove(column)
+            && let Some((mut definition, input_schema)) = self.definitions.remove(column)
         {
+            // The keys of a window follow the other clauses, and are visited with its node.
+            if let Expr::WindowFunction(call) = &mut definition {
+                call.params.partition_by.clear();
+                call.params.order_by.clear();
+            }
             return self.visit_expr(&definition, &input_schema);
         }
         // As in PostgreSQL, the comparison with the lower bound precedes the uses inside the upper bound.
         if let Some([value, low, high]) = find_between_operands(expr)
-            && get_placeholder(value).is_some() != get_placeholder(low).is_some()
+            && self.is_untyped(value) != self.is_untyped(low)
             && get_placeholder(high).is_none()
             && has_parameter(high)
         {
@@ -212,9 +232,17 @@ impl Inference {
         if let Some(subquery) = crate::sql::get_subquery(expr) {
             self.visit_plan(&subquery.subquery)?;
         }
-        let mut has_parameter_operand = false;
+        let (mut has_parameter_operand, mut case_operands) = (false, list_case_operands(expr));
         expr.apply_children(|operand| {
             has_parameter_operand |= get_placeholder(operand).is_some();
+            // A comparison of a simple CASE precedes the uses inside its result.
+            if let Some(value) = case_operands.next().flatten()
+                && self.is_untyped(operand)
+                && !self.is_untyped(value)
+            {
+                let comparison = self.apply_known_types(value.clone().eq(operand.clone()))?;
+                _ = self.type_operands(&convert_operator(comparison), schema);
+            }
             self.visit_expr(operand, schema)
         })?;
 
@@ -244,7 +272,12 @@ impl Inference {
             Expr::Not(operand) => self.record_type([&**operand], &DataType::Boolean),
             Expr::InSubquery(InSubquery { expr: operand, subquery, .. })
             | Expr::SetComparison(SetComparison { expr: operand, subquery, .. }) => {
-                self.record_type([&**operand], subquery.subquery.schema().field(0).data_type())
+                // `varchar` has no comparison of its own.
+                let data_type = subquery.subquery.schema().field(0).data_type();
+                self.record_type(
+                    [&**operand],
+                    if data_type.is_string() { &DataType::Utf8View } else { data_type },
+                )
             }
             Expr::AggregateFunction(call) => {
                 self.type_aggregate(call.func.name(), &call.params.args, call.params.filter.as_deref())
@@ -272,6 +305,13 @@ impl Inference {
         let Some(function) = call.func.inner().downcast_ref::<SqlFunction>() else { return Ok(()) };
         let literals: Vec<Option<&ScalarValue>> = call.args.iter().map(Expr::as_literal).collect();
         let types = call.args.iter().map(|argument| argument.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        // The engine's types, which the casts have, do not distinguish `varchar` from `text`.
+        let varchar = SqlType::Varchar.get_logical_type();
+        let mut choices = zip(list_choices(call.name(), &types), list_choices(call.name(), &literals))
+            .filter(|(data_type, literal)| !data_type.is_null() && literal.is_none());
+        if choices.next().is_some_and(|(data_type, _)| *data_type == varchar) {
+            self.record_type(list_choices(call.name(), &call.args), &varchar);
+        }
         self.record_casts(&function.bind_for_types(&literals, &types).map_err(wrap_error)?, &call.args);
         Ok(())
     }

@@ -16,8 +16,12 @@ use crate::{Catalog, Store};
 impl Store {
     /// Commits an empty transaction if the store is a backup that no coordinator has used. The versions that followed
     /// it in the original store then no longer continue this log, should a later backup be copied over them.
+    ///
+    /// A store that has moved gets one too, so that [`Self::check_no_later_change`] finds a version of its new location.
     pub(crate) async fn start_lineage(&self) -> Result<()> {
-        if !self.is_unused_backup().await? {
+        if !self.is_unused_backup().await?
+            && self.read_last_used_url().await?.is_none_or(|url| url == *self.url)
+        {
             return Ok(());
         }
         let mut catalog = self.read_catalog().await?;

@@ -229,6 +229,18 @@ impl Store {
         self.read_document(&get_version_key(version)).await
     }
 
+    /// Returns a random number that all coordinators share, no client sees, and neither a commit nor a restore changes.
+    /// A store without the catalog's first version has none.
+    pub async fn read_secret(&self) -> Result<Option<u64>> {
+        if self.first_nonce.get().is_none()
+            && self.get_cached_catalog().version > 0
+            && let Some(transaction) = self.read_transaction(1).await?
+        {
+            _ = self.first_nonce.set(transaction.nonce);
+        }
+        Ok(self.first_nonce.get().copied())
+    }
+
     pub(crate) async fn read_head(&self) -> Result<Head> {
         Ok(skip_unreadable(self.read_document(HEAD_KEY).await)?.flatten().unwrap_or_default())
     }

@@ -117,10 +117,9 @@ impl Store {
             || self.read_metadata(HEAD_KEY).await?.is_none()
                 && self.read_metadata(CHECKPOINT_KEY).await?.is_none();
         // Another coordinator has created the store, and records its commits under this id. If the id is the recorded
-        // one, this may be a disk from before the first commit, so the recorded version still applies.
+        // one or is missing, this may be a disk from before the first commit, so the recorded version still applies.
         let is_new = is_restored
-            && lineage != Lineage::default()
-            && (lineage != record.lineage || !is_backup)
+            && (!is_backup || lineage != Lineage::default() && lineage != record.lineage)
             && !self.has_object(&get_version_key(1)).await?;
         if is_restored && !is_new {
             let store_url = self.read_last_used_url().await?;

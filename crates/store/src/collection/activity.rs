@@ -1,6 +1,6 @@
 //! `activity/` has each coordinator's live queries and claims. `cancellations/` asks it to stop a query.
 //!
-//! Claims on temporary tables are in a second object. A collector deletes the activity of a silent coordinator, and that
+//! Claims on temporary tables are in other objects. A collector deletes the activity of a silent coordinator, and that
 //! request can take effect after the coordinator has resumed and confirmed another write to such a table.
 //!
 //! A full store refuses an activity. In a directory, its coordinator then sets the modification times of the old one, and of the
@@ -76,6 +76,10 @@ impl Document for StoredActivity {
     const KIND: &'static str = Records::KIND;
 }
 
+fn get_activity_key(object_id: u64) -> String {
+    format!("{ACTIVITY_PREFIX}/{object_id:016x}")
+}
+
 fn set_modification_time(path: &Path) -> io::Result<()> {
     skip_missing(File::open(path).and_then(|file| file.set_modified(SystemTime::now()))).map(drop)
 }
@@ -83,7 +87,7 @@ fn set_modification_time(path: &Path) -> io::Result<()> {
 impl Store {
     /// Collectors keep the files of all queries in `activity` for as long as it is renewed.
     pub async fn write_activity(&self, coordinator_id: u64, activity: Activity) -> Result<()> {
-        let key = format!("{ACTIVITY_PREFIX}/{coordinator_id:016x}");
+        let key = get_activity_key(coordinator_id);
         let stored = StoredActivity {
             nonce: rand::random(),
             live_queries: activity.live_queries,
@@ -109,19 +113,21 @@ impl Store {
         outcome
     }
 
-    /// Collectors keep the files of `query_ids` until the next call, for at most the retention of results.
+    /// Collectors keep the files of `query_ids` until the object `object_id` is rewritten or deleted, for at most the
+    /// retention of results. `previous_id` is the object that has the claims so far, and may equal `object_id`.
     ///
     /// `may_use_reserve` is for the claims of a commit that removes a table's files. The last block stays for that commit.
     pub async fn write_temporary_claims(
         &self,
-        coordinator_id: u64,
+        previous_id: u64,
+        object_id: u64,
         query_ids: &BTreeSet<String>,
         may_use_reserve: bool,
     ) -> Result<()> {
-        let key = format!("{ACTIVITY_PREFIX}/{:016x}", !coordinator_id);
         if query_ids.is_empty() {
-            return self.delete_object(&key).await;
+            return self.delete_temporary_claims(object_id).await;
         }
+        let (previous_key, key) = (get_activity_key(previous_id), get_activity_key(object_id));
         let stored = StoredActivity {
             nonce: rand::random(),
             temporary_query_ids: query_ids.clone(),
@@ -134,12 +140,16 @@ impl Store {
         if !outcome.as_ref().is_err_and(is_store_full) {
             return outcome;
         }
-        self.access_directory(&key, set_modification_time).await?;
+        self.access_directory(&previous_key, set_modification_time).await?;
         // Unlike other claims, those on temporary tables do not lapse, so ending them needs this write.
-        match &self.list_released_prefixes(&key, &stored).await?[..] {
+        match &self.list_released_prefixes(&previous_key, &stored).await?[..] {
             [] => outcome,
             prefixes => self.write_with_reserve(self.make_room_for_orphan(prefixes).await?, write).await,
         }
+    }
+
+    pub async fn delete_temporary_claims(&self, object_id: u64) -> Result<()> {
+        self.delete_object(&get_activity_key(object_id)).await
     }
 
     /// Returns the directories of the temporary tables that the activity at `key` claims, and `later` does not.

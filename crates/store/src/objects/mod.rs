@@ -85,6 +85,8 @@ pub struct Store {
     pub(crate) checkpoint_version: Arc<AtomicU64>,
     /// A coordinator's record of this store, and its path.
     pub(crate) store_record: Arc<Mutex<Option<(PathBuf, StoreRecord)>>>,
+    /// The nonce of the catalog's first version, once it has been read.
+    pub(crate) first_nonce: Arc<std::sync::OnceLock<u64>>,
     pub(crate) claims: Arc<Mutex<Vec<Weak<dyn Claim>>>>,
     /// A time of the store's clock, and when this process read it.
     pub(crate) clock_reading: Arc<Mutex<Option<(SystemTime, Instant)>>>,
@@ -119,6 +121,7 @@ impl Store {
             catalog_error: Arc::default(),
             checkpoint_version: Arc::default(),
             store_record: Arc::default(),
+            first_nonce: Arc::default(),
             claims: Arc::default(),
             clock_reading: Arc::default(),
         })

@@ -43,7 +43,7 @@ use self::tree::Directory;
 pub use self::widening::WidenedColumn;
 use crate::MetadataStorage;
 use crate::column::{
-    NameUsage, TableColumn, TableDefinition, build_sample_error, is_same_name, list_sql_names,
+    NameUsage, TableDefinition, TypeSource, build_sample_error, is_same_name, list_sql_names,
 };
 use crate::file::File;
 use crate::snapshot::TableSnapshot;
@@ -84,8 +84,6 @@ struct DirectorySource {
     definition: Arc<TableDefinition>,
     /// The declared columns that no sampled file has.
     unseen_names: Vec<String>,
-    /// The columns of which a partial sample has no value.
-    null_names: Vec<String>,
     estimated_row_count: f64,
     may_be_export: bool,
 }
@@ -145,15 +143,13 @@ impl DirectorySource {
         let sampled_row_count: f64 = sample.iter().map(|(_, footer)| footer.get_row_count() as f64).sum();
         let mut definition =
             inference::build_definition(&normalize_url(url)?, &sample, is_partial, keys, declaration)?;
-        widening::apply_widening(&mut definition, &declaration.widened_columns);
-        let has_no_values = |column: &&TableColumn| {
+        for column in definition.columns.iter_mut().filter(|column| column.type_source == TypeSource::Files) {
             let mut stored = sample.iter().map(|(_, footer)| column.find_stored_column(footer));
-            is_partial
+            column.has_arbitrary_type = is_partial
                 && stored
-                    .all(|stored| stored.is_ok_and(|stored| stored.is_none_or(|stored| stored.is_all_null)))
-        };
-        let null_names =
-            definition.columns.iter().filter(has_no_values).map(|column| column.name.clone()).collect();
+                    .all(|stored| stored.is_ok_and(|stored| stored.is_none_or(|stored| stored.is_all_null)));
+        }
+        widening::apply_widening(&mut definition, &declaration.widened_columns);
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
         unseen_names.retain(|name| !sample.iter().any(|file| has_column(file, name)));
         Ok(Self {
@@ -163,7 +159,6 @@ impl DirectorySource {
             root,
             definition: definition.into(),
             unseen_names,
-            null_names,
             estimated_row_count: sampled_row_count * omissions.file_weight,
             may_be_export: sample.iter().all(|(_, footer)| footer.writer_kind == WriterKind::ParquetRs),
         })

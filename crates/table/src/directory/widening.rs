@@ -26,6 +26,7 @@ pub fn apply_widening(definition: &mut TableDefinition, widened_columns: &[Widen
         };
         if let Some(column) = definition.columns.iter_mut().find(is_match) {
             (column.data_type, column.variable_scale) = (widened.wider_type.clone(), None);
+            column.has_arbitrary_type = false;
         }
     }
 }
@@ -56,17 +57,18 @@ impl DirectorySource {
                 || column.locate_chunk(stored).is_err();
             let has_duration =
                 !column.parts.is_empty() || stored.duration_unit.is_some() || has_nested_duration(stored);
-            if !has_failed || has_duration || !column.has_wider_leaf(stored) {
+            if !has_failed
+                || has_duration
+                || !(column.has_wider_leaf(stored) || column.needs_stored_type(stored))
+            {
                 return None;
             }
             let stored_type = get_engine_type(&stored.storage.as_ref().ok()?.1.stored_type).ok()?;
-            // Writers give a column without values an arbitrary type.
-            let has_no_values = self.null_names.contains(&column.name)
-                && self.declaration.widened_columns.iter().all(|widened| {
-                    (&widened.table_url, &widened.name) != (&self.definition.url, &column.name)
-                });
-            let wider_type =
-                if has_no_values { stored_type } else { merge_types(&column.data_type, &stored_type)? };
+            let wider_type = if column.has_arbitrary_type {
+                stored_type
+            } else {
+                merge_types(&column.data_type, &stored_type)?
+            };
             (wider_type != column.data_type).then(|| WidenedColumn {
                 table_url: self.definition.url.clone(),
                 name: column.name.clone(),
