@@ -1,10 +1,12 @@
 """The benchmark command, at a tiny scale. Nothing here depends on speed."""
 
 import argparse
+import itertools
 import json
 import math
 import os
 import random
+import statistics
 import subprocess
 import sys
 from concurrent.futures import Future
@@ -18,6 +20,7 @@ from bench.loads import ClosedLoad, Mix
 from bench.monitor import compute_recovery_seconds
 from bench.options import parse_fault
 from bench.report import compute_percentile
+from faults.noise import iterate_speeds
 from harness.digest import compute_digest
 from harness.process import REPOSITORY_ROOT, get_binary_path
 from harness.programs import require_program
@@ -111,6 +114,13 @@ def test_link_rate_is_limited_in_both_directions(freight, tmp_path):
     run = run_network_fault(tmp_path, f"--data={freight}", "--queries=parcel_rollup=1", "--fault=link=1")
     for name in ("sent_bytes", "received_bytes"):
         assert 0 < run["cluster"]["worker_counters"]["worker-1"][name] < 1.2e6 * run["wall_seconds"]
+
+
+def test_noise_has_the_measured_spread_and_another_slowest_worker_over_time():
+    periods = list(itertools.islice(iterate_speeds(16, seed=0), 100))
+    assert 0.3 < statistics.median(min(speeds) / statistics.median(speeds) for speeds in periods) < 0.55
+    assert len({speeds.index(min(speeds)) for speeds in periods}) > 8
+    assert all(0 < speed <= 1 for speeds in periods for speed in speeds)
 
 
 @pytest.mark.parametrize("fault", ["melt", "link", "link=0", "pause=3", "cpu-stop=2"])

@@ -1,17 +1,21 @@
 """Faults of workers that last, or recur, for as long as a load runs. `scripts/bench --fault` selects one."""
 
 import itertools
+import os
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 
 from faults.injection import Injection, cut_process, kill_process, pause_process, stop_process
 from faults.network import PrivateNetwork
+from faults.noise import iterate_speeds
 from harness.cluster import Cluster
 from harness.process import Process, wait_until
+
+NOISE_PERIOD_SECONDS = 3
 
 
 @dataclass(frozen=True)
@@ -92,6 +96,22 @@ class FaultDriver:
         with self.target.cgroup.limit_cpu(self.fault.value * self.cluster.config.thread_count):
             self.wait_for_load()
 
+    def vary_cpu_quotas(self) -> None:
+        """Limit each worker to a changing fraction of its threads, or of its share of the cores."""
+        workers = self.cluster.workers
+        core_count = min(
+            self.cluster.config.thread_count, len(os.sched_getaffinity(self.target.pid)) / len(workers)
+        )
+        for speeds in iterate_speeds(len(workers), seed=0):
+            with ExitStack() as quotas:
+                for worker, speed in zip(workers, speeds, strict=True):
+                    assert worker.cgroup
+                    quotas.enter_context(worker.cgroup.limit_cpu(speed * core_count))
+                if not self.events:
+                    self.events.append(FaultEvent(time.monotonic(), self.fault.name))
+                if self.has_load_ended.wait(NOISE_PERIOD_SECONDS):
+                    return
+
     def limit_disk(self) -> None:
         assert self.target.cgroup
         with self.target.cgroup.limit_disk(self.cluster.state_directory, round(self.fault.value * 1e6)):
@@ -142,6 +162,7 @@ FAULT_KINDS = {
     "cpu-quota": FaultKind(FaultDriver.limit_cpu, "FRACTION", is_slowdown=True, needs_cgroups=True),
     "link": FaultKind(FaultDriver.limit_link, "MB_PER_SECOND", is_slowdown=True, needs_network=True),
     "disk": FaultKind(FaultDriver.limit_disk, "MB_PER_SECOND", is_slowdown=True, needs_cgroups=True),
+    "noise": FaultKind(FaultDriver.vary_cpu_quotas, is_slowdown=True, needs_cgroups=True),
     "kill": FaultKind(lambda driver: driver.hold_injection(kill_process(driver.target))),
     "pause": FaultKind(lambda driver: driver.hold_injection(pause_process(driver.target))),
     "cut": FaultKind(lambda driver: driver.cut_target(driver.cluster.processes), needs_network=True),

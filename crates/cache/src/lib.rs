@@ -13,6 +13,7 @@ mod disk;
 mod file;
 mod format;
 mod read;
+mod readable;
 mod transfer;
 mod write;
 

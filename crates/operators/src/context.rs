@@ -28,7 +28,8 @@ pub struct Counters {
     pub pair_count: AtomicU64,
     pub cache_hit_count: AtomicU64,
     pub stored_row_count: AtomicU64,
-    pub exhausted_count: AtomicU64,
+    pub range_count: AtomicU64,
+    pub moved_range_count: AtomicU64,
 }
 
 impl Counters {
@@ -143,7 +144,8 @@ impl Context {
             cache_hit_count: counters.cache_hit_count.load(Relaxed),
             pair_count: counters.pair_count.load(Relaxed),
             stored_row_count: counters.stored_row_count.load(Relaxed),
-            exhausted_count: counters.exhausted_count.load(Relaxed),
+            range_count: counters.range_count.load(Relaxed),
+            moved_range_count: counters.moved_range_count.load(Relaxed),
             ..NodeMetrics::default()
         }
     }

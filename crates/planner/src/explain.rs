@@ -326,6 +326,8 @@ fn format_metrics(metrics: &NodeMetrics, worker_count: u32) -> String {
     let format_bytes = |bytes| ByteSize(bytes).to_string();
     let figures: [(_, _, FormatValue); _] = [
         ("stored rows", metrics.stored_row_count, |count| count.to_string()),
+        ("ranges", metrics.range_count, |count| count.to_string()),
+        ("moved ranges", metrics.moved_range_count, |count| count.to_string()),
         ("peak memory", metrics.peak_memory_bytes, format_bytes),
         ("spilled", metrics.spilled_bytes, format_bytes),
         ("recursion depth", metrics.recursion_depth, |count| count.to_string()),

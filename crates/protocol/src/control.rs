@@ -25,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_map::{NodeClaim, NodeId};
+use crate::cache::claims::{RangeAssignment, RangeClaim};
 use crate::cache::piece::{CacheCommand, CacheReport, CacheStatus};
 use crate::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent, UserId, UserPriority,
@@ -151,6 +152,8 @@ pub enum CoordinatorMessage {
     Yield(ExecutionId),
     Start(ExecutionStart),
     Command(ExecutionId, StageCommand),
+    /// Answers one [`WorkerMessage::ClaimRanges`], except for the executions that have ended.
+    AssignRanges(Vec<(ExecutionId, RangeAssignment)>),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
     /// Lets other executions run beside a quarantined one.
@@ -184,6 +187,7 @@ pub enum WorkerMessage {
     /// The running execution must be released.
     Preempted(ExecutionId),
     Event(ExecutionId, StageEvent),
+    ClaimRanges(Vec<(ExecutionId, RangeClaim)>),
     Metrics(ExecutionId, ExecutionMetrics),
     Cache(CacheReport),
     PeersProbed {

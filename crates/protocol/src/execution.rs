@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::cache::claims::{LoopReport, RangeAssignment, RangeClaim};
 use crate::expr::Expr;
 pub use crate::metrics::NodeMetrics;
 use crate::metrics::NodeProgress;
@@ -96,6 +97,8 @@ pub enum StageCommand {
         scan: ScanId,
         split: Option<Split>,
     },
+    /// One element of a [`crate::control::CoordinatorMessage::AssignRanges`].
+    AssignRange(RangeAssignment),
     /// The scan may skip rows for which `predicate`, over its columns, is not true. It precedes the first split.
     RestrictScan {
         scan: ScanId,
@@ -135,6 +138,10 @@ pub enum StageCommand {
 pub enum StageEvent {
     /// One of the `lane_count` lanes that run the scan on this partition needs its next split.
     SplitRequested { scan: ScanId, lane_count: u32 },
+    /// It travels in a [`crate::control::WorkerMessage::ClaimRanges`].
+    RangeClaimed(RangeClaim),
+    /// It precedes the `Finished` of the loop's stage. A loop that stops early, or is skipped, sends none.
+    LoopFinished(LoopReport),
     /// This partition now drains the exchange that `producer` fills.
     InputOpened { producer: StageId },
     /// This partition needs no more rows from `producer`. It may come without an `InputOpened`.

@@ -43,8 +43,9 @@ pub struct NodeMetrics {
     pub pair_count: u64,
     /// The rows of its own sections that a reader of the partition cache has passed, before any was excluded or pruned.
     pub stored_row_count: u64,
-    /// The partitions in which that reader has reached the end of all its buckets.
-    pub exhausted_count: u64,
+    /// The ranges of buckets that a loop has read, and those of which its worker is not the first replica.
+    pub range_count: u64,
+    pub moved_range_count: u64,
     /// The figures of the busiest partition, which only [`Self::merge`] sets.
     #[serde(skip)]
     pub max_output_row_count: u64,
@@ -80,7 +81,8 @@ impl NodeMetrics {
             cache_hit_count: self.cache_hit_count + other.cache_hit_count,
             pair_count: self.pair_count + other.pair_count,
             stored_row_count: self.stored_row_count + other.stored_row_count,
-            exhausted_count: self.exhausted_count + other.exhausted_count,
+            range_count: self.range_count + other.range_count,
+            moved_range_count: self.moved_range_count + other.moved_range_count,
             max_output_row_count: self.max_output_row_count.max(other.output_row_count),
             max_cpu_microseconds: self.max_cpu_microseconds.max(other.cpu_microseconds),
         };

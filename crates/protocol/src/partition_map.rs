@@ -139,6 +139,16 @@ impl RoutingTable {
         )
     }
 
+    /// Returns the buckets of each partition in a stage that runs on all. The table must follow the bucket map.
+    pub fn list_bucket_sets(&self) -> Vec<BucketSet> {
+        let BucketOwners(owners) = self.owners.as_ref().expect("the routing table follows the bucket map");
+        let mut buckets = vec![Vec::new(); self.weights.len()];
+        for (bucket, &owner) in (0..).zip(owners.iter()) {
+            buckets[usize::from(self.node_order[usize::from(owner)])].push(bucket);
+        }
+        buckets.into_iter().map(BucketSet::from_iter).collect()
+    }
+
     /// The result depends only on `width`, so two exchanges with equal consumer widths are co-partitioned.
     pub fn create_partition_map(&self, width: usize) -> PartitionMap {
         match &self.owners {

@@ -134,9 +134,9 @@ pub enum NodeKind {
     /// Reads the build rows that this worker's partition of the join with this [`JoinSpec::hot_key_stage`] has saved.
     /// It is the root of a stage that broadcasts them. A `ReadSpool` of the hot rows must follow their `Receive`.
     ReadHotBuildRows(StageId),
-    /// Reads the buckets of this worker, or those of the enclosing [`Self::ForEachBucket`]. Its stage runs on all workers.
+    /// Reads the buckets that this worker claims, or those of the enclosing [`Self::ForEachBucket`]. Its stage runs on all workers.
     ReadCache(CacheRead),
-    /// Runs `input` once for each of some disjoint sets of this worker's buckets, and emits the rows of all runs.
+    /// Runs `input` once for each range of buckets that this worker claims, and emits the rows of all runs.
     /// Every leaf of `input` reads ordinary cached rows, except that a join's build input may read a spool, whole in
     /// each run. `input` has no further loop, `Limit`, `Sort` or run-time filter step.
     ForEachBucket {
@@ -256,6 +256,14 @@ impl Node {
         match self.kind {
             NodeKind::ReadCache(read) => vec![read],
             _ => self.get_inputs().into_iter().flat_map(Self::list_cache_reads).collect(),
+        }
+    }
+
+    /// Returns the reads of each [loop](crate::cache::claims) in this subtree.
+    pub fn list_loops(&self) -> Vec<Vec<CacheRead>> {
+        match self.kind {
+            NodeKind::ReadCache(_) | NodeKind::ForEachBucket { .. } => vec![self.list_cache_reads()],
+            _ => self.get_inputs().into_iter().flat_map(Self::list_loops).collect(),
         }
     }
 

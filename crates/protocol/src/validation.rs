@@ -128,7 +128,9 @@ impl<'a> Validator<'a> {
                 );
                 require(
                     inputs.iter().all(|input| {
-                        input.hot_hashes == inputs[0].hot_hashes && input.keys.len() == inputs[0].keys.len()
+                        input.has_fixed_owners == inputs[0].has_fixed_owners
+                            && input.hot_hashes == inputs[0].hot_hashes
+                            && input.keys.len() == inputs[0].keys.len()
                     }),
                     "loops over inputs that are not co-partitioned",
                 )
@@ -262,7 +264,12 @@ mod tests {
         let root = create_node(NodeKind::Union(inputs.iter().cloned().map(create_node).collect()));
         QueryPlan {
             scans: vec![scan; 2],
-            cached_inputs: vec![CachedInput { keys: Vec::new(), coverage, hot_hashes: hot_hashes.to_vec() }],
+            cached_inputs: vec![CachedInput {
+                keys: Vec::new(),
+                coverage,
+                hot_hashes: hot_hashes.to_vec(),
+                has_fixed_owners: false,
+            }],
             ..create_plan(vec![Stage { root, output: Output::Result, width: 2 }])
         }
         .validate()

@@ -28,6 +28,7 @@
 
 mod admission;
 mod affinity;
+mod assignment;
 mod buckets;
 mod cache_reads;
 mod connectivity;
@@ -71,12 +72,12 @@ use merging::Merger;
 pub use merging::{GroupId, MergeChoice, MergeRequest, SharingMode};
 use placement::{Placer, Requirements};
 pub use plan::{CacheUsage, Plan, limit_plan_width};
+use plimsoll_protocol::cache::claims::RangeClaim;
 use plimsoll_protocol::cache::piece::SegmentId;
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, WorkerMessage};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::scan::Split;
@@ -367,6 +368,7 @@ impl Scheduler {
             }
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
+            WorkerMessage::ClaimRanges(claims) => self.handle_claims(connection, claims, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
             WorkerMessage::PeersProbed { probe_id, reached_ids } => {
                 self.connectivity.record_answer(connection, probe_id, reached_ids)
@@ -443,6 +445,17 @@ impl Scheduler {
         }
     }
 
+    fn handle_claims(&mut self, from: ConnectionId, claims: Vec<(ExecutionId, RangeClaim)>, now: Duration) {
+        let mut assignments = Vec::new();
+        for (execution_id, claim) in claims {
+            let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { continue };
+            self.drive_stages(execution_id, now, |driver| {
+                assignments.push((execution_id, driver.claims.handle_claim(partition, &claim)))
+            });
+        }
+        self.workload.effects.push(Effect::Send(vec![from], CoordinatorMessage::AssignRanges(assignments)));
+    }
+
     fn handle_metrics(
         &mut self,
         execution_id: ExecutionId,
@@ -472,6 +485,10 @@ impl Scheduler {
         let was_reading = driver.is_reading();
         update(driver);
         self.workload.has_changed |= was_reading && !driver.is_reading();
+        if let Some(cache_reads::Defect { error, corrupted_segments }) = driver.claims.take_defect() {
+            self.workload.effects.push(Effect::DropSegments(corrupted_segments));
+            return self.handle_failure(execution_id, None, None, error, now);
+        }
         let mut completions = Vec::from_iter(std::iter::from_fn(|| {
             let (member_index, parts) = driver.take_complete_member()?;
             let query_id =
@@ -484,15 +501,8 @@ impl Scheduler {
                 node_metrics: driver.list_node_metrics(),
             })
         }));
-        let Some(Completion { plan, node_metrics, .. }) = completions.first() else {
+        if completions.is_empty() {
             return execution.apply_stage_actions(&mut self.workload.effects);
-        };
-        if let Some(input) = cache_reads::find_miscounted_input(plan, node_metrics) {
-            let segments = plan.cached_inputs[input].coverage.segments.iter();
-            self.workload.effects.push(Effect::DropSegments(segments.map(|read| read.segment).collect()));
-            let error = error!(DataCorrupted, "the partition cache has a wrong number of rows");
-            let error = error.with_failure(Resource::Cache, Cause::Corrupted);
-            return self.handle_failure(execution_id, None, None, error, now);
         }
         // A pass may store the same rows in more bytes, so a member must run alone before its publication refuses them.
         let oversized = Vec::from_iter(completions.extract_if(.., |completion| {

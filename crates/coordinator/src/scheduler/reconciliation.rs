@@ -206,7 +206,7 @@ impl Scheduler {
         let (plan, recorder) = (unit.plan.decoded.clone(), StageRecorder::new(&peers, now));
         let driver = StageDriver::start(
             plan,
-            routing.weights.clone(),
+            &routing,
             &caching_workers,
             &self.split_reassignments,
             &self.split_memory,

@@ -19,13 +19,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::partition_map::Weight;
+use plimsoll_protocol::partition_map::{RoutingTable, Weight};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 
 use super::affinity::SplitReassignments;
+use super::cache_reads::RangeClaims;
 use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
@@ -105,13 +106,14 @@ pub struct StageDriver {
     actions: Vec<StageAction>,
     now: Duration,
     pub recorder: StageRecorder,
+    pub claims: RangeClaims,
 }
 
 impl StageDriver {
     /// `caching_workers` is by partition, or empty if the workers have no input caches.
     pub fn start(
         plan: Arc<QueryPlan>,
-        weights: Vec<Weight>,
+        routing: &RoutingTable,
         caching_workers: &[WorkerId],
         reassignments: &SplitReassignments,
         split_memory: &SplitMemory,
@@ -149,11 +151,12 @@ impl StageDriver {
             progress: ProgressEstimator::new(&plan),
             roots: RootQueue::new(&plan),
             live_members: stages.iter().fold(0, |members, stage| members | stage.members),
+            claims: RangeClaims::new(plan.clone(), routing),
             plan,
             stages,
             scans,
             scan_stages,
-            weights,
+            weights: routing.weights.clone(),
             is_reading: true,
             finished_results: Vec::new(),
             actions: Vec::new(),
@@ -249,6 +252,8 @@ impl StageDriver {
                 self.bounds.abandon_missing_summaries(scan);
                 self.assign_splits(scan);
             }
+            StageEvent::RangeClaimed(_) => unreachable!("claims arrive in batches"),
+            StageEvent::LoopFinished(report) => self.claims.record_report(partition, report),
             StageEvent::InputOpened { producer } => self.advance_input(producer, partition, InputState::Open),
             StageEvent::InputClosed { producer } => {
                 self.advance_input(producer, partition, InputState::Closed);
@@ -411,9 +416,11 @@ impl StageDriver {
         state.metrics.iter_mut().zip(nodes).for_each(|(total, node)| total.merge(node));
         state.sent_row_counts.iter_mut().zip(row_counts).for_each(|(total, count)| *total += count);
         state.unfinished_count -= 1;
+        self.claims.commit_task(stage, partition);
         if state.unfinished_count > 0 {
             return;
         }
+        self.claims.finish_stage(stage);
         if self.plan.stages[stage].reports_hot_keys() {
             let command = StageCommand::SetHotKeys {
                 stage,

@@ -166,6 +166,7 @@ impl Execution {
                 self.settled.extend(stages);
             }
             StageCommand::SetHotKeys { .. }
+            | StageCommand::AssignRange(_)
             | StageCommand::SetConditionScratch(_)
             | StageCommand::SetPriority(_)
             | StageCommand::RestrictScan { .. } => {}

@@ -101,10 +101,10 @@ impl Distributor<'_> {
         let kept = required | &collect_columns(&residual);
         let [left, right] = inputs;
         let [left_rows, right_rows] = get_row_outputs(kind);
-        let has_cached_input = !cached.is_empty();
+        let is_cached = [0, 1].map(|side| cached.iter().any(|input| input.side == side));
         let right_cached = cached.pop_if(|input| input.side == 1);
-        let left = self.compute_keys(left, cached.pop(), &operands[0], &kept, left_rows);
-        let right = self.compute_keys(right, right_cached, &operands[1], &kept, right_rows);
+        let mut left = self.compute_keys(left, cached.pop(), &operands[0], &kept, left_rows);
+        let mut right = self.compute_keys(right, right_cached, &operands[1], &kept, right_rows);
         let sizes = [&left, &right].map(|side| self.get_size(&side.fragment));
         let has_keys = !nulls_match.is_empty();
         let mut estimates = [[&right, &left], [&left, &right]].map(|sides| {
@@ -128,13 +128,21 @@ impl Distributor<'_> {
                 self.cost_model.choose_join_method(kind, has_keys, sizes, is_partitioned, &estimate_keys).0
             }
         };
+        let is_broadcast = method.distribution == JoinDistribution::Broadcast;
+        for (side, _) in
+            [&mut left, &mut right].into_iter().zip(is_cached).filter(|(_, is_cached)| *is_cached)
+        {
+            match is_broadcast {
+                true => side.fragment.layout.partitioning.clear(),
+                false => self.fix_owners(&side.fragment),
+            }
+        }
         let (mut build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
         let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
-        let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         let output_cost = self.cost_model.get_output_cost(Size { row_count, ..probe_size });
         let (cost, width) = if is_in_place && has_keys {
             (probe_size.get_bucket_join_cost(build_size) + output_cost, probe.fragment.layout.width)
-        } else if has_cached_input && !is_broadcast {
+        } else if is_cached.contains(&true) && !is_broadcast {
             let width = self.cost_model.shape.worker_count;
             let cost = self.cost_model.get_local_join_cost(
                 has_keys,

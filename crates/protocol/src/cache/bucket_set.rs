@@ -28,6 +28,10 @@ impl BucketSet {
         Self::merge_runs(runs.into_iter().collect())
     }
 
+    pub fn from_union<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        Self::from_runs(sets.into_iter().flat_map(Self::get_runs).cloned())
+    }
+
     fn merge_runs(mut runs: Vec<Range<Bucket>>) -> Self {
         runs.retain(|run| !run.is_empty());
         runs.sort_unstable_by_key(|run| run.start);

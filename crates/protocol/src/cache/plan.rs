@@ -100,6 +100,9 @@ pub struct CachedInput {
     pub coverage: Arc<CacheCoverage>,
     /// Ascending. It includes the hot keys of all its segments, and of all inputs with which it is co-partitioned.
     pub hot_hashes: Vec<u64>,
+    /// Whether each ordinary row must be read on the worker to which a hash exchange on the keys would send it, because a
+    /// join sends its other input there. Otherwise any worker that has a bucket may [claim](super::claims) it.
+    pub has_fixed_owners: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +115,7 @@ pub struct CacheRead {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CachedRows {
-    /// The rows whose hash is not in [`CachedInput::hot_hashes`], partitioned as by a hash exchange on the keys.
+    /// The rows whose hash is not in [`CachedInput::hot_hashes`]. Those of one key are in one bucket.
     Ordinary,
     /// All other rows, each on any one worker.
     Hot,

@@ -12,6 +12,7 @@ use plimsoll_protocol::{Result, bail};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::claims::ClaimSender;
 use super::worker::Worker;
 
 pub struct ExecutionTask {
@@ -21,19 +22,22 @@ pub struct ExecutionTask {
 }
 
 impl ExecutionTask {
-    /// `frames` leads to the execution's coordinator.
+    /// `frames` and `claims` lead to the execution's coordinator.
     pub fn spawn(
         worker: Arc<Worker>,
         start: ExecutionStart,
         minimum_bytes: usize,
         frames: mpsc::UnboundedSender<Bytes>,
+        claims: ClaimSender,
     ) -> Self {
         let (sender, commands) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             let execution_id = start.execution_id;
             // The connection may have closed, in which case this task is about to be aborted.
-            let send_event =
-                |event| _ = frames.send(encode_message(&WorkerMessage::Event(execution_id, event)));
+            let send_event = |event| match event {
+                StageEvent::RangeClaimed(claim) => _ = claims.send((execution_id, claim)),
+                event => _ = frames.send(encode_message(&WorkerMessage::Event(execution_id, event))),
+            };
             if let Err(error) = run_execution(&worker, start, minimum_bytes, commands, send_event).await {
                 send_event(StageEvent::Failed { error, stage: None });
             }

@@ -1,5 +1,6 @@
 //! The worker's start-up, and its side of the control protocol.
 
+mod claims;
 mod config;
 mod connection;
 mod cpu_times;

@@ -127,6 +127,11 @@ impl ControlState {
             CoordinatorMessage::Command(id, command) => {
                 return self.effects.push(Effect::Command(id, command));
             }
+            CoordinatorMessage::AssignRanges(assignments) => {
+                let build_effect =
+                    |(id, assignment)| Effect::Command(id, StageCommand::AssignRange(assignment));
+                return self.effects.extend(assignments.into_iter().map(build_effect));
+            }
             CoordinatorMessage::SetOccupying(id, value) => {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
             }

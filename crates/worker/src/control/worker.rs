@@ -26,6 +26,7 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::WorkerConfig;
+use super::claims::{ClaimSender, send_claims};
 use super::cpu_times::measure_cpu_times;
 use super::execution_task::ExecutionTask;
 use super::manifests::send_manifests;
@@ -42,6 +43,7 @@ const CACHE_INDEX_DIVISOR: usize = 16;
 struct Connection {
     frames: mpsc::UnboundedSender<Bytes>,
     manifest_requests: mpsc::UnboundedSender<SegmentId>,
+    claims: ClaimSender,
     _guard: DropGuard,
 }
 
@@ -281,9 +283,12 @@ impl Worker {
         let connection = ConnectionId(control.connection_count);
         let (manifest_requests, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_manifests(self.partition_cache.clone(), receiver, frames.clone()).boxed());
-        control
-            .connections
-            .insert(connection, Connection { frames: frames.clone(), manifest_requests, _guard: guard });
+        let (claims, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(send_claims(receiver, frames.clone()).boxed());
+        control.connections.insert(
+            connection,
+            Connection { frames: frames.clone(), manifest_requests, claims, _guard: guard },
+        );
         let send_report = move |report| _ = frames.send(encode_message(&WorkerMessage::Cache(report)));
         self.partition_cache.add_subscriber(connection, Box::new(send_report));
         control.state.add_connection(connection);
@@ -342,7 +347,13 @@ impl Worker {
                         (start.execution_id, connections[&connection].frames.clone());
                     executions.insert(
                         execution_id,
-                        ExecutionTask::spawn(self.clone(), start, minimum_bytes as usize, frames),
+                        ExecutionTask::spawn(
+                            self.clone(),
+                            start,
+                            minimum_bytes as usize,
+                            frames,
+                            connections[&connection].claims.clone(),
+                        ),
                     );
                 }
                 Effect::Command(execution_id, command) => {

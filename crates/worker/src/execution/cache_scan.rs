@@ -1,7 +1,7 @@
 //! One `ReadCache` node on one worker: which stored rows it takes from each range of buckets.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arrow::array::BooleanArray;
@@ -36,7 +36,6 @@ pub struct CacheScan {
     hasher: KeyHasher,
     /// In pipeline order. All emit the scan's output columns.
     filters: Vec<PipelineNode>,
-    unread_bucket_count: AtomicUsize,
     reported_bytes: AtomicU64,
 }
 
@@ -78,7 +77,6 @@ impl CacheScan {
             filters.push(PipelineNode::new_streaming(Arc::new(filter), context));
         }
         filters.iter_mut().for_each(|filter| filter.is_input_counted = false);
-        context.counters.exhausted_count.store(owned_buckets.is_empty().into(), Relaxed);
         Ok(Arc::new(Self {
             execution: execution.clone(),
             context: context.clone(),
@@ -90,7 +88,6 @@ impl CacheScan {
             mixed_buckets,
             hasher: KeyHasher::new(&input.keys, &types)?,
             filters,
-            unread_bucket_count: owned_buckets.count_buckets().into(),
             reported_bytes: 0.into(),
         }))
     }
@@ -116,13 +113,12 @@ impl CacheScan {
             },
             mixed_rows: (!mixed_buckets.is_empty())
                 .then(|| mixed_reader.open_range(&mixed_buckets, Section::Natural)),
-            bucket_count: buckets.count_buckets(),
             successor: Mutex::default(),
         })
     }
 
-    /// Publishes the readers' figures after a step that has finished `bucket_count` buckets.
-    fn update_counters(&self, bucket_count: usize) {
+    /// Publishes the readers' figures after a step.
+    fn update_counters(&self) {
         let (counters, row_count) = (&self.context.counters, self.reader.get_counters().stored_row_count);
         counters.stored_row_count.fetch_max(row_count, Relaxed);
         counters.completed_input_count.fetch_max(row_count, Relaxed);
@@ -130,9 +126,6 @@ impl CacheScan {
         let bytes = readers.map(|reader| reader.get_counters().read_bytes).sum::<u64>();
         let added_bytes = bytes.saturating_sub(self.reported_bytes.fetch_max(bytes, Relaxed));
         self.execution.cache_read_bytes.fetch_add(added_bytes, Relaxed);
-        if self.unread_bucket_count.fetch_sub(bucket_count, Relaxed) == bucket_count {
-            counters.exhausted_count.store(1, Relaxed);
-        }
     }
 }
 
@@ -190,7 +183,6 @@ pub struct RangeScan {
     rows: Arc<RangeReader>,
     /// The scan selects among these by their hashes.
     mixed_rows: Option<Arc<RangeReader>>,
-    pub bucket_count: usize,
     /// The rows that a lane will probably need next. The first step starts their reads.
     pub successor: Mutex<Weak<Self>>,
 }
@@ -206,7 +198,7 @@ impl Source for RangeScan {
         if let (Step::Finished, Some(rows)) = (step, &self.mixed_rows) {
             step = rows.step(&mut RowSelector { scan, is_mixed: true, output })?;
         }
-        scan.update_counters(if step == Step::Finished { self.bucket_count } else { 0 });
+        scan.update_counters();
         Ok(step)
     }
 

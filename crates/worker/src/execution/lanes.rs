@@ -353,7 +353,7 @@ impl Lanes {
         Ok(())
     }
 
-    async fn wait_for_credit(&self) -> Result<()> {
+    pub async fn wait_for_credit(&self) -> Result<()> {
         self.wait_unless_stopped(WaitCause::Credit, async {
             match &self.pipeline.outbox {
                 Some(outbox) => outbox.wait_until_ready().await,
@@ -363,7 +363,11 @@ impl Lanes {
         .await?
     }
 
-    async fn wait_unless_stopped<T>(&self, cause: WaitCause, future: impl Future<Output = T>) -> Result<T> {
+    pub async fn wait_unless_stopped<T>(
+        &self,
+        cause: WaitCause,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
         let start_time = Instant::now();
         let value = self.stopped.run_until_cancelled(future).await;
         self.source_context.counters.add_wait_time(cause, start_time.elapsed());

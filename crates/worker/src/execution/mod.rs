@@ -29,12 +29,13 @@ use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
+use plimsoll_protocol::cache::claims::RangeAssignment;
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::execution::{
     ExecutionMetrics, ExecutionSpec, ScratchDemand, StageCommand, StageEvent,
 };
 use plimsoll_protocol::failure::Resource;
-use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, ScanId, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
@@ -140,6 +141,9 @@ impl Executor {
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
+            ranges: (spec.plan.stages.iter().flat_map(|stage| stage.root.list_loops()))
+                .map(|reads| (reads[0].scan, async_channel::unbounded()))
+                .collect(),
             stage_members,
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
@@ -185,6 +189,9 @@ impl Execution {
             }
             StageCommand::AssignSplit { scan, split } => {
                 state.splits[scan].0.try_send(split).expect("the execution holds the receiver");
+            }
+            StageCommand::AssignRange(RangeAssignment { scan, buckets }) => {
+                state.ranges[&scan].0.try_send(buckets).expect("the execution holds the receiver");
             }
             StageCommand::RestrictScan { scan, predicate } => {
                 drop(state.runtime_filters.lock().get_scan_filters(scan).bounds.set(predicate))
@@ -308,7 +315,8 @@ impl MemberResources {
     }
 }
 
-type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
+/// Carries the answers to requests for work. `None` means that no work remains.
+type WorkChannel<T> = (async_channel::Sender<Option<T>>, async_channel::Receiver<Option<T>>);
 
 struct ExecutionState {
     config: Arc<ExecutorConfig>,
@@ -323,7 +331,9 @@ struct ExecutionState {
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     stage_members: Vec<MemberSet>,
-    splits: Vec<SplitChannel>,
+    splits: Vec<WorkChannel<Split>>,
+    /// By loop.
+    ranges: BTreeMap<ScanId, WorkChannel<BucketSet>>,
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
     runtime_filters: Mutex<FilterRegistry>,

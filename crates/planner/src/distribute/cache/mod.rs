@@ -2,6 +2,9 @@
 //!
 //! A [region](regions) whose scans the cache covers is planned twice. Its *ordinary branch* runs in place on each range
 //! of buckets. Its [hot branch](hot_branch) is a distributed plan like any other, over the rows of the hot keys.
+//!
+//! Workers claim the ranges while the query runs, so a region's output has no partitioning. Only a [`CachedJoinInput`] may
+//! have one, and its ranges then have fixed owners.
 
 mod fill;
 mod hot_branch;
@@ -21,7 +24,7 @@ use super::fragment::{Fragment, Layout};
 use super::hot_keys::concatenate;
 use super::{Distributor, Shared};
 use crate::cost::Size;
-use crate::relation::{ColumnId, ColumnSet, Operator, PositionalExpr, Relation, Scan};
+use crate::relation::{ColumnId, ColumnSet, Operator, Relation, Scan};
 
 /// What one lane of a loop holds, its reads included, unless one bucket needs more.
 const LANE_STATE_BYTES: f64 = (4 << 20) as f64;
@@ -36,7 +39,7 @@ pub struct Branch {
 /// What a join needs to know of an input that is a region, besides its ordinary rows.
 pub struct CachedJoinInput {
     pub side: usize,
-    /// The keys of the join by which the ordinary rows are partitioned.
+    /// The keys of the join by which the ordinary rows are partitioned, after [`Distributor::fix_owners`].
     pub key_indexes: Vec<usize>,
     pub hot_rows: Option<Fragment>,
 }
@@ -107,6 +110,13 @@ impl Distributor<'_> {
         (self.lower_relation(&relation.inputs[side], required), None)
     }
 
+    /// Makes the owner of each bucket read the ordinary rows of the region `fragment`.
+    pub(super) fn fix_owners(&mut self, fragment: &Fragment) {
+        for read in fragment.node.list_cache_reads() {
+            self.cached_inputs[read.input].has_fixed_owners = true;
+        }
+    }
+
     /// Returns the ordinary branch and, if any key is hot, the hot branch, with the same columns and width.
     fn lower_region(
         &mut self,
@@ -121,7 +131,12 @@ impl Distributor<'_> {
         for (site, coverage) in region.scans.iter().zip(coverages) {
             inputs.insert(site.scan.columns[0].0, CachedInputId::from_index(self.cached_inputs.len()));
             let hot_hashes = hot_hashes.iter().copied().collect();
-            self.cached_inputs.push(CachedInput { keys: site.keys.clone(), coverage, hot_hashes });
+            self.cached_inputs.push(CachedInput {
+                keys: site.keys.clone(),
+                coverage,
+                hot_hashes,
+                has_fixed_owners: false,
+            });
         }
         let mut read_columns = required.clone();
         region.root.visit(&mut |operator| read_columns.extend(operator.collect_references()));
@@ -178,7 +193,7 @@ impl Distributor<'_> {
         let Branch { rows, inputs } = self.branch.as_ref()?;
         let input = inputs[&scan.columns[0].0];
         (layout.width, layout.is_width_fixed) = (self.cost_model.shape.worker_count, true);
-        let CachedInput { keys, coverage, .. } = &self.cached_inputs[input];
+        let CachedInput { coverage, .. } = &self.cached_inputs[input];
         if *rows == CachedRows::Ordinary {
             // Bounds exclude whole segments, which are larger than row groups.
             let row_counts = coverage.segments.iter().map(|segment| segment.row_count as f64);
@@ -186,10 +201,6 @@ impl Distributor<'_> {
             let row_count = excess_count.clamp(0.0, row_counts.fold(0.0, f64::max));
             let row_bytes = self.estimator.get_row_bytes(scan.columns.iter().map(|(column, _)| *column));
             self.total_cost += Size { row_count, row_bytes }.get_scan_cost();
-        }
-        if *rows == CachedRows::Ordinary && keys.iter().all(|key| key.value == PositionalExpr::Column(0)) {
-            layout.partitioning =
-                keys.iter().map(|key| ColumnSet::from([scan.columns[key.column].0])).collect();
         }
         Some(NodeKind::ReadCache(CacheRead { input, scan: id, rows: *rows }))
     }

@@ -1,23 +1,32 @@
-//! Runs a subtree once for each range of the worker's buckets.
+//! Runs a subtree once for each range of buckets that the worker [claims](plimsoll_protocol::cache::claims).
 //!
 //! Each lane takes whole ranges, and runs the subtree on its own joins, aggregations and windows. No lane waits for
 //! another, and a range's tables fit in the CPU's caches. Those operators see a single lane, and spill as they always
 //! do if a range turns out too large. A `ReadCache` outside a `ForEachBucket` is a loop over itself.
+//!
+//! A lane claims its next range when it starts one, so it waits for no round trip and can read ahead.
 
 use std::any::Any;
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicUsize};
 
+use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::Mutex;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
+use plimsoll_protocol::bucket_map::BUCKET_COUNT;
+use plimsoll_protocol::cache::claims::{LoopReport, RangeClaim};
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::cache::plan::{CacheRead, CachedRows};
-use plimsoll_protocol::plan::NodeKind;
+use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::metrics::WaitCause;
+use plimsoll_protocol::plan::{NodeKind, ScanId};
 
 use super::{NodeRun, StageRunner};
+use crate::execution::ExecutionState;
 use crate::execution::cache_scan::{CacheScan, RangeScan};
 use crate::execution::lanes::Lanes;
 use crate::execution::pipeline::Pipeline;
@@ -28,90 +37,81 @@ const FREE_MEMORY_DIVISOR: usize = 6;
 const TARGET_STATE_BYTES: RangeInclusive<usize> = 2 << 20..=8 << 20;
 /// Until the state of a range has been measured, each stored row counts as at least this much, whatever was estimated.
 const MIN_ROW_STATE_BYTES: u64 = 8;
-/// A range is not divided for the sake of its estimated state, or of idle lanes, once it has this few stored rows.
+/// A range is not divided for the sake of its estimated state, or of balance, once it has this few stored rows.
 const MIN_RANGE_ROW_COUNT: u64 = 1 << 15;
 const MAX_GROWTH_FACTOR: usize = 4;
-/// The ranges for each lane but the first, so that the lanes end at about the same time.
-const RANGES_PER_LANE: u64 = 8;
 
-/// What the ranges of one loop share.
-struct BucketLoop {
-    /// With their nodes' ids, in the order in which a range reads them.
-    scans: Vec<(usize, Arc<CacheScan>)>,
-    /// By node id: compiled expressions, and spools.
-    shared_values: Mutex<BTreeMap<usize, Arc<dyn Any + Send + Sync>>>,
-    lane_count: usize,
-    /// Alignment may make more.
-    range_count: u64,
-    queue: Mutex<RangeQueue>,
+struct LoopRead {
+    node_id: usize,
+    scan: Arc<CacheScan>,
+    /// The buckets that it has read to their end.
+    finished_count: AtomicUsize,
 }
 
-struct RangeQueue {
-    /// The next ranges, whose reads may have started. Each has one element for each scan.
-    opened: VecDeque<Vec<Arc<RangeScan>>>,
-    unopened: BucketRanges,
-    /// Larger ranges would be too few for the lanes.
-    balanced_bucket_count: usize,
+/// What the ranges of one loop share.
+struct BucketLoop<'a> {
+    execution: &'a ExecutionState,
+    id: ScanId,
+    /// In the order in which a range reads them.
+    reads: Vec<LoopRead>,
+    /// By node id: compiled expressions, and spools.
+    shared_values: Mutex<BTreeMap<usize, Arc<dyn Any + Send + Sync>>>,
+    /// `Some` until the first claim.
+    readable_buckets: Mutex<Option<BucketSet>>,
+    min_bucket_count: u16,
+    max_bucket_count: AtomicU16,
+}
+
+/// A range whose reads may have started.
+struct OpenRange {
+    buckets: BucketSet,
+    /// By index in [`BucketLoop::reads`].
+    sources: Vec<Arc<RangeScan>>,
 }
 
 /// One lane's run over one range.
 pub struct Iteration<'a> {
-    bucket_loop: &'a BucketLoop,
+    bucket_loop: &'a BucketLoop<'a>,
     pub lanes: &'a Lanes,
     pub lane: usize,
-    /// By index in [`BucketLoop::scans`].
-    sources: Vec<Arc<RangeScan>>,
+    range: OpenRange,
 }
 
 impl Iteration<'_> {
-    pub fn get_range_count(&self) -> u64 {
-        self.bucket_loop.range_count
+    /// Returns this range's part of the `row_count` of all buckets.
+    pub fn estimate_range_rows(&self, row_count: u64) -> u64 {
+        row_count.saturating_mul(self.range.buckets.count_buckets() as u64) / BUCKET_COUNT as u64
     }
 }
 
-impl BucketLoop {
-    fn claim_range(&self) -> Option<Vec<Arc<RangeScan>>> {
-        let RangeQueue { opened, unopened, .. } = &mut *self.queue.lock();
-        let open_range = |buckets| self.scans.iter().map(|(_, scan)| scan.open_range(&buckets)).collect();
-        opened.extend(unopened.take(self.lane_count + 1 - opened.len()).map(open_range));
-        let sources = opened.pop_front()?;
-        if let (Some(last), Some(later_sources)) = (sources.last(), opened.get(self.lane_count - 1)) {
-            *last.successor.lock() = Arc::downgrade(&later_sources[0]);
-        }
-        sources.windows(2).for_each(|pair| *pair[0].successor.lock() = Arc::downgrade(&pair[1]));
-        Some(sources)
-    }
-
-    /// Enlarges the unopened ranges to at most `bucket_count` buckets.
-    fn grow_ranges(&self, bucket_count: usize) {
-        let RangeQueue { unopened, balanced_bucket_count, .. } = &mut *self.queue.lock();
-        unopened.max_bucket_count = bucket_count.clamp(unopened.max_bucket_count, *balanced_bucket_count);
-    }
-}
-
-/// Divides `buckets` along aligned windows of bucket numbers, at which the stored blocks end too.
-struct BucketRanges {
-    /// Those that no range has yet.
-    buckets: BucketSet,
-    max_bucket_count: usize,
-}
-
-impl Iterator for BucketRanges {
-    type Item = BucketSet;
-
-    fn next(&mut self) -> Option<BucketSet> {
-        let runs = self.buckets.get_runs();
-        let first_bucket = runs.first()?.start;
-        let clip_runs = |end: Bucket| {
-            runs.iter().take_while(move |run| run.start < end).map(move |run| run.start..run.end.min(end))
+impl BucketLoop<'_> {
+    /// Claims a range to follow `previous`. It first waits while the execution is suspended, or has a backlog to send.
+    async fn claim_range(&self, lanes: &Lanes, previous: Option<&OpenRange>) -> Result<Option<OpenRange>> {
+        lanes.wait_while_suspended().await?;
+        lanes.wait_for_credit().await?;
+        (self.execution.report)(StageEvent::RangeClaimed(RangeClaim {
+            scan: self.id,
+            readable_buckets: self.readable_buckets.lock().take(),
+            bucket_counts: self.min_bucket_count..=self.max_bucket_count.load(Relaxed),
+            lane_count: self.execution.config.thread_count as u16,
+        }));
+        let assignment =
+            lanes.wait_unless_stopped(WaitCause::Input, self.execution.ranges[&self.id].1.recv());
+        let Some(buckets) = assignment.await?.expect("the execution holds the sender") else {
+            return Ok(None);
         };
-        let count_buckets = |end| clip_runs(end).map(|run: Range<Bucket>| run.len()).sum::<usize>();
-        let ends = (0..=BUCKET_COUNT.ilog2()).map(|bits| ((first_bucket >> bits) + 1) << bits);
-        let end = ends.take_while(|&end| count_buckets(end) <= self.max_bucket_count).last()?;
-        let range = BucketSet::from_runs(clip_runs(end));
-        self.buckets = self.buckets.compute_difference(&range);
-        Some(range)
+        let sources = Vec::from_iter(self.reads.iter().map(|read| read.scan.open_range(&buckets)));
+        let predecessors = previous.and_then(|range| range.sources.last()).into_iter().chain(&sources);
+        for (source, successor) in predecessors.zip(&sources[usize::from(previous.is_none())..]) {
+            *source.successor.lock() = Arc::downgrade(successor);
+        }
+        Ok(Some(OpenRange { buckets, sources }))
     }
+}
+
+/// Returns how many buckets have `part` of the `total` of all buckets.
+fn compute_bucket_count(part: u64, total: u64) -> u16 {
+    (part * BUCKET_COUNT as u64 / total.max(1)).clamp(1, BUCKET_COUNT as u64) as u16
 }
 
 impl<'a> StageRunner<'a> {
@@ -124,56 +124,90 @@ impl<'a> StageRunner<'a> {
         output: &Pipeline,
     ) -> Result<()> {
         let (execution, nodes) = (self.execution, &body.list_pre_order());
-        let (buckets, lane_count) = (execution.list_owned_buckets(self.id)?, execution.config.thread_count);
-        let (mut scans, mut row_count) = (Vec::new(), 0);
-        for leaf in nodes {
-            if let NodeKind::ReadCache(read) = leaf.node.kind {
-                scans.push((leaf.get_id(), CacheScan::new(execution, &leaf.context, read, &buckets)?));
-                row_count +=
-                    self.estimate_stored_rows(read) * buckets.count_buckets() as u64 / BUCKET_COUNT as u64;
-            }
+        let leaves =
+            Vec::from_iter(nodes.iter().filter(|leaf| matches!(leaf.node.kind, NodeKind::ReadCache(_))));
+        let (reads, owned_buckets) = (body.node.list_cache_reads(), &execution.list_owned_buckets(self.id)?);
+        let (buckets, lane_count) =
+            (self.list_readable_buckets(&reads, owned_buckets), execution.config.thread_count);
+        let mut loop_reads = Vec::new();
+        for (leaf, &read) in leaves.iter().zip(&reads) {
+            let scan = CacheScan::new(execution, &leaf.context, read, &buckets)?;
+            loop_reads.push(LoopRead { node_id: leaf.get_id(), scan, finished_count: 0.into() });
         }
-        let limit_count = |count: u64| count.min(row_count / MIN_RANGE_ROW_COUNT).max(1);
-        let min_range_count = limit_count(RANGES_PER_LANE * (lane_count as u64 - 1));
+        let row_count: u64 = reads.iter().map(|&read| self.estimate_stored_rows(read)).sum();
         let target_bytes = (execution.memory.get_uncontested_bytes() / lane_count / FREE_MEMORY_DIVISOR)
             .clamp(*TARGET_STATE_BYTES.start(), *TARGET_STATE_BYTES.end());
-        let state_bytes = estimated_state_bytes.max(MIN_ROW_STATE_BYTES * row_count);
-        let range_count = limit_count(state_bytes / target_bytes as u64).max(min_range_count);
-        let [max_bucket_count, balanced_bucket_count] =
-            [range_count, min_range_count].map(|count| (buckets.count_buckets() / count as usize).max(1));
-        let queue = RangeQueue {
-            opened: VecDeque::new(),
-            unopened: BucketRanges { buckets, max_bucket_count },
-            balanced_bucket_count,
-        };
+        let state_bytes = estimated_state_bytes
+            .saturating_mul(self.stage.width.into())
+            .max(MIN_ROW_STATE_BYTES * row_count);
+        let min_bucket_count = compute_bucket_count(MIN_RANGE_ROW_COUNT, row_count);
         let bucket_loop = &BucketLoop {
-            scans,
+            execution,
+            id: reads[0].scan,
+            reads: loop_reads,
             shared_values: Mutex::default(),
-            lane_count,
-            range_count,
-            queue: Mutex::new(queue),
+            readable_buckets: Mutex::new(Some(buckets)),
+            min_bucket_count,
+            max_bucket_count: compute_bucket_count(target_bytes as u64, state_bytes)
+                .max(min_bucket_count)
+                .into(),
         };
-        let lanes = &*self.create_lanes(&run.context, output);
+        let (lanes, counters) = (&*self.create_lanes(&run.context, output), &run.context.counters);
+        let finished_buckets = &Mutex::new(BucketSet::default());
         let run_lane = |lane| async move {
-            while let Some(sources) = bucket_loop.claim_range() {
-                lanes.wait_while_suspended().await?;
-                let iteration = Iteration { bucket_loop, lanes, lane, sources };
-                let result =
-                    StageRunner { iteration: Some(&iteration), ..*self }.run_node(body, output).await;
-                let row_count = body.context.counters.output_row_count.load(Relaxed);
-                run.context.counters.output_row_count.fetch_max(row_count, Relaxed);
-                result?;
+            let mut next_range = bucket_loop.claim_range(lanes, None).await?;
+            while let Some(range) = next_range {
+                let iteration = Iteration { bucket_loop, lanes, lane, range };
+                let (runner, range) =
+                    (StageRunner { iteration: Some(&iteration), ..*self }, &iteration.range);
+                // A claim that fails because the output is closed must not drop rows that have passed a LIMIT.
+                let claim = bucket_loop.claim_range(lanes, Some(range)).map(Ok);
+                let result = try_join(claim, runner.run_node(body, output)).await;
+                counters
+                    .output_row_count
+                    .fetch_max(body.context.counters.output_row_count.load(Relaxed), Relaxed);
+                next_range = result?.0?;
+                counters.range_count.fetch_add(1, Relaxed);
+                counters
+                    .moved_range_count
+                    .fetch_add((!owned_buckets.intersects_set(&range.buckets)).into(), Relaxed);
+                let mut buckets = finished_buckets.lock();
+                *buckets = buckets.compute_union(&range.buckets);
                 let operators = nodes.iter().filter(|node| !node.inputs.is_empty());
                 let state_bytes: usize =
                     operators.map(|node| node.context.reservation.get_consumer_peak_bytes()).sum();
                 let factor = (lane_count * target_bytes / state_bytes.max(1)).min(MAX_GROWTH_FACTOR);
-                bucket_loop.grow_ranges(factor * iteration.sources[0].bucket_count);
+                let bucket_count = (factor * range.buckets.count_buckets()).min(BUCKET_COUNT);
+                bucket_loop.max_bucket_count.fetch_max(bucket_count as u16, Relaxed);
             }
             Ok(())
         };
         let result = lanes.run_lanes(run_lane).await;
         nodes.iter().for_each(|node| node.context.counters.is_finished.store(true, Relaxed));
-        result
+        result?;
+        let buckets = finished_buckets.lock().clone();
+        let row_counts = leaves.iter().zip(&bucket_loop.reads).map(|(leaf, read)| {
+            (read.finished_count.load(Relaxed) == buckets.count_buckets())
+                .then(|| leaf.context.counters.stored_row_count.load(Relaxed))
+        });
+        let stored_row_counts = row_counts.collect();
+        (execution.report)(StageEvent::LoopFinished(LoopReport {
+            scan: bucket_loop.id,
+            buckets,
+            stored_row_counts,
+        }));
+        Ok(())
+    }
+
+    /// Returns the buckets that this worker may claim in a loop with `reads`.
+    fn list_readable_buckets(&self, reads: &[CacheRead], owned_buckets: &BucketSet) -> BucketSet {
+        let (inputs, cache) =
+            (&self.execution.spec.plan.cached_inputs, &self.execution.config.partition_cache);
+        if reads[0].rows == CachedRows::Ordinary && inputs[reads[0].input].has_fixed_owners {
+            return owned_buckets.clone();
+        }
+        let sets = reads.iter().map(|read| cache.list_readable_buckets(&inputs[read.input].coverage));
+        sets.fold(BucketSet::create_full(), |common, buckets| common.compute_intersection(&buckets))
     }
 
     /// Returns the rows that `read` passes over on all workers.
@@ -188,13 +222,16 @@ impl<'a> StageRunner<'a> {
     }
 
     pub(super) async fn read_cache(&self, run: &NodeRun<'a>, output: &Pipeline) -> Result<()> {
-        let Some(Iteration { bucket_loop, sources, .. }) = self.iteration else {
+        let Some(Iteration { bucket_loop, range, .. }) = self.iteration else {
             return self.run_bucket_loop(run, run, 0, output).await;
         };
-        let index = bucket_loop.scans.iter().position(|(id, _)| *id == run.get_id());
-        let source = &sources[index.expect("the loop has a scan for each leaf")];
+        let index = bucket_loop.reads.iter().position(|read| read.node_id == run.get_id());
+        let index = index.expect("the loop has a read for each leaf");
+        let source = &range.sources[index];
         let pipeline = source.scan.prepend_filters(output, &run.node.types);
-        self.create_lanes(&run.context, &pipeline).run_source(source.clone()).await
+        self.create_lanes(&run.context, &pipeline).run_source(source.clone()).await?;
+        bucket_loop.reads[index].finished_count.fetch_add(range.buckets.count_buckets(), Relaxed);
+        Ok(())
     }
 
     /// Returns the result of `create`, which a loop calls only once for each node.
@@ -211,33 +248,5 @@ impl<'a> StageRunner<'a> {
         let value = Arc::new(create()?);
         values.insert(run.get_id(), value.clone());
         Ok(value)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::prelude::*;
-
-    use super::*;
-
-    #[test]
-    fn ranges_cover_each_bucket_once_within_their_limit() {
-        let mut rng = StdRng::seed_from_u64(1);
-        for density in [0.0, 0.001, 0.03, 0.5, 1.0] {
-            let buckets =
-                BucketSet::from_iter((0..BUCKET_COUNT as Bucket).filter(|_| rng.random_bool(density)));
-            for max_bucket_count in [1, 7, 64, BUCKET_COUNT] {
-                let ranges = Vec::from_iter(BucketRanges { buckets: buckets.clone(), max_bucket_count });
-                assert!(ranges.iter().flat_map(BucketSet::iterate_buckets).eq(buckets.iterate_buckets()));
-                assert!(ranges.iter().all(|range| (1..=max_bucket_count).contains(&range.count_buckets())));
-            }
-        }
-    }
-
-    #[test]
-    fn ranges_end_at_aligned_bucket_numbers() {
-        let buckets = BucketSet::from_runs(std::iter::once(5..40));
-        let ends = BucketRanges { buckets, max_bucket_count: 16 }.map(|range| range.get_runs()[0].end);
-        assert_eq!(Vec::from_iter(ends), [16, 32, 40]);
     }
 }

@@ -182,8 +182,10 @@ impl<'a> StageRunner<'a> {
     }
 
     fn estimate_partition_rows(&self, node: &Node) -> u64 {
-        let range_count = self.iteration.map_or(1, Iteration::get_range_count);
-        node.estimated_row_count / u64::from(self.stage.width) / range_count
+        match self.iteration {
+            Some(iteration) => iteration.estimate_range_rows(node.estimated_row_count),
+            None => node.estimated_row_count / u64::from(self.stage.width),
+        }
     }
 
     /// Gives up the exchanges below `run` that are still open, and the subscriptions that it has not reached.
