@@ -228,6 +228,27 @@ def test_open_transaction_is_charged(cluster, template):
     check_budget_and_other_sessions(cluster)
 
 
+def test_snapshot_of_a_transaction_is_charged(tmp_path):
+    """Each name of the directory retains its list of files."""
+    (directory := tmp_path / "tables/wide").mkdir(parents=True)
+    pq.write_table(pa.table({"n": [1]}), first_path := directory / "0.parquet")
+    for index in range(5000):
+        shutil.copy(first_path, directory / f"{index:0200}.parquet")
+    config = ClusterConfig(
+        data=directory.parent, worker_count=1, coordinator_arguments=["--memory-budget=640MiB"]
+    )
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        names = [f"wide_{index}" for index in range(64)]
+        for name in names:
+            connection.execute(f"CREATE EXTERNAL TABLE {name} (n bigint, {name} int) LOCATION 'wide'")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        with raises_sqlstate("53200"):
+            for name in names:
+                connection.execute(f"SELECT n FROM {name} LIMIT 0")
+        connection.execute("ROLLBACK")
+        assert connection.execute("SELECT n FROM wide LIMIT 1").fetchall() == [(1,)]
+
+
 def test_transaction_is_not_charged_for_the_text_of_its_inserts(cluster):
     with cluster.connect() as connection:
         connection.execute("BEGIN; CREATE TABLE lines (line text)")

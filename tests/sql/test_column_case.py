@@ -73,6 +73,18 @@ def test_unpivot_label_is_the_name_of_a_field(connection):
     assert connection.execute(sql).fetchall() == [("Jan", 1), ("Feb", 2)]
 
 
+def test_changes_find_their_columns(connection):
+    connection.execute("""CREATE TEMP TABLE copied AS TABLE archived;
+        UPDATE copied SET weight = weight + 1, (depot) = (SELECT 'muc') WHERE parcel_id = 1;
+        DELETE FROM copied WHERE weight < 0;
+        MERGE INTO copied c USING imported i ON i.parcel_id = c.parcel_id
+            WHEN NOT MATCHED THEN INSERT (parcel_id, weight) VALUES (parcel_id, weight)""")
+    expected = [(1, "muc", 11), (3, "ham", 30), (4, None, 40), (7, None, 1)]
+    assert sorted(connection.execute("UPDATE copied SET depot = depot RETURNING *")) == expected
+    with raises_sqlstate("42601", "multiple assignments"):
+        connection.execute('UPDATE copied SET weight = 1, "Weight" = 2')
+
+
 def test_exact_name_comes_first(connection):
     assert connection.execute('SELECT "Weight" FROM both_cases ORDER BY weight').fetchall() == [(2,), (1,)]
     sql = "SELECT * FROM both_cases UNION ALL BY NAME SELECT * FROM current ORDER BY weight DESC LIMIT 1"

@@ -58,7 +58,7 @@ def fail_then_recover(cluster, sql):
         ("SELECT missing_function(value) FROM numbers", "42883", "missing_function"),
         ("SELECT value, count(*) FROM numbers", "42803", "value"),
         ("SELECT 1 / (value - 500) FROM numbers", "22012", "division by zero"),
-        ("DELETE FROM numbers", "0A000", "DELETE"),
+        ("DELETE FROM numbers", "42501", "read-only"),
         (
             "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r) SELECT * FROM r",
             "0A000",

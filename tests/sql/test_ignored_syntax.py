@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness.postgres import fetch_text_or_sqlstate
+from harness.postgres import fetch_text_or_sqlstate, run_unordered
 from harness.session import raises_sqlstate
 
 DEFINITIONS = [
@@ -62,6 +62,34 @@ def test_modifier_that_postgres_refuses_has_an_effect_or_is_refused(connection, 
         for modifier in MODIFIERS.split(";"):
             sql = " ".join([*tokens[:index], modifier.strip(), *tokens[index:]])
             if fetch_outcome(connection, sql) == base_outcome and fetch_outcome(postgres, sql) is None:
+                ignored.append(sql)
+    assert not ignored
+
+
+@pytest.mark.parametrize(
+    "base_sql",
+    [
+        "UPDATE scans s SET id = 7 FROM (VALUES(2)) AS v(code) WHERE id = code RETURNING depot AS name",
+        "DELETE FROM scans s USING (VALUES(2)) AS v(code) WHERE id = code",
+        "MERGE INTO scans s USING (VALUES(1),(5)) AS v(code) ON id = code WHEN MATCHED THEN DELETE"
+        " WHEN NOT MATCHED THEN INSERT ( id ) VALUES ( code )",
+    ],
+)
+def test_modifier_of_a_change_that_postgres_refuses_has_an_effect_or_is_refused(
+    connection, postgres, base_sql
+):
+    def run_change(client, sql):
+        """Return the outcome and the table's rows, or None if `sql` fails."""
+        with client.transaction(force_rollback=True):
+            outcome = run_unordered(client, sql)
+            return None if isinstance(outcome, str) else (outcome, run_unordered(client, "TABLE scans"))
+
+    base_outcome, tokens, ignored = run_change(connection, base_sql), base_sql.split(), []
+    assert base_outcome is not None
+    for index in range(1, len(tokens) + 1):
+        for modifier in MODIFIERS.split(";"):
+            sql = " ".join([*tokens[:index], modifier.strip(), *tokens[index:]])
+            if run_change(postgres, sql) is None and run_change(connection, sql) == base_outcome:
                 ignored.append(sql)
     assert not ignored
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness.postgres import run_statement
+from harness.postgres import run_statement, run_unordered
 
 # For each type, texts that it accepts, and then one that it refuses.
 TEXTS = {
@@ -57,6 +57,56 @@ class StatementGenerator:
             ["", "", "NOT NULL", default, f"{default} NOT NULL"]
         )
 
+    def draw_condition(self, alias):
+        column = self.random.choice(COLUMNS[:3])
+        operator = self.random.choice(["=", "<>", "<", ">=", "IS DISTINCT FROM"])
+        return f"{alias}.{column} {operator} '{self.draw_text(column)}'"
+
+    def draw_assignments(self, *aliases):
+        """A column gets an entry, or its value in the relation of one of `aliases`."""
+        columns = self.random.sample(COLUMNS[:3], self.random.choice([1, 2]))
+        values = [
+            [
+                self.draw_entry(column, len(columns) == 1 and not aliases),
+                *(f"{name}.{column}" for name in aliases),
+            ]
+            for column in columns
+        ]
+        return ", ".join(map("{} = {}".format, columns, map(self.random.choice, values)))
+
+    def draw_merge(self, table, source, key):
+        choose, condition = self.random.choice, self.draw_condition
+        actions = ["DELETE", "DO NOTHING", *(f"UPDATE SET {self.draw_assignments('s')}" for _ in range(2))]
+        values = ", ".join(choose([f"s.{column}", self.draw_entry(column, False)]) for column in COLUMNS[:3])
+        clauses = [
+            f"MATCHED AND {condition(choose('sx'))} THEN {choose(actions)}",
+            f"NOT MATCHED AND {condition('s')} THEN {choose(['DO NOTHING', 'INSERT DEFAULT VALUES'])}",
+            f"MATCHED THEN {choose(actions)}",
+            f"NOT MATCHED THEN INSERT (a, b, c) VALUES ({values})",
+        ]
+        indexes = sorted(self.random.sample(range(len(clauses)), self.random.randint(1, len(clauses))))
+        return f"MERGE INTO {table} x USING {source} ON s.{key} = x.{key} AND {condition('x')}" + "".join(
+            f" WHEN {clauses[index]}" for index in indexes
+        )
+
+    def draw_row_change(self, table):
+        choose, condition = self.random.choice, self.draw_condition("x")
+        key, other_table, returning = choose(COLUMNS[:3]), choose(TABLES), choose(["", "RETURNING *"])
+        # It is unspecified which of several matching source rows an UPDATE uses.
+        source = f"""(SELECT DISTINCT ON ({key}) a, b, c FROM {other_table}
+            ORDER BY {key}, a::text COLLATE "C", b::text COLLATE "C", c::text COLLATE "C") s"""
+        update, join = f"UPDATE {table} x SET", f"WHERE s.{key} = x.{key}"
+        return choose(
+            [
+                f"{update} {self.draw_assignments()} WHERE {condition} {returning}",
+                f"{update} {self.draw_assignments('s', 'x')} FROM {source} {join} {returning}",
+                f"DELETE FROM {table} x WHERE {condition} AND {self.draw_condition('x')} {returning}",
+                f"DELETE FROM {table} x USING {other_table} s {join} AND {condition} RETURNING x.*",
+                self.draw_merge(table, source, key),
+                self.draw_merge(table, source, key),
+            ]
+        )
+
     def draw_statement(self):
         """Return its text, and its data if it is a COPY."""
         choose = self.random.choice
@@ -78,6 +128,7 @@ class StatementGenerator:
             f"INSERT INTO {table} ({names}) VALUES {rows}": 16,
             f"INSERT INTO {table} ({names}) VALUES {rows} RETURNING *": 1,
             f"INSERT INTO {table} ({names}) SELECT {names} FROM {choose(TABLES)}": 2,
+            self.draw_row_change(table): 20,
             f"COPY {table} ({names}) FROM STDIN csv": 5,
             f"ALTER TABLE {table} ADD IF NOT EXISTS {self.draw_definition('d')}": 2,
             f"ALTER TABLE {table} DROP IF EXISTS d": 1,
@@ -93,11 +144,6 @@ class StatementGenerator:
         [sql] = self.random.choices(list(weights), list(weights.values()))
         lines = [f"{row}\n".encode() for row in self.draw_rows(columns, self.draw_text)]
         return sql, lines if sql.startswith("COPY") else None
-
-
-def run_unordered(connection, sql, copy_pieces=None):
-    outcome = run_statement(connection, sql, copy_pieces)
-    return outcome if isinstance(outcome, str) else (outcome[0], sorted(outcome[1], key=repr))
 
 
 @pytest.mark.parametrize("seed", range(6))

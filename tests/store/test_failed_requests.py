@@ -210,6 +210,44 @@ def test_file_on_an_old_disk_is_not_confirmed(bucket, tmp_path, sql):
             connection.execute(sql)
 
 
+def test_deletion_vector_on_an_old_disk_is_not_confirmed(bucket, tmp_path):
+    with Cluster(build_config(bucket), tmp_path) as cluster, cluster.connect() as connection:
+        cluster.execute("CREATE TABLE fees AS SELECT 1 AS amount")
+        old_objects = dict(bucket.objects)
+
+        def swap_disks(method, key, _query):
+            if method == "PUT" and key.endswith(".deletions"):
+                replace_objects(bucket, old_objects)
+
+        bucket.intercept_request = swap_disks
+        with pytest.raises(psycopg.Error, match="has lost the committed transaction"):
+            connection.execute("BEGIN; DELETE FROM fees")
+
+
+@pytest.mark.parametrize("failure", FAILURES, ids=lambda failure: failure[1])
+def test_change_of_rows_takes_effect_once_or_fails(bucket, tmp_path, failure):
+    sql = "UPDATE fees SET amount = amount + 1 WHERE id = 1 RETURNING amount"
+    with Cluster(build_config(bucket), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE fees AS SELECT id, 0 AS amount FROM generate_series(1, 100) id")
+        bucket.requests.clear()
+        total = cluster.fetch_value(sql)
+        kinds = sorted({classify_request(*request) for request in list(bucket.requests)})
+        assert {("PUT", "catalog"), ("PUT", "tables"), ("PUT", "manifests")} <= set(kinds)
+        # A statement writes a file, its checksums and a deletion vector.
+        for kind, failed_index in [(kind, 0) for kind in kinds] + [(("PUT", "tables"), n) for n in (1, 2)]:
+            indexes = count()
+
+            def is_selected(*request, kind=kind, indexes=indexes, failed_index=failed_index):
+                return classify_request(*request) == kind and next(indexes) == failed_index
+
+            with fail_requests(bucket, is_selected, failure):
+                amount = try_fetch_value(cluster, sql)
+            totals_sql = "SELECT ARRAY[count(*), sum(amount)] FROM fees"
+            totals = wait_until(lambda sql=totals_sql: try_fetch_value(cluster, sql), "the query succeeds")
+            assert totals in ([[100, total + 1]] if amount else [[100, total], [100, total + 1]]), kind
+            total = totals[1]
+
+
 def test_collector_deletes_no_table_of_a_disk_that_is_swapped_in(bucket, tmp_path):
     config = replace(build_config(bucket), coordinator_arguments=["--orphan-timeout=3s"])
     with Cluster(config, tmp_path) as cluster:

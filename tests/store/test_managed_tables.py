@@ -4,6 +4,7 @@ import random
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from harness.session import raises_sqlstate
 
@@ -86,3 +87,20 @@ def test_json_beyond_the_limit_on_nesting_that_an_earlier_release_stored_is_read
         assert len(cluster.fetch_rows("TABLE events")) == 2
         sql = "SELECT json_array_length(payload) FROM events WHERE length(payload::text) < 400"
         assert cluster.fetch_rows(sql) == [(1,)]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_damaged_deletion_vector_brings_no_row_back(start_cluster, store, is_lost):
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute("CREATE TABLE kept AS TABLE numbers; DELETE FROM kept WHERE value = 5")
+    [key] = [key for key in store.list_keys("tables") if key.endswith(".deletions")]
+    content = store.read_object(key)
+    store.write_object(key, content[:-6] + b"\6" + content[-5:])
+    if is_lost:
+        store.filesystem.delete_file(key)
+    with start_cluster(worker_count=1) as cluster:
+        for sql in ["SELECT count(*) FROM kept", "SELECT sum(value) FROM kept", "DELETE FROM kept"]:
+            with raises_sqlstate("XX001", ".deletions"):
+                cluster.execute(sql)
+        store.write_object(key, content)
+        assert cluster.fetch_value("SELECT sum(value) FROM kept") == sum(range(300_000)) - 5

@@ -146,8 +146,8 @@ def test_views_and_queries_read_what_they_were_bound_to(sessions, seed):
 class RowWorkload:
     """Rows enter `inbox`, and only move. A row's `price` is its id, until that column is reset."""
 
-    def __init__(self, generator):
-        self.generator = generator
+    def __init__(self, generator, changes_rows):
+        self.generator, self.changes_rows = generator, changes_rows
         self.numbers = itertools.count()
         self.confirmed_ids = []
 
@@ -183,18 +183,36 @@ class RowWorkload:
         )
         self.confirmed_ids.append(row_id)
 
+    def move_rows(self):
+        condition = f"id % 3 = {self.generator.randrange(3)}"
+        yield f"BEGIN ISOLATION LEVEL {self.generator.choice(['READ COMMITTED', 'REPEATABLE READ'])}"
+        for (row_id,) in sorted((yield f"DELETE FROM inbox WHERE {condition} RETURNING id")):
+            yield f"INSERT INTO archive VALUES ({row_id})"
+        yield "COMMIT"
+
+    def rewrite_rows(self):
+        table = self.generator.choice(["inbox", "archive"])
+        yield "BEGIN"
+        yield self.generator.choice(
+            [
+                f"UPDATE {table} SET id = id WHERE id % 2 = 0",
+                f"MERGE INTO {table} t USING {table} s ON s.id = t.id WHEN MATCHED THEN UPDATE SET id = s.id",
+            ]
+        )
+        yield "COMMIT"
+
     def reset_column(self):
         yield "ALTER TABLE inbox DROP price, ADD price int"
 
     def run_program(self):
-        return self.generator.choice(
-            [self.insert_rows, self.archive_rows, self.replace_table, self.reset_column]
-        )()
+        programs = [self.insert_rows, self.archive_rows, self.replace_table, self.reset_column]
+        return self.generator.choice(programs + [self.move_rows, self.rewrite_rows] * 2 * self.changes_rows)()
 
 
+@pytest.mark.parametrize("changes_rows", [False, True])
 @pytest.mark.parametrize("seed", range(2))
-def test_each_confirmed_row_is_stored_once(sessions, seed):
-    workload = RowWorkload(random.Random(seed))
+def test_each_confirmed_row_is_stored_once(sessions, seed, changes_rows):
+    workload = RowWorkload(random.Random(seed), changes_rows)
     sessions[0].execute("CREATE TABLE inbox (id int, price int); CREATE TABLE archive (id int)")
     interleave_programs(workload.generator, sessions, workload.run_program)
     rows = sessions[0].execute("SELECT id FROM inbox UNION ALL TABLE archive").fetchall()

@@ -136,3 +136,17 @@ def test_temporary_table_fails_no_drop_on_a_full_store(bucket, cluster, removal)
         connection.execute("COMMIT")
         bucket.intercept_request = lambda *_: None
         assert connection.execute("SELECT count(*) FROM kept").fetchone() == (5,)
+
+
+def test_deletion_in_a_full_bucket_leaves_the_reserve(bucket, cluster):
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; DELETE FROM archive")
+        refuse_writes(bucket, 0, "store/catalog/")
+        bucket.requests.clear()
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(connection.execute, "COMMIT")
+            wait_until(lambda: bucket.count_requests("PUT", "store/catalog/") > 2, "the commit is repeated")
+            assert count_blocks(bucket) == 6
+            bucket.intercept_request = lambda *_request: None
+            future.result()
+    assert cluster.fetch_value("SELECT count(*) FROM archive") == 0

@@ -5,7 +5,8 @@
 For `released_store_edab888/`, those of that commit restarted and ran `released_store_edab888.sql`, as walter
 from its second statement on. The JSON file of that name has their answers: columns, and then rows as text.
 For `released_store_3760657/`, those of that commit migrated edab888's store, and ran their script as walter.
-Its `reserve/`, which is random filler, is omitted.
+For `released_store_c4c2470c/`, those of that commit did the same with 3760657's store, and merged files.
+The `reserve/` of those two, which is random filler, is omitted.
 """
 
 import json
@@ -35,6 +36,7 @@ DIRECTORY = Path(__file__).parent
         ("released_store_73f8706", ["low", "high"]),
         ("released_store_edab888", ["low", "normal"]),
         ("released_store_3760657", ["low", "normal"]),
+        ("released_store_c4c2470c", ["low", "normal"]),
     ],
 )
 def test_released_store_opens_whole(start_cluster, store, name, priorities):
@@ -75,8 +77,8 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
                 store.wait_for_collection(cluster)
             table_count = cluster.fetch_value("SELECT count(*) FROM system.relations WHERE kind = 'table'")
             # There, two tables have a second directory from an INSERT, and a truncated one has none.
-            assert len(store.list_table_directories()) == table_count + (name == "released_store_3760657")
-            if name in ("released_store_edab888", "released_store_3760657"):
+            assert len(store.list_table_directories()) == table_count + name.endswith(("3760657", "c4c2470c"))
+            if (DIRECTORY / f"{name}.json").exists():
                 check_released_answers(cluster, name)
             assert b"summary" in store.read_object("checkpoint")
 
@@ -95,6 +97,33 @@ def check_released_answers(cluster, name="released_store_edab888"):
         connection.execute("BEGIN; DROP TABLE fees CASCADE; ROLLBACK")
         with raises_sqlstate("42501"):
             connection.execute("DROP VIEW summary")
+
+
+def test_catalog_has_only_the_fields_of_c4c2470c_until_a_row_is_deleted(start_cluster, store):
+    """That release refuses any other field, and so could not open the store after a rollback."""
+
+    def list_fields(value):
+        if isinstance(value, list):
+            return {field for item in value for field in list_fields(item)}
+        return set(value) | list_fields(list(value.values())) if isinstance(value, dict) else set()
+
+    def list_catalog_fields(contents):
+        return list_fields([decode_document(content)["changes"] for content in contents])
+
+    def read_versions():
+        return [store.read_object(key) for key in store.list_keys("catalog") if "#" not in key]
+
+    released_paths = sorted((DIRECTORY / "released_store_c4c2470c/catalog").iterdir())[LAST_VERSION + 1 :]
+    released_fields = list_catalog_fields(path.read_bytes() for path in released_paths)
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute("CREATE TABLE t AS SELECT 1 AS n")
+        cluster.execute("INSERT INTO t SELECT * FROM t LIMIT 1; " * 8)
+        merge_sql = "SELECT 1 FROM system.queries WHERE sql LIKE '-- merge%' AND state = 'finished'"
+        wait_until(lambda: cluster.fetch_rows(merge_sql), "the files are merged")
+        cluster.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE n > 1; COMMIT")
+        assert list_catalog_fields(read_versions()) <= released_fields
+        cluster.execute("DELETE FROM t")
+        assert "vectors" in list_catalog_fields(read_versions()) - released_fields
 
 
 class WriteLimitProxy(Proxy):

@@ -84,6 +84,21 @@ def test_several_files_widen_a_column_in_turn(cluster, table):
     assert cluster.fetch_value(f"SELECT sum(x) FROM {table.name}") == Decimal("49.375")
 
 
+def test_change_of_rows_runs_again(connection, table):
+    write_days(table, pa.nulls(1), [0.5])
+    connection.execute("CREATE TEMP TABLE totals AS SELECT 0::float8 AS total")
+    sql = f"UPDATE totals SET total = (SELECT max(x)::float8 FROM {table.name}) RETURNING total"
+    assert connection.execute(sql).fetchall() == [(0.5,)]
+
+
+def test_widened_table_keeps_the_files_of_its_transaction(connection, table):
+    write_days(table, [Decimal("0.5")], [Decimal("0.25")])
+    write_day(table, UNSAMPLED_DAY + 1, [Decimal("0.125")])
+    connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT x FROM {table.name} WHERE day = 0")
+    pq.write_table(pa.table({"x": [Decimal("0.5")]}), table / "day=0/later.parquet")
+    assert connection.execute(f"SELECT sum(x) FROM {table.name}").fetchall() == [(Decimal("49.375"),)]
+
+
 def test_values_that_fit_change_no_type(connection, table):
     write_days(table, pa.array([1], pa.int32()), [2])
     for _ in range(2):

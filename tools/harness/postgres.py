@@ -96,3 +96,11 @@ def run_statement(
         [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
     ]
     return cursor.statusmessage, rows
+
+
+def run_unordered(
+    connection: psycopg.Connection[Row], sql: str, copy_pieces: Sequence[bytes] | None = None
+) -> object:
+    """Like `run_statement`, with sorted rows."""
+    outcome = run_statement(connection, sql, copy_pieces)
+    return (outcome[0], sorted(outcome[1], key=repr)) if isinstance(outcome, tuple) else outcome

@@ -55,6 +55,7 @@ pub use scalar::{
     is_scalar_function, list_arguments, parse_array_keyword, resolve_calls, type_null_columns,
 };
 pub use scalar::{build_casting_view, check_assignment};
+pub use sql::{ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind};
 pub use sql::{BindingRecorder, NameBindings, check_nesting, has_set_call, lower_inserted_value};
 pub use sql::{
     CHANGED_CALL, CONVERSION_OPERAND, DEFAULT_NAME, IdConversion, IdConversions, InsertionTarget,

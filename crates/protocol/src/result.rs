@@ -8,11 +8,27 @@ use crate::execution::QueryId;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultSpec {
     pub target: ResultTarget,
+    /// If a plan for a table has further columns, it changes existing rows: see [`RowOperation`].
     pub column_names: Vec<String>,
     /// The limit on the bytes of all parts together.
     pub quota_bytes: u64,
     pub constraints: Vec<ColumnConstraint>,
 }
+
+/// What a query that changes a table does with one row.
+///
+/// Its plan has the table's columns, unless it only deletes. [`CHANGE_COLUMN_COUNT`] columns follow: the hash of an existing
+/// row's file and its position there, as `bigint`s, and the operation, as an `integer`. Any others are those of `RETURNING`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowOperation {
+    Delete,
+    /// Adds the row, and deletes the existing one unless its position is NULL.
+    Write,
+    /// Like `Write`, and records the row's new position. A query does this for all of its rows or for none.
+    Move,
+}
+
+pub const CHANGE_COLUMN_COUNT: usize = 3;
 
 /// What each value of one column of a table must satisfy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

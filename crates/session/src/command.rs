@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use plimsoll_pgformat::RowFormat;
 use plimsoll_pgformat::input::InputFormat;
+use plimsoll_planner::ChangeClauses;
 use plimsoll_protocol::execution::{QueryId, UserPriority};
 use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
@@ -22,6 +23,7 @@ impl Statement {
     pub fn has_returning_clause(&self) -> bool {
         match &self.command {
             Command::Insert(insertion) => insertion.returning.is_some(),
+            Command::ChangeRows(change) => change.has_returning_clause,
             Command::CopyOutput { statement, .. } => statement.has_returning_clause(),
             _ => false,
         }
@@ -114,6 +116,7 @@ pub enum Command {
         includes_defaults: bool,
     },
     Insert(Insertion),
+    ChangeRows(Box<RowChange>),
     /// The session issues this itself, for the rows of a transaction's earlier `INSERT`s.
     WriteBufferedRows(Arc<BufferedTable>),
     Comment(Comment),
@@ -257,6 +260,17 @@ pub struct Insertion {
     pub returning: Option<Box<Query>>,
 }
 
+/// An `UPDATE`, a `DELETE` or a `MERGE`.
+#[derive(Clone, Debug)]
+pub struct RowChange {
+    pub target: TargetName,
+    pub alias: Option<String>,
+    /// Has the sources, and the expressions of `clauses`.
+    pub query: Query,
+    pub clauses: ChangeClauses,
+    pub has_returning_clause: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct DropRelations {
     pub names: Vec<RelationName>,
@@ -311,6 +325,7 @@ impl Command {
             | Self::CopyOutput { .. }
             | Self::CopyFromClient { .. } => true,
             Self::Insert(insertion) => insertion.returning.is_some(),
+            Self::ChangeRows(change) => change.has_returning_clause,
             Self::CreateTable { target, .. }
             | Self::CreateEmptyTable { target, .. }
             | Self::CreateTableLike { target, .. }
@@ -340,6 +355,7 @@ impl Command {
             | Self::CopyToFile { query, .. }
             | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
+            Self::ChangeRows(change) => Some(&change.query),
             Self::CopyOutput { statement, .. }
             | Self::Connection(ConnectionCommand::Declare { statement, .. }) => statement.command.get_query(),
             _ => None,

@@ -162,6 +162,7 @@ impl Execution<'_> {
                 .await
                 .map(|()| "CREATE TABLE".into()),
             Command::Insert(insertion) => return self.insert_rows(insertion).await,
+            Command::ChangeRows(change) => return self.change_rows(change).await,
             Command::WriteBufferedRows(table) => self.write_buffered_table(table).await,
             Command::CopyFromClient { target, format } => self.copy_from_client(target, format).await,
             Command::Comment(comment) => self.set_comment(comment).await.map(|()| "COMMENT".into()),

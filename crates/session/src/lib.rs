@@ -32,8 +32,10 @@ mod pg_catalog;
 mod plans;
 mod query;
 mod relations;
+mod repeatable_read;
 mod resolver;
 mod result_reads;
+mod row_changes;
 mod rows;
 mod saved_result;
 mod schemas;
@@ -200,6 +202,7 @@ impl Session {
             Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
             Command::CallSettings(calls) => Some(setting_calls::build_setting_row(calls, &[])?.schema),
             Command::Insert(insertion) => self.describe_returning(insertion, parameters).await?,
+            Command::ChangeRows(change) => self.describe_change(change, parameters).await?,
             _ => None,
         })
     }
@@ -238,6 +241,7 @@ impl Session {
         }
         self.refresh_identity()?;
         self.count_statement(&statement.command);
+        self.fix_snapshot(&statement.command).await?;
         match &statement.command {
             Command::Insert(insertion)
                 if let Some(tag) = self.buffer_insertion(statement, insertion, parameters).await? =>
@@ -292,7 +296,7 @@ impl Session {
             }
             command
                 if self.get_settings().is_read_only()
-                    && !interrupt.run(Box::pin(self.is_temporary_insertion(command))).await? =>
+                    && !interrupt.run(Box::pin(self.is_temporary_write(command))).await? =>
             {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
@@ -306,11 +310,12 @@ impl Session {
         Ok(Response::Done(tag.into()))
     }
 
-    /// As in PostgreSQL, a read-only transaction may add rows to a temporary table.
-    async fn is_temporary_insertion(&self, command: &Command) -> Result<bool> {
-        let (Command::Insert(Insertion { target, .. }) | Command::CopyFromClient { target, .. }) = command
-        else {
-            return Ok(false);
+    /// As in PostgreSQL, a read-only transaction may change the rows of a temporary table.
+    async fn is_temporary_write(&self, command: &Command) -> Result<bool> {
+        let target = match command {
+            Command::Insert(Insertion { target, .. }) | Command::CopyFromClient { target, .. } => target,
+            Command::ChangeRows(change) => &change.target,
+            _ => return Ok(false),
         };
         let key = self.read_namespace().await?.find_relation(&target.table).await?;
         Ok(key.is_some_and(|key| key.schema_id == SchemaId::TEMPORARY))

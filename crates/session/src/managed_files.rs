@@ -11,7 +11,7 @@ use plimsoll_planner::{ParquetTable, UNLIMITED_LENGTH, build_casting_view};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::is_json_type;
 use plimsoll_store::{Catalog, Column, ColumnType, DataFile, DataFiles, RelationId};
-use plimsoll_table::{FieldId, FileGroup, ManagedTable, Table, TableColumn};
+use plimsoll_table::{Deletion, FieldId, FileGroup, ManagedTable, Table, TableColumn};
 
 use crate::Service;
 use crate::managed_table::{build_varchar_array_type, get_data_type};
@@ -25,6 +25,14 @@ struct GroupedFiles {
     files: DataFiles,
     /// Consecutive runs of `files`.
     groups: Vec<Arc<FileGroup>>,
+}
+
+/// Which files of a table are opened.
+#[derive(Clone, Copy)]
+pub enum FileScope {
+    WholeTable(RelationId),
+    /// They do not replace the table's cached groups or share its cached rows.
+    Subset(RelationId),
 }
 
 /// Returns the directory and the name.
@@ -42,30 +50,37 @@ impl Service {
         variable_scales: &BTreeMap<String, String>,
         files: DataFiles,
     ) -> Result<Arc<dyn TableProvider>> {
-        self.open_files(relation_id, true, name, columns, variable_scales, files).await
+        self.open_files(relation_id.map(FileScope::WholeTable), name, columns, variable_scales, files, false)
+            .await
     }
 
-    /// Opens some of the `files` of a table. They do not replace its cached groups or share its cached rows.
-    pub(crate) async fn open_file_subset(
+    /// Like [`Self::open_managed_files`], with two more columns: the hash of each row's file, and its position there.
+    pub(crate) async fn open_with_row_ids(
         &self,
-        relation_id: RelationId,
+        scope: FileScope,
         name: &str,
         columns: &[Column],
         files: DataFiles,
     ) -> Result<Arc<dyn TableProvider>> {
-        self.open_files(Some(relation_id), false, name, columns, &BTreeMap::new(), files).await
+        self.open_files(Some(scope), name, columns, &BTreeMap::new(), files, true).await
+    }
+
+    /// Returns the rows that `file` stores, including the deleted ones.
+    pub(crate) async fn count_stored_rows(&self, file: &Arc<DataFile>) -> Result<u64> {
+        let groups = self.build_groups(std::slice::from_ref(file), &GroupedFiles::default())?;
+        groups[0].count_stored_rows(&self.storage, 0).await
     }
 
     async fn open_files(
         &self,
-        relation_id: Option<RelationId>,
-        is_whole_table: bool,
+        scope: Option<FileScope>,
         name: &str,
         columns: &[Column],
         variable_scales: &BTreeMap<String, String>,
         files: DataFiles,
+        has_row_ids: bool,
     ) -> Result<Arc<dyn TableProvider>> {
-        let cached_id = relation_id.filter(|_| is_whole_table);
+        let cached_id = if let Some(FileScope::WholeTable(id)) = scope { Some(id) } else { None };
         let groups = match cached_id {
             Some(relation_id) => self.load_groups(relation_id, &files)?,
             None => self.build_groups(&files, &GroupedFiles::default())?,
@@ -74,10 +89,13 @@ impl Service {
         let has_removed_file = move || {
             let (store, files) = (store.clone(), files.clone());
             let search = async move {
-                let Some(relation_id) = relation_id else { return Ok(false) };
+                let Some(FileScope::WholeTable(relation_id) | FileScope::Subset(relation_id)) = scope else {
+                    return Ok(false);
+                };
                 let committed_files = store.read_catalog().await?.get_files(relation_id);
-                let committed_keys = HashSet::<_>::from_iter(committed_files.iter().map(|file| &file.key));
-                Ok(files.iter().any(|file| !committed_keys.contains(&file.key)))
+                let committed_keys =
+                    HashSet::<_>::from_iter(committed_files.iter().flat_map(|file| file.list_keys()));
+                Ok(files.iter().flat_map(|file| file.list_keys()).any(|key| !committed_keys.contains(key)))
             };
             search.boxed()
         };
@@ -95,13 +113,17 @@ impl Service {
                 }),
             )
         };
-        let table = ManagedTable {
+        let mut table = ManagedTable {
             name: name.into(),
             url: self.build_managed_url(cached_id.unwrap_or_else(RelationId::generate)),
             columns: columns.iter().map(convert_column).collect(),
             groups,
             has_removed_file: Arc::new(has_removed_file),
         };
+        let row_id_columns = Vec::from_iter(
+            TableColumn::build_row_id_columns(&table.columns).into_iter().filter(|_| has_row_ids),
+        );
+        table.columns.extend_from_slice(&row_id_columns);
         let rename_scale = |(stored_name, scale): (&String, &String)| {
             let column = columns.iter().find(|column| column.stored_name == *stored_name);
             let name = column.map(|column| &column.name).or(columns.is_empty().then_some(stored_name))?;
@@ -127,11 +149,20 @@ impl Service {
             Some(_) => field.data_type().clone(),
             None => get_data_type(column.sql_type.clone()),
         };
+        let row_id_types = row_id_columns.into_iter().map(|column| column.data_type);
         build_casting_view(
             name,
             table,
-            &Vec::from_iter(columns.iter().zip(schema.fields()).map(get_logical_type)),
+            &Vec::from_iter(columns.iter().zip(schema.fields()).map(get_logical_type).chain(row_id_types)),
         )
+    }
+
+    fn list_deletions(&self, file: &DataFile) -> Arc<[Deletion]> {
+        let deletions = file.deletions.iter().map(|vector| Deletion::Vector {
+            url: format!("{}/{}", self.store.get_url(), vector.key).into(),
+            byte_range: vector.byte_range.clone(),
+        });
+        deletions.collect()
     }
 
     pub(crate) fn build_managed_url(&self, relation_id: RelationId) -> String {
@@ -182,9 +213,10 @@ impl Service {
                     let run = files.iter().take_while(|file| {
                         (split_key(file).0, file.has_checksums) == (directory, first.has_checksums)
                     });
-                    let sizes = run.map(|file| (split_key(file).1, file.byte_count));
+                    let entries =
+                        run.map(|file| (split_key(file).1, file.byte_count, self.list_deletions(file)));
                     let url = format!("{}/{directory}", self.store.get_url());
-                    FileGroup::from_managed_files(&self.storage, &url, sizes, first.has_checksums)?
+                    FileGroup::from_managed_files(&self.storage, &url, entries, first.has_checksums)?
                 }
             };
             files = &files[group.files.len()..];

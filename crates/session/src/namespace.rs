@@ -121,6 +121,12 @@ impl Namespace {
         self.transaction.lock().record_read(&self.committed, key, relation);
     }
 
+    /// Notes that the statement reads the table at `key`, and may delete rows of it.
+    pub fn begin_deletion(&self, key: &RelationKey) {
+        self.catalog.get_relation(key).inspect(|relation| self.record_read(key, relation));
+        self.transaction.lock().begin_deletion(&self.committed);
+    }
+
     /// Called when the statement is planned. Until then, the files of all tables stay.
     pub fn release_unread_tables(&self) {
         self.table_claim.release_unopened_tables();
@@ -290,13 +296,12 @@ fn is_known_schema(catalog: &Catalog, name: &str) -> bool {
 impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
-        let committed = store.read_catalog().await?;
+        let (committed, catalog) = CatalogTransaction::read_catalog(&self.catalog_transaction, store).await?;
         // The login and the statement's start may have checked the user against an older catalog.
         if self.identity != Identity::build_system_identity() {
             self.service.refresh_identity(&self.identity)?;
         }
         let table_claim = store.claim_tables(committed.clone());
-        let catalog = self.catalog_transaction.lock().overlay_changes(committed.clone());
         let mut search_path = self.list_search_path();
         let mut creation_paths = search_path.split_inclusive(|name| is_known_schema(&catalog, name));
         let creation_path = creation_paths.next().unwrap_or_default().to_vec();

@@ -46,6 +46,10 @@ impl ParameterizedColumns {
         Self { indexes, open_range: wildcard_index.map(|index| index..) }
     }
 
+    pub(crate) fn include_all_if_any(&mut self) {
+        self.open_range = (self.open_range.is_some() || !self.indexes.is_empty()).then_some(0..);
+    }
+
     pub fn contains_index(&self, index: usize) -> bool {
         self.indexes.binary_search(&index).is_ok()
             || self.open_range.as_ref().is_some_and(|range| range.contains(&index))
@@ -154,6 +158,9 @@ impl Session {
             if let Command::Insert(insertion) = &statement.command {
                 query.insertion_target =
                     Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
+            }
+            if let Command::ChangeRows(change) = &statement.command {
+                query.insertion_target = Some(self.resolve_change(&resolver, change).await?.insertion);
             }
             Ok(query)
         };

@@ -514,7 +514,9 @@ impl<'a> Resolver<'a> {
             _ if may_be_iceberg => {
                 let opening =
                     self.session.service.open_iceberg_table(schema_name, remove_version(name), revision);
-                self.build_provider(self.record_table_error(opening.await)?).await?
+                let pinning =
+                    self.session.pin_table(format!("{:?}", (schema_name, name)), &self.widening, opening);
+                self.build_provider(self.record_table_error(pinning.await)?).await?
             }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
@@ -559,7 +561,9 @@ impl<'a> Resolver<'a> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
         let widened_columns = self.widening.columns.clone();
         let declaration = Declaration { columns, has_column_list, time_zone, widened_columns };
-        let table = Table::open_revision(&self.session.service.storage, url, &declaration, revision).await?;
+        let opening = Table::open_revision(&self.session.service.storage, url, &declaration, revision);
+        let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision));
+        let table = self.session.pin_table(key, &self.widening, opening).await?;
         if self.purpose != Purpose::Describe {
             self.widening.record_table(&table);
         }

@@ -67,7 +67,7 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     pub result_quota: ByteSize,
 
-    /// Limit on the size of the files that one CREATE TABLE AS, INSERT or COPY FROM writes
+    /// Limit on the size of the files that one statement writes for a table
     #[arg(long, value_name = "SIZE", default_value = "256GiB")]
     pub table_quota: ByteSize,
 
@@ -83,9 +83,13 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
 
-    /// How long a table's small files are kept after they are merged. A backup must take less
+    /// How long a table's files are kept after they are merged or rewritten. A backup must take less
     #[arg(long, value_name = "DURATION", default_value = "24h")]
     pub merged_file_retention: humantime::Duration,
+
+    /// How long a deleted or updated row may stay in a table's current files
+    #[arg(long, value_name = "DURATION", default_value = "3days")]
+    pub deleted_row_retention: humantime::Duration,
 
     /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
     #[arg(long, value_name = "FILE")]
@@ -108,8 +112,8 @@ pub struct Service {
     pub(crate) store: Store,
     pub(crate) storage: MetadataStorage,
     pub(crate) file_groups: FileGroupCache,
-    /// The tables to which this coordinator has added files since it last looked for some to merge.
-    pub(crate) appended_tables: Mutex<BTreeSet<RelationId>>,
+    /// The tables that this coordinator has changed since it last looked for files to merge.
+    pub(crate) changed_tables: Mutex<BTreeSet<RelationId>>,
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: Arc<IcebergSchemas>,
     pub(crate) memory: MemoryPools,
@@ -174,7 +178,7 @@ impl Service {
             cluster,
             store,
             storage,
-            appended_tables: Mutex::default(),
+            changed_tables: Mutex::default(),
             file_groups: FileGroupCache::default(),
         });
         // A wrong --data fails the start, not the first query.

@@ -47,8 +47,9 @@ const fn define(name: &'static str, default: &'static str, kind: Kind, is_report
     Definition { name, default, kind, is_reported }
 }
 
-/// Each statement lists its tables anew, which is `read committed`.
-const ISOLATION: Kind = Kind::Fixed(&["readcommitted", "readuncommitted"]);
+pub(crate) const REPEATABLE_READ: &str = "repeatable read";
+const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted", REPEATABLE_READ];
+const ISOLATION: Kind = Kind::Choice(ISOLATION_LEVELS);
 const MESSAGE_LEVELS: &[&str] = &["debug", "log", "info", "notice", "warning", "error"];
 const DEFINITIONS: &[Definition] = &[
     define("application_name", "", Kind::Text, true),
@@ -217,8 +218,19 @@ impl Settings {
         value.is_some_and(|value| value == "on")
     }
 
-    /// Makes the transaction's mode independent of `default_transaction_read_only`.
-    pub(crate) fn set_read_only(&mut self, is_read_only: bool) {
+    pub(crate) fn get_isolation(&self) -> &str {
+        let value =
+            self.values.get("transaction_isolation").or(self.values.get("default_transaction_isolation"));
+        value.map_or(ISOLATION_LEVELS[0], String::as_str)
+    }
+
+    pub(crate) fn get_transaction_modes(&self) -> (bool, String) {
+        (self.is_read_only(), self.get_isolation().into())
+    }
+
+    /// Makes the transaction's modes independent of their defaults.
+    pub(crate) fn set_transaction_modes(&mut self, (is_read_only, isolation): (bool, String)) {
+        self.values.insert("transaction_isolation", isolation);
         self.values.insert("transaction_read_only", format_boolean(is_read_only).into());
     }
 
@@ -231,6 +243,7 @@ impl Settings {
         match definition.kind {
             Kind::Priority => self.get_priority().get_name(),
             _ if definition.name == "transaction_read_only" => format_boolean(self.is_read_only()),
+            _ if definition.name == "transaction_isolation" => self.get_isolation(),
             _ => self.values.get(definition.name).map_or(definition.default, String::as_str),
         }
     }
@@ -248,6 +261,9 @@ impl Definition {
             Kind::Fixed(spellings) if spellings.contains(&letters.as_str()) => Some(self.default.into()),
             Kind::Fixed(_) => {
                 bail!(Unsupported, "{name} \"{value}\" is not supported, only \"{}\"", self.default)
+            }
+            Kind::Choice(ISOLATION_LEVELS) if letters == "serializable" => {
+                bail!(Unsupported, "SERIALIZABLE is not supported; the strictest level is REPEATABLE READ")
             }
             Kind::Choice(choices) => {
                 Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))

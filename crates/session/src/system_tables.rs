@@ -1,5 +1,6 @@
 //! The tables of the schema `system`: snapshots of this coordinator's state.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -12,8 +13,9 @@ use plimsoll_budget::PlanningBudget;
 use plimsoll_coordinator::{QueryInfo, SegmentInfo, WorkerInfo};
 use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_modifier};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Column, Definition, QueryRecord};
+use plimsoll_store::{Catalog, Column, Definition, QueryRecord, RelationKey};
 
+use crate::definition::{get_dependencies, is_view};
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
 use crate::saved_result::build_memory_table;
@@ -42,7 +44,9 @@ pub async fn build_table(
     described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let (relations, _permit) = match (purpose, name) {
-        (Purpose::Run(_), "relations" | "comments" | "defaults") => session.describe_relations(&[]).await?,
+        (Purpose::Run(_), "relations" | "comments" | "defaults" | "view_dependencies") => {
+            session.describe_relations(&[]).await?
+        }
         (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
         _ => Default::default(),
     };
@@ -68,6 +72,7 @@ pub async fn build_table(
         "columns" => list_field_columns(&relations),
         "comments" => list_text_columns(&relations, "comment", |info| info.comments.clone()),
         "defaults" => list_text_columns(&relations, "expression", list_defaults),
+        "view_dependencies" => list_dependency_columns(&relations, &session.get_cached_catalog()),
         "builtin_relations" => list_relation_columns(&list_builtin_relations().await?),
         "builtin_columns" => list_field_columns(&list_builtin_relations().await?),
         _ => return Ok(None),
@@ -147,6 +152,23 @@ fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> 
 
 fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| get_value(row) as i64)))
+}
+
+/// Has a row for each view and each relation that it names, and one for the view itself.
+fn list_dependency_columns(relations: &[RelationInfo], catalog: &Catalog) -> Columns {
+    let ids = BTreeMap::from_iter(relations.iter().map(|info| ((&*info.schema_name, &*info.name), info.id)));
+    let find_id =
+        |key: &RelationKey| ids.get(&(catalog.get_schema_name(key.schema_id)?, &*key.name)).copied();
+    let pairs = relations.iter().filter(|info| is_view(&info.definition)).flat_map(|view| {
+        let used_ids =
+            BTreeSet::from_iter(get_dependencies(&view.definition).filter_map(find_id).chain([view.id]));
+        used_ids.into_iter().map(|id| (view.id, id))
+    });
+    let (view_ids, relation_ids): (Vec<_>, Vec<_>) = pairs.unzip();
+    vec![
+        ("view_id", Arc::new(Int32Array::from(view_ids))),
+        ("relation_id", Arc::new(Int32Array::from(relation_ids))),
+    ]
 }
 
 fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {

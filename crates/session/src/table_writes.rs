@@ -7,7 +7,8 @@ use datafusion::logical_expr::LogicalPlan;
 use plimsoll_protocol::result::{ColumnConstraint, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Column, DataFiles, Definition, Manifest, Relation, RelationKey, SpanKind,
+    Catalog, Change, Column, DataFiles, Definition, DeletionVectors, Manifest, PartStream, Relation,
+    RelationKey, SpanKind,
 };
 use plimsoll_table::list_sql_names;
 
@@ -22,19 +23,23 @@ pub struct WrittenFiles {
     query_id: String,
     pub files: DataFiles,
     pub row_count: u64,
+    pub deletion_vectors: Arc<DeletionVectors>,
 }
 
 impl WrittenFiles {
     pub fn plan_end(&self, catalog: &Catalog, is_committed: bool) -> Result<Change> {
-        let query_id = self.query_id.clone();
-        if !catalog.pending_query_ids.contains(&query_id) {
-            bail!(
-                SourceChanged,
-                "the files of query {query_id} were collected while the coordinator was unresponsive"
-            );
-        }
-        Ok(Change::EndWrite { query_id, is_committed })
+        plan_write_end(catalog, self.query_id.clone(), is_committed)
     }
+}
+
+pub fn plan_write_end(catalog: &Catalog, query_id: String, is_committed: bool) -> Result<Change> {
+    if !catalog.pending_query_ids.contains(&query_id) {
+        bail!(
+            SourceChanged,
+            "the files of query {query_id} were collected while the coordinator was unresponsive"
+        );
+    }
+    Ok(Change::EndWrite { query_id, is_committed })
 }
 
 /// Fails unless the rows and columns of `relation` can be changed.
@@ -112,10 +117,12 @@ impl Execution<'_> {
 
     pub async fn verify_files(&self, manifest: &Manifest) -> Result<WrittenFiles> {
         self.handle.begin_span(SpanKind::Verification);
+        let manifest = &manifest.select_stream(PartStream::Rows);
         Ok(WrittenFiles {
             query_id: self.handle.get_id().to_string(),
             files: self.session.service.store.verify_table(manifest).await?,
             row_count: manifest.get_row_count(),
+            deletion_vectors: Arc::default(),
         })
     }
 
@@ -134,12 +141,12 @@ impl Execution<'_> {
             if catalog.get_relation(&key).is_none_or(|relation| relation.id != relation_id) {
                 bail!(
                     SourceChanged,
-                    "table \"{name}\" was dropped, replaced or renamed while rows were added to it"
+                    "table \"{name}\" was dropped, replaced or renamed while it was being written"
                 );
             }
             // Stored names never change, so the files fit the table after any other change of its columns.
             let current_columns = get_writable_columns(name, get_owned_relation(catalog, identity, &key)?)?;
-            if !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
+            if row_count > 0 && !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
                 bail!(
                     SourceChanged,
                     "table \"{name}\" got a constraint or a column with a default while rows were added to it"
@@ -149,6 +156,9 @@ impl Execution<'_> {
             if row_count > 0 {
                 changes.extend(has_inferred_scale.then(|| Change::RemoveInferredScales { key: key.clone() }));
                 changes.push(Change::AddFiles { relation_id, files: written.files.clone() });
+            }
+            if !written.deletion_vectors.is_empty() {
+                changes.push(Change::DeleteRows { relation_id, vectors: written.deletion_vectors.clone() });
             }
             Ok(changes)
         };

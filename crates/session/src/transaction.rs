@@ -6,11 +6,13 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use plimsoll_budget::Charge;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::{Catalog, Change};
+use plimsoll_store::{Catalog, CatalogTransaction, Change};
 
 use crate::command::{Command, Statement, TransactionCommand};
-use crate::compaction::list_appended_tables;
+use crate::compaction::list_changed_tables;
 use crate::definition::plan_removals;
+use crate::repeatable_read::TransactionSnapshot;
+use crate::settings::REPEATABLE_READ;
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -61,6 +63,12 @@ pub(crate) struct Transaction {
     start_time: Option<SystemTime>,
     /// Whether a statement has read or written data.
     has_queried: bool,
+    snapshot: TransactionSnapshot,
+}
+
+/// Returns whether `command` counts as a transaction's first query, which fixes its modes and its snapshot.
+pub(crate) fn is_query(command: &Command) -> bool {
+    !matches!(command, Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_))
 }
 
 impl Session {
@@ -102,8 +110,9 @@ impl Session {
             statement_count: 0,
             start_time: None,
             has_queried: false,
+            snapshot: TransactionSnapshot::default(),
         });
-        self.settings.current.set_read_only(self.settings.current.is_read_only());
+        self.settings.current.set_transaction_modes(self.settings.current.get_transaction_modes());
     }
 
     /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
@@ -129,7 +138,7 @@ impl Session {
         match (&self.transaction, &statement.command) {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
-                Command::CreateTable { .. } | Command::Insert(_),
+                Command::CreateTable { .. } | Command::Insert(_) | Command::ChangeRows(_),
             ) if !statement.has_returning_clause() => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
@@ -140,13 +149,16 @@ impl Session {
             Some(transaction) => {
                 transaction.statement_count += 1;
                 transaction.start_time.get_or_insert(self.statement_start);
-                transaction.has_queried |= !matches!(
-                    command,
-                    Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_)
-                );
+                transaction.has_queried |= is_query(command);
             }
             None => self.discard_changes(),
         }
+    }
+
+    /// Returns `None` unless the isolation level is `REPEATABLE READ`.
+    pub(crate) fn get_snapshot(&self) -> Option<&TransactionSnapshot> {
+        let transaction = self.transaction.as_ref()?;
+        (self.get_settings().get_isolation() == REPEATABLE_READ).then_some(&transaction.snapshot)
     }
 
     /// Adds a statement's changes to the open transaction, or commits them if there is none.
@@ -161,7 +173,8 @@ impl Session {
                 "at most {MAX_CHANGING_STATEMENT_COUNT} statements of a transaction may change the catalog"
             );
         }
-        self.service.store.read_catalog().await?;
+        let (_, catalog) =
+            CatalogTransaction::read_catalog(&self.catalog_transaction, &self.service.store).await?;
         let (service, identity) = (self.service.clone(), self.identity.clone());
         let charge = Arc::new(Mutex::new(self.account.create_charge()));
         let step_charge = charge.clone();
@@ -169,7 +182,8 @@ impl Session {
             let _charge = &step_charge;
             plan_changes(catalog, &service.refresh_identity(&identity)?)
         };
-        let change_bytes = self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
+        let change_bytes =
+            self.catalog_transaction.lock().add_step(&self.service.store, &catalog, plan_changes)?;
         // An error fails the transaction, which discards the step.
         if self.transaction.is_some() {
             charge.lock().resize(self.statement_bytes + change_bytes)?;
@@ -189,7 +203,8 @@ impl Session {
         }
         if !changes.transient_ids.is_empty() {
             let (relation_ids, identity) = (changes.transient_ids.clone(), self.identity.clone());
-            changes.add_step(&self.service.store, move |catalog| {
+            let catalog = changes.overlay_changes(self.service.store.get_cached_catalog());
+            changes.add_step(&self.service.store, &catalog, move |catalog| {
                 let tables = catalog.list_relations().filter(|(_, table)| relation_ids.contains(&table.id));
                 plan_removals(catalog, &identity, tables.map(|(key, _)| key).collect(), true)
             })?;
@@ -203,19 +218,21 @@ impl Session {
                 self.service.save_temporary_claims(relations.list_query_ids(), changes.has_file_removal());
             self.interrupt.run(saving).await?;
         }
-        let planned = Mutex::default();
+        let (changes, planned) = (&Mutex::new(changes), &Mutex::default());
         // Each call follows a version that this commit has not written, so nothing is in doubt.
-        let plan_commit = |catalog: &Catalog| {
+        let plan_commit = |catalog: Arc<Catalog>| async move {
+            CatalogTransaction::rebase_deletions(changes, &self.service.store, &catalog).await?;
             self.interrupt.begin_commit(&self.service.commits)?;
             self.service.refresh_identity(&self.identity)?;
-            let (durable_changes, relations) = changes.plan_commit(catalog, is_single_statement)?;
+            let (durable_changes, relations) = changes.lock().plan_commit(&catalog, is_single_statement)?;
             self.temporary_charge.lock().resize(relations.estimate_bytes())?;
-            *planned.lock() = (relations, list_appended_tables(catalog, &durable_changes));
+            *planned.lock() = (relations, list_changed_tables(&catalog, &durable_changes));
             Ok(durable_changes)
         };
-        let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
-        let (temporary_relations, appended_tables) = planned.into_inner();
-        self.service.appended_tables.lock().extend(appended_tables);
+        let catalog =
+            self.interrupt.run(self.service.store.update_catalog_asynchronously(plan_commit)).await?;
+        let (temporary_relations, changed_tables) = std::mem::take(&mut *planned.lock());
+        self.service.changed_tables.lock().extend(changed_tables);
         self.catalog_transaction.lock().set_temporary_relations(&self.service.store, temporary_relations);
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
@@ -270,10 +287,10 @@ impl Session {
 
     /// Restores the settings with which the session started. An open transaction keeps its mode.
     pub fn reset_settings(&mut self) {
-        let (defaults, is_read_only) = (&self.default_settings, self.settings.current.is_read_only());
+        let (defaults, modes) = (&self.default_settings, self.settings.current.get_transaction_modes());
         self.settings = ScopedSettings { current: defaults.clone(), committed: defaults.clone() };
         if self.transaction.is_some() {
-            self.settings.current.set_read_only(is_read_only);
+            self.settings.current.set_transaction_modes(modes);
         }
     }
 
@@ -303,7 +320,13 @@ impl Session {
                     "READ WRITE must be set before any query or savepoint of a transaction"
                 );
             }
-            settings.current.set_read_only(is_read_only);
+            if is_mode_final && self.settings.current.get_isolation() != settings.current.get_isolation() {
+                bail!(
+                    ActiveTransaction,
+                    "ISOLATION LEVEL must be set before any query or savepoint of a transaction"
+                );
+            }
+            settings.current.set_transaction_modes(settings.current.get_transaction_modes());
         } else {
             settings.current = settings.committed.clone();
         }

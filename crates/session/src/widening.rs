@@ -55,7 +55,8 @@ impl Session {
             | Command::Explain { .. }
             | Command::CopyToFile { .. }
             | Command::CreateTable { .. }
-            | Command::Insert(_) => MAX_RUN_COUNT,
+            | Command::Insert(_)
+            | Command::ChangeRows(_) => MAX_RUN_COUNT,
             _ => 1,
         };
         let (mut columns, mut run_count) = (Vec::new(), 0);

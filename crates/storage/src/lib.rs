@@ -7,6 +7,7 @@ pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
 mod credentials;
+pub mod deletion_vector;
 mod descriptors;
 mod errors;
 mod fetcher;

@@ -5,6 +5,7 @@
 mod bucket_map;
 mod catalog;
 mod collection;
+mod deletions;
 mod exports;
 mod history;
 mod migration;
@@ -12,14 +13,16 @@ mod objects;
 mod results;
 
 pub use catalog::entries::{
-    Column, ColumnType, DataFile, Definition, Dependency, Owner, PUBLIC_SCHEMA, Relation, RelationId,
-    RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User, compute_fingerprint, have_same_rows,
+    Column, ColumnType, DataFile, Definition, DeletionVector, DeletionVectors, Dependency, Owner,
+    PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
+    compute_fingerprint, have_same_rows,
 };
 pub use catalog::model::{BOOTSTRAP_USER, Catalog, Change, DataFiles, SYSTEM_OWNER};
 pub use catalog::transaction::CatalogTransaction;
 pub use collection::activity::{Activity, ResultRead};
 pub use collection::claims::{Claims, TableClaim};
 pub use collection::collector::{Collector, Retention, build_lost_delivery_error};
+pub use deletions::vectors::DeletedRows;
 pub use exports::intent::ExportIntent;
 pub use exports::upload::{FileUpload, TemporaryTable};
 pub use history::records::{HistoryPage, QueryRecord, QueryStatistics};
@@ -34,4 +37,5 @@ pub use results::constraints::{check_row_sizes, enforce_constraints};
 pub use results::manifest::{Manifest, Outcome};
 pub use results::parquet_encoder::ParquetEncoder;
 pub use results::reader::{LoadedPart, ResultReader, decode_inline_result};
+pub use results::streams::PartStream;
 pub use results::writer::ResultWriter;

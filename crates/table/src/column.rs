@@ -88,6 +88,10 @@ pub(crate) enum TypeSource {
     Files,
     Partitions,
     Log,
+    /// No file stores the column. Its value is the [hash](plimsoll_storage::deletion_vector::hash_file_path) of the row's file.
+    FileHash,
+    /// The same for the row's position in its file.
+    RowPosition,
     /// The log gives the column this type, which cannot be read.
     Unsupported(&'static str),
 }
@@ -100,6 +104,7 @@ pub(crate) enum Placement<'a> {
     /// With the same for each leaf.
     Nested(Arc<NestedLayout>, Vec<(usize, ColumnFormat)>),
     Range(&'a RangeIndex),
+    RowPosition,
 }
 
 /// The parts of a statement whose meaning depends on which columns a table lacks.
@@ -171,6 +176,19 @@ impl TableColumn {
             duration_unit: None,
             partition_role: PartitionRole::Source,
         }
+    }
+
+    /// Returns the two columns that identify a row of a managed table. Their names differ from those of `columns`.
+    pub fn build_row_id_columns(columns: &[Self]) -> [Self; 2] {
+        [("file hash", TypeSource::FileHash), ("row position", TypeSource::RowPosition)].map(
+            |(name, type_source)| {
+                let mut name = name.to_owned();
+                while columns.iter().any(|column| column.name == name) {
+                    name.push('_');
+                }
+                Self { type_source, ..Self::new(FieldId::ExactName(name.clone()), &name, DataType::Int64) }
+            },
+        )
     }
 
     /// The error of `data_type` is the name of an unsupported type.

@@ -11,16 +11,16 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::scan::{DeletedRows, ScanColumn, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
+use plimsoll_storage::deletion_vector::{decode_frame, decode_vector};
 use plimsoll_storage::name_file;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use tokio::sync::Semaphore;
 
 use crate::MetadataStorage;
 use crate::column::{FieldId, TableColumn, TableDefinition};
-use crate::file::File;
+use crate::file::{File, Origin};
 use crate::selector::Selector;
 
-const VECTOR_MAGIC: [u8; 4] = [0xd1, 0xd3, 0x39, 0x64];
 /// The length before a stored vector, and the checksum after it.
 pub const VECTOR_FRAME_BYTES: u64 = 8;
 const MAX_VECTOR_BYTES: u64 = 64 << 20;
@@ -31,12 +31,18 @@ const MAX_SCRATCH_BYTES: usize = 256 << 20;
 /// An immutable set of deleted rows. Equal values delete equal rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Deletion {
-    /// A range of a file: a length, an [`Self::InlineVector`] and its CRC-32. Delta and Iceberg share this format.
-    Vector { url: Arc<str>, byte_range: Range<u64> },
-    /// Magic bytes, and a portable 64-bit Roaring bitmap.
+    /// A range of a file that has one [frame](plimsoll_storage::deletion_vector).
+    Vector {
+        url: Arc<str>,
+        byte_range: Range<u64>,
+    },
     InlineVector(Arc<[u8]>),
     /// The column `pos` of a Parquet file, in the rows whose `file_path` is `data_path`.
-    Positions { url: Arc<str>, bytes: u64, data_path: Arc<str> },
+    Positions {
+        url: Arc<str>,
+        bytes: u64,
+        data_path: Arc<str>,
+    },
 }
 
 /// By data path, which is empty for a vector.
@@ -69,14 +75,15 @@ impl Default for DeletionCache {
     }
 }
 
-/// Returns the union of `deletions`.
+/// Returns the union of `deletions`, which belong to a file of `origin`.
 pub(crate) async fn load_deleted_rows(
     storage: &MetadataStorage,
     deletions: &[Deletion],
+    origin: Origin,
 ) -> Result<Arc<RoaringTreemap>> {
     let mut union = Arc::new(RoaringTreemap::new());
     for deletion in deletions {
-        let rows = deletion.load_rows(storage).await?;
+        let rows = deletion.load_rows(storage, origin).await?;
         match union.is_empty() {
             true => union = rows,
             false => *Arc::make_mut(&mut union) |= &*rows,
@@ -86,13 +93,13 @@ pub(crate) async fn load_deleted_rows(
 }
 
 impl Deletion {
-    async fn load_rows(&self, storage: &MetadataStorage) -> Result<Arc<RoaringTreemap>> {
+    async fn load_rows(&self, storage: &MetadataStorage, origin: Origin) -> Result<Arc<RoaringTreemap>> {
         let (cache, failures) = (&storage.caches.deletions.positions, &storage.caches.failures);
         let (positions, data_path) = match self {
             Self::InlineVector(bytes) => return decode_vector(bytes).map(Arc::new),
             Self::Vector { url, byte_range } => {
                 let reading = async {
-                    let rows = read_vector(storage, url, byte_range.clone()).await;
+                    let rows = read_vector(storage, url, origin, byte_range.clone()).await;
                     let rows = rows.map_err(|error| name_file(url, error))?;
                     Result::<_>::Ok(Arc::new([(String::new(), Arc::new(rows))].into()))
                 };
@@ -109,33 +116,23 @@ impl Deletion {
     }
 }
 
-async fn read_vector(storage: &MetadataStorage, url: &str, byte_range: Range<u64>) -> Result<RoaringTreemap> {
-    let file = File::find_logged_file(storage, url).await?;
+async fn read_vector(
+    storage: &MetadataStorage,
+    url: &str,
+    origin: Origin,
+    byte_range: Range<u64>,
+) -> Result<RoaringTreemap> {
+    let file = match origin {
+        Origin::Managed { .. } => File::find_file(storage, url).await?,
+        _ => File::find_logged_file(storage, url).await?,
+    };
     if byte_range.is_empty() || byte_range.end > file.bytes {
         bail!(DataCorrupted, "the file has no deletion vector at bytes {byte_range:?}");
     }
     if byte_range.end - byte_range.start > MAX_VECTOR_BYTES {
         bail!(LimitExceeded, "a deletion vector exceeds the limit of {MAX_VECTOR_BYTES} bytes");
     }
-    let frame = file.read_range_with_timeout(storage, byte_range).await?;
-    let parts = frame.split_first_chunk().and_then(|(length, rest)| Some((length, rest.split_last_chunk()?)));
-    match parts {
-        Some((&length, (vector, &checksum)))
-            if u32::from_be_bytes(length) as usize == vector.len()
-                && u32::from_be_bytes(checksum) == crc32fast::hash(vector) =>
-        {
-            decode_vector(vector)
-        }
-        _ => bail!(DataCorrupted, "a deletion vector has a wrong length or checksum"),
-    }
-}
-
-fn decode_vector(bytes: &[u8]) -> Result<RoaringTreemap> {
-    let Some(bitmap) = bytes.strip_prefix(&VECTOR_MAGIC) else {
-        bail!(Unsupported, "a deletion vector that is not in the portable Roaring format is not supported")
-    };
-    RoaringTreemap::deserialize_from(bitmap)
-        .map_err(|source| error!(DataCorrupted, "a deletion vector is invalid: {source}"))
+    decode_frame(&file.read_range_with_timeout(storage, byte_range).await?)
 }
 
 async fn read_positions(storage: &MetadataStorage, file: File) -> Result<Arc<PositionsByPath>> {

@@ -82,6 +82,10 @@ impl File {
         if is_local(url) {
             (storage.check_link)(url.into()).await?;
         }
+        Self::find_file(storage, url).await
+    }
+
+    pub(crate) async fn find_file(storage: &MetadataStorage, url: &str) -> Result<Self> {
         let FileEntry { bytes, version, .. } = describe_existing_file(storage, url).await?;
         Ok(Self { version, ..Self::from_log(url.into(), bytes) })
     }
@@ -230,8 +234,9 @@ impl File {
 
     async fn load_deletions(&mut self, storage: &MetadataStorage, footer: &Footer) -> Result<()> {
         if !self.deletions.is_empty() {
-            let (deletions, storage) = (self.deletions.clone(), storage.clone());
-            let rows = run_in_parallel(async move { load_deleted_rows(&storage, &deletions).await }).await?;
+            let (deletions, origin, storage) = (self.deletions.clone(), self.origin, storage.clone());
+            let rows =
+                run_in_parallel(async move { load_deleted_rows(&storage, &deletions, origin).await }).await?;
             match (rows.max(), &self.url) {
                 (Some(row), url) if row >= footer.get_row_count() => {
                     bail!(

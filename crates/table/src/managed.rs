@@ -3,7 +3,7 @@
 //! The catalog has each file's size, but not the version that the storage gives it, which a restore changes. That
 //! version is cached with the footer. If it turns out to be stale, the table is reopened, which examines its files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ use crate::file::{Origin, load_footers};
 use crate::partition::Partition;
 use crate::snapshot::{FileGroup, TableSnapshot};
 use crate::source::{SnapshotRequest, TableSource};
-use crate::{MetadataStorage, Table};
+use crate::{Deletion, FileRecord, MetadataStorage, Table};
 
 const SAMPLED_FILE_LIMIT: usize = 256;
 const CONCURRENT_LISTINGS: usize = 64;
@@ -44,17 +44,28 @@ struct ManagedSource {
 }
 
 impl FileGroup {
-    /// `files` are the name and the size of each file in the directory `url`.
+    /// `files` are the name, the size and the deletions of each file in the directory `url`.
     pub fn from_managed_files<'a>(
         storage: &MetadataStorage,
         url: &str,
-        files: impl Iterator<Item = (&'a str, u64)>,
+        files: impl Iterator<Item = (&'a str, u64, Arc<[Deletion]>)>,
         has_checksums: bool,
     ) -> Result<Arc<Self>> {
-        let files =
-            files.map(|(name, bytes)| FileEntry { name: name.into(), bytes, version: Arc::default() });
+        let describe_file = |(name, bytes, deletions): (&str, _, _)| {
+            let entry = FileEntry { name: name.into(), bytes, version: Arc::default() };
+            (entry, FileRecord { deletions, ..FileRecord::default() })
+        };
+        let (files, mut records): (_, Vec<_>) = files.map(describe_file).unzip();
+        if records.iter().all(|record| record.deletions.is_empty()) {
+            records.clear();
+        }
         let origin = Origin::Managed { has_checksums };
-        Ok(Self::create_shared(storage, &normalize_url(url)?, Partition::default(), origin, files.collect()))
+        Ok(Self::new(&normalize_url(url)?, Partition::default(), origin, files, records).share_group(storage))
+    }
+
+    /// Returns the rows that the file at `index` stores, including the deleted ones.
+    pub async fn count_stored_rows(&self, storage: &MetadataStorage, index: usize) -> Result<u64> {
+        Ok(self.get_file(index).load_footer(storage).await?.get_row_count())
     }
 }
 
@@ -93,6 +104,15 @@ impl ManagedSource {
         Ok(infer_file_columns(&sample).into_iter().map(convert_column).collect())
     }
 
+    fn list_vector_urls(&self) -> BTreeSet<Arc<str>> {
+        let records = self.table.groups.iter().flat_map(|group| &group.records);
+        let urls = records.flat_map(|record| &*record.deletions).filter_map(|deletion| match deletion {
+            Deletion::Vector { url, .. } => Some(url.clone()),
+            _ => None,
+        });
+        urls.collect()
+    }
+
     /// Fails if a file is missing or has another size.
     async fn check_files(&self) -> Result<()> {
         let describe_damage = |group: Arc<FileGroup>| async move {
@@ -103,8 +123,13 @@ impl ManagedSource {
             let damage = describe_damaged_files(&entries.files, &sizes).next();
             Result::<_>::Ok(damage.map(|damage| format!("{damage} in {}", group.url)))
         };
-        let mut outcomes =
-            stream::iter(self.table.groups.clone()).map(describe_damage).buffered(CONCURRENT_LISTINGS);
+        let describe_loss = |url: Arc<str>| async move {
+            Ok(self.storage.describe_file(&url).await?.is_none().then(|| format!("{url} is missing")))
+        };
+        let mut outcomes = (stream::iter(self.table.groups.clone())
+            .map(describe_damage)
+            .buffered(CONCURRENT_LISTINGS))
+        .chain(stream::iter(self.list_vector_urls()).map(describe_loss).buffered(CONCURRENT_LISTINGS));
         while let Some(outcome) = outcomes.try_next().await? {
             let (Some(damage), name) = (outcome, &self.table.name) else { continue };
             if (self.table.has_removed_file)().await? {

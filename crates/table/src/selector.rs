@@ -12,9 +12,10 @@ use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::select_checksums;
+use plimsoll_storage::deletion_vector::hash_file_path;
 use plimsoll_storage::name_file;
 
-use crate::column::{NameUsage, PartitionRole, Placement, TableColumn, TableDefinition};
+use crate::column::{NameUsage, PartitionRole, Placement, TableColumn, TableDefinition, TypeSource};
 use crate::deletion::count_deleted_rows;
 use crate::directory::check_committed_file;
 use crate::file::{File, Origin};
@@ -273,6 +274,13 @@ impl Selector {
 
     fn place_column<'a>(&self, index: usize, file: &File, footer: &'a Footer) -> Result<Placement<'a>> {
         let (column, time_zone) = (self.get_column(index), &self.definition.time_zone);
+        match column.type_source {
+            TypeSource::FileHash => {
+                return Ok(Placement::Constant(Scalar::Integer(hash_file_path(&file.url).into())));
+            }
+            TypeSource::RowPosition => return Ok(Placement::RowPosition),
+            _ => {}
+        }
         let stored = self.find_stored_column(self.column_indexes[index], footer)?;
         if let Some(text) = self.find_partition_value(index, &file.partition)? {
             let has_partition_value = match stored.value {
@@ -447,6 +455,13 @@ fn select_column<'a>(
             }
             let source = ColumnSource::Nested { layout: layout.clone(), chunks };
             return SelectedColumn::Nested { source, mean_length: total_bytes / row_group.row_count as f64 };
+        }
+        Placement::RowPosition => {
+            let start = row_group.first_row_position;
+            let [min, max] =
+                [start, start + row_group.row_count - 1].map(|bound| Scalar::Integer(bound.into()));
+            let domain = Domain { may_be_null: false, values: ValueSet::Between(min, max) };
+            return SelectedColumn::Sequence { start: start as i64, step: 1, domain };
         }
         Placement::Range(index) => {
             let [start, last] =

@@ -54,7 +54,6 @@ impl FileGroup {
         }
     }
 
-    /// Returns the group that other snapshots hold, if they have an equal one.
     pub(crate) fn create_shared(
         storage: &MetadataStorage,
         url: &str,
@@ -62,10 +61,14 @@ impl FileGroup {
         origin: Origin,
         files: Vec<FileEntry>,
     ) -> Arc<Self> {
-        let group = Self::new(url, partition, origin, files, Vec::new());
-        let content_hash = group.content_hash;
-        let shared = storage.caches.groups.get_value(&content_hash).filter(|shared| **shared == group);
-        shared.unwrap_or_else(|| storage.caches.groups.share_value(content_hash, group, |_| false))
+        Self::new(url, partition, origin, files, Vec::new()).share_group(storage)
+    }
+
+    /// Returns the group that other snapshots hold, if they have an equal one.
+    pub(crate) fn share_group(self, storage: &MetadataStorage) -> Arc<Self> {
+        let content_hash = self.content_hash;
+        let shared = storage.caches.groups.get_value(&content_hash).filter(|shared| **shared == self);
+        shared.unwrap_or_else(|| storage.caches.groups.share_value(content_hash, self, |_| false))
     }
 
     pub fn get_file(&self, index: usize) -> File {

@@ -39,6 +39,11 @@ pub trait TableSource: Send + Sync {
         Ok(())
     }
 
+    /// Fails if `scans` use a declared column that no file has. [`Self::take_snapshot`] checks that too.
+    async fn check_scanned_columns(&self, _scans: &[ScanSpec]) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the tables that a statement must read instead of this one, if it deletes rows by their values.
     async fn find_equality_deletes(&self) -> Result<Option<AntiJoin>> {
         Ok(None)

@@ -157,11 +157,12 @@ impl Inference {
         expr.transform_up(apply_type).data()
     }
 
-    /// Visits FROM, the SELECT list, WHERE and then the keys, which is PostgreSQL's order.
+    /// Visits FROM, the SELECT list, WHERE and then the keys, which is PostgreSQL's order. WHERE precedes SET.
     fn visit_plan(&mut self, plan: &LogicalPlan) -> Result<()> {
         let (mut clauses, mut node) = (Vec::new(), plan);
         while let [input] = node.inputs()[..]
             && !matches!(node, LogicalPlan::SubqueryAlias(_))
+            && !crate::sql::is_change_projection(node)
         {
             clauses.push(std::mem::replace(&mut node, input));
         }

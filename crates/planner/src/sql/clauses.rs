@@ -11,6 +11,7 @@ use super::syntax::{build_number, normalize_name};
 use crate::bind::{PAIR_AGGREGATES, VARIANCE_AGGREGATES};
 use crate::scalar::{WITH_TIES, build_call, get_function_name};
 
+const NESTED_CHANGE: &str = "INSERT, UPDATE, DELETE or MERGE inside another statement";
 const MARKER_CTE: &str = "?set operation?";
 
 /// Refuses what PostgreSQL reads as one token, and the parser as several: `0b1` would be `0 AS b1`.
@@ -36,7 +37,7 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
 
 /// Refuses by name the clauses for which the parser would report a syntax error. `tokens` have no whitespace.
 pub fn refuse_unparsed_clauses(tokens: &[TokenWithSpan]) -> Result<()> {
-    use Keyword::{ALL, AS, BY, CUBE, DISTINCT, GROUP, GROUPING, NoKeyword, ROLLUP, USING};
+    use Keyword::{ALL, AS, BY, CUBE, DISTINCT, GROUP, GROUPING, NoKeyword, ROLLUP, SET, UPDATE, USING};
     for start in 0..tokens.len() {
         let rest = &tokens[start..];
         let get_keyword = |index: usize| match rest.get(index).map(|next| &next.token) {
@@ -48,6 +49,12 @@ pub fn refuse_unparsed_clauses(tokens: &[TokenWithSpan]) -> Result<()> {
             [Some(GROUP), Some(BY), Some(DISTINCT), _] => refuse_clauses([("GROUP BY DISTINCT", true)])?,
             [Some(GROUP), Some(BY), Some(ALL), Some(NoKeyword | CUBE | GROUPING | ROLLUP)] => {
                 refuse_clauses([("GROUP BY ALL with a list of keys", true)])?
+            }
+            [Some(UPDATE), ..] if start == 0 || tokens[start - 1].token == Token::LParen => {
+                let target =
+                    rest.iter().take_while(|next| matches!(next.token, Token::Word(_) | Token::Period));
+                let has_set = (2..target.count()).any(|index| get_keyword(index) == Some(SET));
+                refuse_clauses([(NESTED_CHANGE, has_set)])?
             }
             [Some(USING), ..] if rest.get(1).is_some_and(|next| next.token == Token::LParen) => {
                 let is_parenthesis =
@@ -109,7 +116,7 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     query.with.take_if(|with| matches!(&with.cte_tables[..], [cte] if cte.alias.name.value == MARKER_CTE));
     let ast::Query {
         with,
-        body: _,
+        body,
         order_by,
         limit_clause,
         fetch: _,
@@ -120,6 +127,13 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         pipe_operators,
     } = &*query;
     refuse_clauses([
+        (
+            NESTED_CHANGE,
+            matches!(
+                **body,
+                SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
+            ),
+        ),
         ("INTERPOLATE", matches!(order_by, Some(ast::OrderBy { kind: _, interpolate: Some(_) }))),
         (
             "LIMIT BY",
@@ -136,7 +150,10 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         check_alias(alias)?;
     }
     if !locks.is_empty() {
-        bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
+        bail!(
+            Unsupported,
+            "FOR UPDATE and FOR SHARE are not supported; use REPEATABLE READ, and retry after SQLSTATE 40001"
+        );
     }
     if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");

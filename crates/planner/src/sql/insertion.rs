@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use plimsoll_protocol::{Result, bail};
 
+use super::changes::ChangeTarget;
 use super::query::{NamedPlan, Planner};
 use super::rewrite::rewrite_expr;
 use crate::analyze::analyze_plan;
@@ -18,7 +19,7 @@ use crate::convert_error;
 use crate::projection::build_projection;
 use crate::scalar::{ARRAY_ELEMENT, assign_columns, assign_value, lower_expr};
 
-/// The table that an INSERT writes.
+/// The table that a statement writes.
 #[derive(Clone)]
 pub struct InsertionTarget {
     pub schema: SchemaRef,
@@ -26,6 +27,12 @@ pub struct InsertionTarget {
     pub listed_indexes: Vec<usize>,
     /// By column name.
     pub defaults: HashMap<String, ast::Expr>,
+    /// It is set for an UPDATE, a DELETE or a MERGE.
+    pub change: Option<ChangeTarget>,
+}
+
+pub fn is_default_keyword(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
 }
 
 impl InsertionTarget {
@@ -45,15 +52,14 @@ impl InsertionTarget {
         Ok(self.list_indexes(value_count)?.into_iter().map(|index| self.schema.field(index)).collect())
     }
 
-    fn get_default(&self, field: &Field) -> ast::Expr {
+    pub(super) fn get_default(&self, field: &Field) -> ast::Expr {
         plimsoll_budget::check_budget();
         self.defaults.get(field.name()).cloned().unwrap_or(ast::Expr::value(ast::Value::Null))
     }
 
     fn replace_default_keywords(&self, row: &mut [ast::Expr]) -> Result<()> {
         for (field, entry) in self.list_fields(row.len())?.into_iter().zip(row) {
-            if matches!(entry, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
-            {
+            if is_default_keyword(entry) {
                 *entry = self.get_default(field);
             }
         }
@@ -81,6 +87,9 @@ impl Planner<'_> {
         mut target: InsertionTarget,
     ) -> Result<NamedPlan> {
         target.defaults.values_mut().try_for_each(rewrite_expr)?;
+        if let Some(change) = target.change.take() {
+            return self.plan_change(query, &target, &change);
+        }
         if let Some(values) = find_inserted_values(&mut query) {
             for row in &mut values.rows {
                 target.replace_default_keywords(&mut row.content)?;

@@ -1,6 +1,7 @@
 //! SQL text to DataFusion's logical plan. Names are resolved here, by PostgreSQL's rules.
 
 mod as_of;
+mod changes;
 mod clauses;
 mod expression;
 mod from;
@@ -31,6 +32,9 @@ mod windows;
 use std::sync::Arc;
 
 use crate::error::convert_parser_error;
+pub use changes::{
+    ActionKind, Assignment, ChangeAction, ChangeClauses, ChangeTarget, MatchKind, is_change_projection,
+};
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};

@@ -296,10 +296,8 @@ impl<'a> Planner<'a> {
 
     pub fn plan_query(&mut self, query: ast::Query) -> Result<NamedPlan> {
         self.plan_nested(|planner| {
-            let reference_counts =
-                query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
             let values_target = planner.values_target.take();
-            query.with.map_or(Ok(()), |with| planner.plan_ctes(with, &reference_counts))?;
+            let query = planner.plan_with_clause(query)?;
             planner.values_target = values_target;
             let sort_keys = match query.order_by.map(|order_by| order_by.kind) {
                 None => vec![],
@@ -320,6 +318,12 @@ impl<'a> Planner<'a> {
             result.plan = build_limit(result.plan, offset.transpose()?, count.transpose()?);
             Ok(result)
         })
+    }
+
+    /// Returns the rest of `query`.
+    pub fn plan_with_clause(&mut self, mut query: ast::Query) -> Result<ast::Query> {
+        let reference_counts = query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+        query.with.take().map_or(Ok(()), |with| self.plan_ctes(with, &reference_counts)).map(|()| query)
     }
 
     fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {

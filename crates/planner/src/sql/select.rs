@@ -95,7 +95,7 @@ impl Planner<'_> {
     }
 
     /// Returns the output columns of `item`, which [`super::outputs::name_item`] has named.
-    fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
+    pub fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
         let (value, name) = match item {
             SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), .. }
                 if call.name == vec![quote_name(ALL_FIELDS)].into()

@@ -8,7 +8,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::tokens::{Tokens, split_statements};
 use super::{check_not_repeated, insertion, parse_query, setting_calls};
-use crate::command::{Command, Insertion, Statement, TargetName};
+use crate::command::{Command, Statement, TargetName};
 use crate::export_name::ExportName;
 use crate::namespace::{RelationName, quote_name};
 use crate::settings::parse_boolean;
@@ -51,16 +51,18 @@ pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
     }
 }
 
-/// Returns `None` unless `sql` is an `INSERT` or calls `set_config`. ADBC wraps each statement with rows in a `COPY`.
+/// Returns `None` unless `sql` changes rows or calls `set_config`. ADBC wraps each statement with rows in a `COPY`.
 fn parse_wrapped_statement(sql: &str) -> Result<Option<Statement>> {
     let Some(mut tokens) = split_statements(sql)?.pop() else { return Ok(None) };
-    for parse in [insertion::parse_command, setting_calls::parse_command] {
+    for parse in [insertion::parse_command, super::row_changes::parse_command, setting_calls::parse_command] {
         match parse(&mut tokens)? {
-            Some(Command::Insert(Insertion { returning: None, .. })) => {
-                bail!(Unsupported, "COPY query must have a RETURNING clause")
-            }
             Some(command) => {
-                return tokens.expect_end().map(|()| Some(Statement { sql: sql.into(), command }));
+                let statement = Statement { sql: sql.into(), command };
+                if !matches!(statement.command, Command::CallSettings(_)) && !statement.has_returning_clause()
+                {
+                    bail!(Unsupported, "COPY query must have a RETURNING clause");
+                }
+                return tokens.expect_end().map(|()| Some(statement));
             }
             None => tokens.rewind(),
         }

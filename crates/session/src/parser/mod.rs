@@ -5,6 +5,7 @@ mod copy;
 mod definition;
 mod index;
 pub mod insertion;
+mod row_changes;
 mod setting_calls;
 pub mod spelling;
 pub mod tables;
@@ -207,6 +208,7 @@ fn parse_command(tokens: &mut Tokens) -> Result<Command> {
         definition::parse_command,
         tables::parse_command,
         insertion::parse_command,
+        row_changes::parse_command,
         setting_calls::parse_command,
     ] {
         if let Some(command) = parse(tokens)? {

@@ -154,6 +154,31 @@ impl<'a> Tokens<'a> {
         self.get_text(start..self.index)
     }
 
+    /// Like [`Self::take_until`], but also ends at a closing parenthesis, and fails if the text is empty. It skips the words in
+    /// `CASE ... END`, and those that follow a dot, `AS` or `DISTINCT`.
+    pub fn take_clause(&mut self, terminators: &[&str]) -> Result<&'a str> {
+        let (start, mut depth, mut case_depth) = (self.index, 0, 0);
+        while let Some((token, _)) = self.tokens.get(self.index) {
+            depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
+            depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
+            let is_keyword = depth == 0
+                && ![".", "as", "distinct"].iter().any(|word| self.has_words_at(self.index - 1, word));
+            if depth < 0
+                || is_keyword && case_depth <= 0 && terminators.iter().any(|word| self.starts_with(word))
+            {
+                break;
+            }
+            case_depth += i32::from(is_keyword && self.starts_with("case"));
+            case_depth -= i32::from(is_keyword && self.starts_with("end"));
+            self.index += 1;
+        }
+        if self.index == start {
+            Err(self.build_error("an expression"))
+        } else {
+            Ok(self.get_text(start..self.index))
+        }
+    }
+
     /// Consumes the longest text that is an expression, within one entry of a list.
     pub fn take_expression(&mut self) -> Result<&'a str> {
         let start = self.index;

@@ -46,6 +46,13 @@ SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS relt
     NULL::text[] AS reloptions, NULL::text AS relpartbound
 FROM (SELECT * FROM system.relations UNION ALL SELECT * FROM system.builtin_relations) AS relations;
 
+-- The rule of a view has the view's id. dbt learns here which views a cascade drops.
+CREATE VIEW pg_catalog.pg_depend AS
+SELECT 'pg_rewrite'::regclass::int AS classid, view_id AS objid, 0 AS objsubid,
+    'pg_class'::regclass::int AS refclassid, relation_id AS refobjid, 0 AS refobjsubid,
+    CASE relation_id WHEN view_id THEN 'i' ELSE 'n' END AS deptype
+FROM system.view_dependencies;
+
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS attstattarget, typlen AS attlen,
     ordinal_position::smallint AS attnum, 0 AS attndims, type_modifier AS atttypmod, typstorage AS attstorage,
@@ -103,9 +110,6 @@ CREATE TABLE pg_catalog.pg_collation (oid int, collname text, collnamespace int)
 CREATE TABLE pg_catalog.pg_constraint (
     oid int, conname text, connamespace int, contype text, conrelid int, contypid int, conindid int,
     confrelid int, conkey text, confkey text
-);
-CREATE TABLE pg_catalog.pg_depend (
-    classid int, objid int, objsubid int, refclassid int, refobjid int, refobjsubid int, deptype text
 );
 CREATE TABLE pg_catalog.pg_enum (oid int, enumtypid int, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid int, extname text, extnamespace int, extversion text);

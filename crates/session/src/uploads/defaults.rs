@@ -96,7 +96,8 @@ impl Resolver<'_> {
             bail!(Unsupported, "the default of column \"{}\" must not read a relation", column.name)
         };
         let schema = Schema::new(vec![build_field(column)]).into();
-        let target = InsertionTarget { schema, listed_indexes: Vec::new(), defaults: HashMap::new() };
+        let target =
+            InsertionTarget { schema, listed_indexes: Vec::new(), defaults: HashMap::new(), change: None };
         let plan = create_logical_plan(&self.state, query.statement, Some(target)).await.map_err(
             |error| match error.kind {
                 ErrorKind::UndefinedColumn => {

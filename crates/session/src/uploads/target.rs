@@ -105,7 +105,7 @@ impl Resolver<'_> {
         Ok(WriteTarget {
             key,
             relation_id,
-            insertion: InsertionTarget { schema, listed_indexes, defaults: trees },
+            insertion: InsertionTarget { schema, listed_indexes, defaults: trees, change: None },
             settings: self.get_input_settings(),
             defaults,
             constraints: list_constraints(&columns),
@@ -129,7 +129,13 @@ impl WriteTarget {
         self.columns.iter().any(|column| column.has_inferred_scale)
     }
 
-    /// Returns a plan that has all columns of the table.
+    /// Returns the columns of the files that the statement writes.
+    pub fn get_written_columns(&self) -> &[Column] {
+        let writes_rows = self.insertion.change.as_ref().is_none_or(|change| change.clauses.writes_rows());
+        if writes_rows { &self.columns } else { &[] }
+    }
+
+    /// Returns a plan that starts with the columns of [`Self::get_written_columns`].
     pub async fn plan_rows(&self, resolver: &Resolver<'_>, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         let plan = resolver
             .plan_query(BoundQuery { insertion_target: Some(self.insertion.clone()), ..query })
@@ -137,8 +143,8 @@ impl WriteTarget {
         // A file with another type would make the whole table unreadable.
         let (plan_schema, table_schema) =
             (get_result_schema(&resolver.state, &plan).await?, &self.insertion.schema);
-        if plan_schema != *table_schema {
-            bail!(Internal, "the plan of an INSERT has the columns {plan_schema}, instead of {table_schema}");
+        if !plan_schema.fields().starts_with(&table_schema.fields()[..self.get_written_columns().len()]) {
+            bail!(Internal, "the plan of a write has the columns {plan_schema}, instead of {table_schema}");
         }
         Ok(plan)
     }

@@ -4,7 +4,9 @@
 //! not know, so it keeps working until a newer one uses the feature, and never ignores a constraint, a grant or a deletion.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::execution::UserPriority;
@@ -228,8 +230,8 @@ pub enum ColumnType {
     Described(SqlType),
 }
 
-/// A Parquet file of one managed table. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A Parquet file of one managed table. Its bytes never change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataFile {
     /// Relative to the store, so that a copy of the store is complete.
@@ -240,15 +242,45 @@ pub struct DataFile {
     /// If it was merged from other files, the [fingerprint](compute_fingerprint) of those. One file of a merge has all of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_fingerprint: Option<u64>,
+    /// In the order of their commits. No two have the same row.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deletions: Vec<DeletionVector>,
 }
 
-/// Identifies the set of writes whose rows `files` hold. A merge of files does not change it.
+impl DataFile {
+    pub fn count_deleted_rows(&self) -> u64 {
+        self.deletions.iter().map(|vector| vector.row_count).sum()
+    }
+
+    /// Returns the keys of the file and of its vectors.
+    pub fn list_keys(&self) -> impl Iterator<Item = &String> {
+        [&self.key].into_iter().chain(self.deletions.iter().map(|vector| &vector.key))
+    }
+}
+
+/// The positions of some deleted rows of one [`DataFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeletionVector {
+    /// The vectors of other files of the table can be in the same object.
+    pub key: String,
+    /// That of one [frame](plimsoll_storage::deletion_vector).
+    pub byte_range: Range<u64>,
+    pub row_count: u64,
+    /// A time of the store's clock before which none of the rows was deleted.
+    pub deleted_at: SystemTime,
+}
+
+/// By the key of their data file.
+pub type DeletionVectors = BTreeMap<String, DeletionVector>;
+
+/// Identifies the set of writes whose rows `files` hold, and how many of those were deleted. A merge does not change it.
 pub fn compute_fingerprint(files: &[Arc<DataFile>]) -> u64 {
-    let hash_key = |file: &DataFile| xxh3_64(file.key.as_bytes());
-    files
-        .iter()
-        .map(|file| file.source_fingerprint.unwrap_or_else(|| hash_key(file)))
-        .fold(0, u64::wrapping_add)
+    let hash_file = |file: &Arc<DataFile>| {
+        let hash = file.source_fingerprint.unwrap_or_else(|| xxh3_64(file.key.as_bytes()));
+        hash.wrapping_add(file.count_deleted_rows())
+    };
+    files.iter().map(hash_file).fold(0, u64::wrapping_add)
 }
 
 /// Returns whether at most merges have happened between two states of a table.

@@ -277,10 +277,28 @@ impl Store {
         reserve_user: ReserveUser,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
     ) -> Result<Arc<Catalog>> {
+        self.commit_planned_changes(reserve_user, move |catalog| std::future::ready(plan_changes(&catalog)))
+            .await
+    }
+
+    /// Like [`Self::update_catalog`], for a plan that needs the store. This process commits nothing else meanwhile.
+    pub async fn update_catalog_asynchronously<Planning: Future<Output = Result<Vec<Change>>>>(
+        &self,
+        plan_changes: impl Fn(Arc<Catalog>) -> Planning,
+    ) -> Result<Arc<Catalog>> {
+        let plan_changes = move |catalog| self.limit_stall(false, Box::pin(plan_changes(catalog)));
+        self.commit_planned_changes(ReserveUser::Probe, plan_changes).await
+    }
+
+    async fn commit_planned_changes<Planning: Future<Output = Result<Vec<Change>>>>(
+        &self,
+        reserve_user: ReserveUser,
+        plan_changes: impl Fn(Arc<Catalog>) -> Planning,
+    ) -> Result<Arc<Catalog>> {
         let mut position = self.limit_stall(false, QueuePosition::wait_for_local_turn(self).map(Ok)).await?;
         loop {
             let mut catalog = self.read_catalog().await?;
-            let changes = plan_changes(&catalog)?;
+            let changes = plan_changes(catalog.clone()).await?;
             if changes.is_empty() {
                 return Ok(catalog);
             }

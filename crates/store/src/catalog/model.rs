@@ -3,15 +3,15 @@
 //! A table's files are written before the catalog refers to them. Their query is *pending* meanwhile, and the
 //! files commit only if it still is. The collector ends that state before it deletes them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataFile, Definition, Owner, PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Schema, SchemaId,
-    TEMPORARY_SCHEMA, User,
+    DataFile, Definition, DeletionVector, DeletionVectors, Owner, PUBLIC_SCHEMA, Relation, RelationId,
+    RelationKey, Schema, SchemaId, TEMPORARY_SCHEMA, User,
 };
 
 /// The owner of the schema `public`, and of what the catalog does not define.
@@ -86,6 +86,17 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         retained_until: Option<SystemTime>,
     },
+    /// Adds each vector to its file.
+    DeleteRows {
+        relation_id: RelationId,
+        vectors: Arc<DeletionVectors>,
+    },
+    /// Each vector replaces the first vectors of its file that together have as many rows, if there still are such.
+    MergeVectors {
+        relation_id: RelationId,
+        vectors: Arc<DeletionVectors>,
+        retained_until: Option<SystemTime>,
+    },
     /// Removes whichever files the table has at the commit.
     RemoveAllFiles {
         relation_id: RelationId,
@@ -130,6 +141,17 @@ fn set_entry<T>(entries: &mut BTreeMap<String, T>, name: String, value: Option<T
     };
 }
 
+fn merge_vectors(file: &DataFile, merged: &DeletionVector) -> Option<Arc<DataFile>> {
+    let (mut row_count, mut merged) = (0, merged.clone());
+    let last_index = file.deletions.iter().position(|vector| {
+        row_count += vector.row_count;
+        merged.deleted_at = merged.deleted_at.min(vector.deleted_at);
+        row_count == merged.row_count
+    })?;
+    let deletions = [&[merged], &file.deletions[last_index + 1..]].concat();
+    Some(Arc::new(DataFile { deletions, ..file.clone() }))
+}
+
 impl Catalog {
     pub fn get_relation(&self, key: &RelationKey) -> Option<&Arc<Relation>> {
         self.relations.get(&key.schema_id)?.get(&key.name)
@@ -151,6 +173,11 @@ impl Catalog {
         self.files.get(&relation_id).cloned().unwrap_or_default()
     }
 
+    /// Returns the keys of all tables' files and deletion vectors.
+    pub fn list_file_keys(&self) -> impl Iterator<Item = &String> {
+        self.files.values().flat_map(|files| files.iter()).flat_map(|file| file.list_keys())
+    }
+
     pub fn find_owner(&self, user_name: &str) -> Owner {
         self.users
             .get(user_name)
@@ -169,6 +196,19 @@ impl Catalog {
     /// Returns whether the query has committed the files that it wrote for a table.
     pub(crate) fn has_committed_write(&self, query_id: &str) -> bool {
         self.ended_writes.get(query_id).is_some_and(|write| write.is_committed)
+    }
+
+    /// Returns the queries of the merges that made `removals`, by version. Their results say where the rows are now.
+    /// A merge commits alone, and only its removals have a retention.
+    pub(crate) fn find_merges<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a FileRemoval>,
+    ) -> BTreeMap<u64, &String> {
+        let versions = BTreeSet::from_iter(
+            removals.filter(|removal| removal.retained_until.is_some()).map(|removal| removal.version),
+        );
+        let writes = self.ended_writes.iter().filter(|(_, write)| versions.contains(&write.version));
+        writes.map(|(query_id, write)| (write.version, query_id)).collect()
     }
 
     pub(crate) fn apply_change(&mut self, change: Change) {
@@ -194,14 +234,32 @@ impl Catalog {
                 Arc::make_mut(self.files.entry(relation_id).or_default()).extend(files.iter().cloned())
             }
             Change::RemoveFiles { relation_id, keys, retained_until } => {
-                self.remove_files(relation_id, retained_until, |key| keys.contains(key))
+                let removal = FileRemoval { relation_id, version: self.version, retained_until };
+                self.replace_files(removal, |file| (!keys.contains(&file.key)).then(|| file.clone()))
+            }
+            Change::DeleteRows { relation_id, vectors } => {
+                for file in self.files.get_mut(&relation_id).into_iter().flat_map(Arc::make_mut) {
+                    if let Some(vector) = vectors.get(&file.key) {
+                        Arc::make_mut(file).deletions.push(vector.clone());
+                    }
+                }
+            }
+            Change::MergeVectors { relation_id, vectors, retained_until } => {
+                let removal = FileRemoval { relation_id, version: self.version, retained_until };
+                self.replace_files(removal, |file| {
+                    vectors
+                        .get(&file.key)
+                        .and_then(|vector| merge_vectors(file, vector))
+                        .or(Some(file.clone()))
+                })
             }
             Change::RemoveAllFiles { relation_id } => {
                 let removals = Arc::make_mut(&mut self.removed_files).values_mut();
                 removals
                     .filter(|removal| removal.relation_id == relation_id)
                     .for_each(|removal| removal.retained_until = None);
-                self.remove_files(relation_id, None, |_| true)
+                let removal = FileRemoval { relation_id, version: self.version, retained_until: None };
+                self.replace_files(removal, |_| None)
             }
             Change::RemoveInferredScales { key } => self.remove_inferred_scales(&key),
             Change::BeginWrite { query_id } => _ = self.pending_query_ids.insert(query_id),
@@ -225,16 +283,19 @@ impl Catalog {
         }
     }
 
-    fn remove_files(
+    /// Replaces each file of the table of `removal`, and applies `removal` to the objects that the table then no longer needs.
+    fn replace_files(
         &mut self,
-        relation_id: RelationId,
-        retained_until: Option<SystemTime>,
-        is_removed: impl Fn(&str) -> bool,
+        removal: FileRemoval,
+        replace: impl Fn(&Arc<DataFile>) -> Option<Arc<DataFile>>,
     ) {
+        let relation_id = removal.relation_id;
         let Some(files) = self.files.remove(&relation_id) else { return };
-        let (removed, kept): (Vec<_>, Vec<_>) = files.iter().cloned().partition(|file| is_removed(&file.key));
-        let removal = FileRemoval { relation_id, version: self.version, retained_until };
-        Arc::make_mut(&mut self.removed_files).extend(removed.iter().map(|file| (file.key.clone(), removal)));
+        let kept = Vec::from_iter(files.iter().filter_map(replace));
+        let kept_keys = HashSet::<_>::from_iter(kept.iter().flat_map(|file| file.list_keys()));
+        let removed_keys =
+            files.iter().flat_map(|file| file.list_keys()).filter(|key| !kept_keys.contains(key));
+        Arc::make_mut(&mut self.removed_files).extend(removed_keys.map(|key| (key.clone(), removal)));
         if !kept.is_empty() {
             self.files.insert(relation_id, kept.into());
         }

@@ -20,7 +20,8 @@ impl TemporaryRelations {
             Change::AddFiles { files, .. } => &files[..],
             _ => &[],
         });
-        files.filter_map(|file| Some(parse_attempt_id(&file.key)?.query_id.to_string())).collect()
+        let keys = files.flat_map(|file| file.list_keys());
+        keys.filter_map(|key| Some(parse_attempt_id(key)?.query_id.to_string())).collect()
     }
 }
 
@@ -55,15 +56,20 @@ pub(super) fn select_durable_changes(
     mut changes: Vec<Change>,
     temporary_ids: &BTreeSet<RelationId>,
 ) -> Vec<Change> {
-    let has_temporary_files = changes
-        .iter()
-        .any(|change| matches!(change, Change::AddFiles { relation_id, .. } if temporary_ids.contains(relation_id)));
+    let has_temporary_files = changes.iter().any(|change| match change {
+        Change::AddFiles { relation_id, .. } | Change::DeleteRows { relation_id, .. } => {
+            temporary_ids.contains(relation_id)
+        }
+        _ => false,
+    });
     changes.retain(|change| match change {
         Change::SetRelation { key, .. } | Change::RemoveInferredScales { key } => {
             key.schema_id != SchemaId::TEMPORARY
         }
         Change::AddFiles { relation_id, .. }
         | Change::RemoveFiles { relation_id, .. }
+        | Change::DeleteRows { relation_id, .. }
+        | Change::MergeVectors { relation_id, .. }
         | Change::RemoveAllFiles { relation_id } => !temporary_ids.contains(relation_id),
         Change::EndWrite { .. } => !has_temporary_files,
         Change::SetSchema { .. }

@@ -4,24 +4,30 @@
 //! version, so whatever a statement checked is checked against what others have committed since.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, error};
 
 use crate::catalog::temporary::{TemporaryRelations, select_durable_changes};
 use crate::collection::claims::Claim;
+use crate::deletions::rebase::PendingDeletion;
 use crate::{
-    Catalog, Change, Claims, DataFiles, Relation, RelationId, RelationKey, SchemaId, Store, have_same_rows,
+    Catalog, Change, Claims, DataFiles, Definition, Relation, RelationId, RelationKey, SchemaId, Store,
+    TableClaim, have_same_rows,
 };
+
+const SNAPSHOT_ENTRY_BYTES: usize = 128;
 
 type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
 
 struct Step {
     plan_changes: Box<PlanChanges>,
+    /// They lack a final [`Change::DeleteRows`], which other commits can alter.
     changes: Vec<Change>,
     /// For each of `changes`, the state that it overwrote.
     overwritten: Vec<Option<Change>>,
-    /// For each of `changes`, the key that its relation had.
+    /// For each of `changes` and that deletion, the key that its relation had.
     relation_keys: Vec<Option<RelationKey>>,
 }
 
@@ -36,25 +42,43 @@ impl Claim for Step {
 }
 
 impl Step {
+    fn replan_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
+        let mut changes = (self.plan_changes)(catalog)?;
+        changes.retain(|change| !matches!(change, Change::DeleteRows { .. }));
+        Ok(changes)
+    }
+
     /// Returns the changes, provided that on `catalog` the statement has the effect that its client has seen.
+    ///
+    /// A rename redirects the views of its relation, and a cascade drops them. Those changes of one view commute, so
+    /// transactions that replace different tables of a view do not conflict.
     fn validate_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
+        let mut changes = Vec::new();
         for (change, overwritten) in self.changes.iter().zip(&self.overwritten) {
-            let is_unchanged = match (&catalog.get_overwritten_state(change), overwritten) {
+            match (&catalog.get_overwritten_state(change), overwritten) {
+                (None, None) => {}
                 (
                     Some(Change::AddFiles { files, .. }),
                     Some(Change::AddFiles { files: earlier_files, .. }),
-                ) => have_same_rows(files, earlier_files),
-                (state, earlier_state) => state == earlier_state,
-            };
-            if !is_unchanged {
-                return Err(build_conflict_error(describe_conflict(change)));
+                ) if have_same_rows(files, earlier_files) => {}
+                (Some(state), Some(earlier_state)) if is_equal_except_redirects(state, earlier_state) => {}
+                (Some(Change::SetRelation { relation: None, .. }), Some(earlier_state))
+                    if is_view_redirect_or_removal(change, earlier_state) =>
+                {
+                    continue;
+                }
+                _ => return Err(build_conflict_error(describe_conflict(change))),
+            }
+            changes.push(change.clone());
+        }
+        for replanned in self.replan_changes(catalog).map_err(build_conflict_error)? {
+            if !changes.contains(&replanned) {
+                let change = changes.iter_mut().find(|change| is_equal_except_redirects(change, &replanned));
+                *change.ok_or_else(|| build_conflict_error(describe_conflict(&replanned)))? =
+                    replanned.clone();
             }
         }
-        let changes = (self.plan_changes)(catalog).map_err(build_conflict_error)?;
-        match changes.iter().find(|change| !self.changes.contains(change)) {
-            Some(change) => Err(build_conflict_error(describe_conflict(change))),
-            None => Ok(self.changes.clone()),
-        }
+        Ok(changes)
     }
 
     /// Returns whether it changes the relation that has `relation_id`, or the one that was at `key`.
@@ -67,11 +91,30 @@ impl Step {
     }
 }
 
-/// Returns the table whose files `change` adds or removes.
+/// Returns whether two changes differ at most in the current names of the relations that a view reads.
+fn is_equal_except_redirects(left: &Change, right: &Change) -> bool {
+    let erase_names = |change: &Change| {
+        let Change::SetRelation { key, relation: Some(view) } = change else { return None };
+        let mut view = Relation::clone(view);
+        let Definition::View { dependencies, .. } = &mut view.definition else { return None };
+        dependencies.iter_mut().for_each(|used| used.key.name.clear());
+        Some((key.clone(), view))
+    };
+    left == right || erase_names(left).is_some_and(|view| Some(view) == erase_names(right))
+}
+
+fn is_view_redirect_or_removal(change: &Change, overwritten: &Change) -> bool {
+    matches!(overwritten, Change::SetRelation { relation: Some(view), .. } if matches!(view.definition, Definition::View { .. }))
+        && (matches!(change, Change::SetRelation { relation: None, .. })
+            || is_equal_except_redirects(change, overwritten))
+}
+
+/// Returns the table whose files or rows `change` adds or removes.
 fn get_table_id(change: &Change) -> Option<RelationId> {
     match *change {
         Change::AddFiles { relation_id, .. }
         | Change::RemoveFiles { relation_id, .. }
+        | Change::DeleteRows { relation_id, .. }
         | Change::RemoveAllFiles { relation_id } => Some(relation_id),
         _ => None,
     }
@@ -110,13 +153,30 @@ fn describe_conflict(change: &Change) -> String {
     }
 }
 
-fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
+pub(crate) fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
     error!(SourceChanged, "could not serialize access, and nothing was committed: {cause}")
+}
+
+async fn rebase_all(
+    deletions: &mut BTreeMap<usize, PendingDeletion>,
+    store: &Store,
+    committed: &Catalog,
+) -> Result<()> {
+    for deletion in deletions.values_mut() {
+        store.limit_stall(false, Box::pin(deletion.rebase_vectors(store, committed))).await?;
+    }
+    Ok(())
 }
 
 #[derive(Default)]
 pub struct CatalogTransaction {
     steps: Vec<Arc<Step>>,
+    /// By the index of their step.
+    deletions: BTreeMap<usize, PendingDeletion>,
+    /// The committed catalog in which the running statement looks for rows to delete.
+    deletion_base: Weak<Catalog>,
+    /// The schemas, relations and files that every statement sees, under `REPEATABLE READ`.
+    snapshot: Option<(Arc<Catalog>, Arc<TableClaim>)>,
     /// What was committed at each key when the transaction first read the relation there.
     read_relations: BTreeMap<RelationKey, Option<Arc<Relation>>>,
     /// The same for the files of each table, with its name.
@@ -158,28 +218,94 @@ impl CatalogTransaction {
         changes.any(|change| matches!(change, Change::SetRelation { key, .. } if key.schema_id == SchemaId::TEMPORARY))
     }
 
-    /// Returns `committed` with the session's temporary relations and the transaction's changes.
-    pub fn overlay_changes(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
-        let changes = self.temporary_relations.0.iter().chain(self.list_changes());
-        changes.for_each(|change| Arc::make_mut(&mut committed).apply_change(change.clone()));
+    /// Makes all further statements see the tables that are committed now, unless an earlier call has fixed them.
+    /// Returns an estimate of the memory that this call retains.
+    pub async fn fix_snapshot(this: &Mutex<Self>, store: &Store) -> Result<usize> {
+        if this.lock().snapshot.is_some() {
+            return Ok(0);
+        }
+        let catalog = store.read_catalog().await?;
+        // Versions of the catalog share the definitions and the files, but not their indexes.
+        let entry_sizes = catalog.list_relations().map(|(key, relation)| {
+            SNAPSHOT_ENTRY_BYTES + key.name.len() + size_of_val(&catalog.get_files(relation.id)[..])
+        });
+        let byte_count = entry_sizes.sum();
+        this.lock().snapshot = Some((catalog.clone(), store.claim_tables_for_transaction(catalog)));
+        Ok(byte_count)
+    }
+
+    /// Returns the committed catalog that a statement sees, and the result of [`Self::overlay_changes`] for it.
+    /// Fails if the transaction has changed a row that is deleted there.
+    pub async fn read_catalog(this: &Mutex<Self>, store: &Store) -> Result<(Arc<Catalog>, Arc<Catalog>)> {
+        // In this order, a concurrent call cannot give the deletions a later base than `committed`.
+        let mut deletions = this.lock().deletions.clone();
+        let newest = store.read_catalog().await?;
+        let committed = this.lock().apply_snapshot(newest);
+        rebase_all(&mut deletions, store, &committed).await?;
+        let mut transaction = this.lock();
+        transaction.deletions = deletions;
+        Ok((committed.clone(), transaction.overlay_changes(committed)))
+    }
+
+    /// Fails if the transaction has changed a row that is deleted in `committed`.
+    pub async fn rebase_deletions(this: &Mutex<Self>, store: &Store, committed: &Catalog) -> Result<()> {
+        let mut deletions = this.lock().deletions.clone();
+        rebase_all(&mut deletions, store, committed).await.map(|()| this.lock().deletions = deletions)
+    }
+
+    fn apply_snapshot(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
+        if let Some((snapshot, _)) =
+            self.snapshot.as_ref().filter(|(snapshot, _)| snapshot.version < committed.version)
+        {
+            let catalog = Arc::make_mut(&mut committed);
+            catalog.version = snapshot.version;
+            catalog.schemas.clone_from(&snapshot.schemas);
+            catalog.relations.clone_from(&snapshot.relations);
+            catalog.files.clone_from(&snapshot.files);
+        }
         committed
     }
 
-    /// Adds the changes that `plan_changes` returns for the cached catalog of `store` with the earlier steps.
+    /// Returns `committed` with the transaction's snapshot and changes, and the session's temporary relations.
+    pub fn overlay_changes(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
+        let mut catalog = self.apply_snapshot(committed);
+        // A deletion applies only to files that its table has, so its order among later changes does not matter.
+        let changes = self.temporary_relations.0.iter().chain(self.list_changes()).cloned();
+        let changes = changes.chain(self.deletions.values().map(PendingDeletion::build_change));
+        changes.for_each(|change| Arc::make_mut(&mut catalog).apply_change(change));
+        catalog
+    }
+
+    /// Notes that the next step may have a [`Change::DeleteRows`], for rows that its statement has found in `committed`.
+    /// The caller holds that until the step is added.
+    pub fn begin_deletion(&mut self, committed: &Arc<Catalog>) {
+        self.deletion_base = Arc::downgrade(committed);
+    }
+
+    /// Adds the changes that `plan_changes` returns for `catalog`, which has those of the earlier steps.
     /// Returns an estimate of their memory.
     pub fn add_step(
         &mut self,
         store: &Store,
+        catalog: &Catalog,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
     ) -> Result<usize> {
-        let catalog = self.overlay_changes(store.get_cached_catalog());
-        let changes = plan_changes(&catalog)?;
-        let byte_count = estimate_bytes(&changes);
+        let mut changes = plan_changes(catalog)?;
+        let (mut byte_count, relation_keys) =
+            (estimate_bytes(&changes), list_relation_keys(catalog, &changes));
+        if let Some(Change::DeleteRows { relation_id, vectors }) =
+            changes.pop_if(|change| matches!(change, Change::DeleteRows { .. }))
+        {
+            let base = std::mem::take(&mut self.deletion_base).upgrade();
+            let base = base.ok_or_else(|| error!(Internal, "begin_deletion was not called"))?;
+            byte_count += size_of_val(&base.get_files(relation_id)[..]);
+            self.deletions.insert(self.steps.len(), PendingDeletion::new(store, base, relation_id, vectors));
+        }
         if !changes.is_empty() {
             let overwritten = changes.iter().map(|change| catalog.get_overwritten_state(change)).collect();
             self.steps.push(store.register_claim(Step {
                 plan_changes: Box::new(plan_changes),
-                relation_keys: list_relation_keys(&catalog, &changes),
+                relation_keys,
                 changes,
                 overwritten,
             }));
@@ -193,6 +319,7 @@ impl CatalogTransaction {
 
     pub fn truncate_steps(&mut self, step_count: usize) {
         self.steps.truncate(step_count);
+        self.deletions.split_off(&step_count);
     }
 
     /// Notes that a statement on the catalog `committed` reads `relation`. The transaction may then replace, drop or empty
@@ -219,7 +346,14 @@ impl CatalogTransaction {
         let mut catalog = self.add_temporary_relations(committed);
         for step in &self.steps[..=last_index] {
             if is_relevant(step) {
-                step.validate_changes(&catalog)?;
+                let changes = step.validate_changes(&catalog)?;
+                let is_outdated = |change: &&Change| {
+                    matches!(change, Change::SetRelation { key: changed_key, .. } if changed_key == key)
+                        && !changes.contains(change)
+                };
+                if let Some(change) = step.changes.iter().find(is_outdated) {
+                    return Err(build_conflict_error(describe_conflict(change)));
+                }
             }
             step.changes.iter().for_each(|change| catalog.apply_change(change.clone()));
         }
@@ -227,7 +361,7 @@ impl CatalogTransaction {
     }
 
     /// Returns the changes that commit the transaction on `committed`, and the temporary relations after it.
-    /// A conflict is `SourceChanged`.
+    /// A conflict is `SourceChanged`. Call [`Self::rebase_deletions`] first.
     ///
     /// If `is_single_statement`, no later statement has seen its changes, so it runs as if it had started now.
     pub fn plan_commit(
@@ -249,11 +383,12 @@ impl CatalogTransaction {
         }
         let (mut catalog, mut all_changes) = (self.add_temporary_relations(committed), Vec::new());
         let mut temporary_ids = BTreeSet::from_iter(catalog.list_temporary_ids());
-        for step in &self.steps {
-            let changes = match is_single_statement {
-                true => (step.plan_changes)(&catalog)?,
+        for (index, step) in self.steps.iter().enumerate() {
+            let mut changes = match is_single_statement {
+                true => step.replan_changes(&catalog)?,
                 false => step.validate_changes(&catalog)?,
             };
+            changes.extend(self.deletions.get(&index).map(PendingDeletion::build_change));
             changes.iter().for_each(|change| catalog.apply_change(change.clone()));
             temporary_ids.extend(catalog.list_temporary_ids());
             all_changes.extend(select_durable_changes(changes, &temporary_ids));

@@ -5,11 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::catalog::model::FileRemoval;
 use crate::{Catalog, Manifest, RelationId, ResultRead, Store};
+
+/// A transaction that stays open cannot keep deleted rows in the store for longer than this.
+const TRANSACTION_CLAIM_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claims {
@@ -27,6 +32,12 @@ impl Claims {
     pub(crate) fn add_table(&mut self, relation_id: RelationId, version: u64) {
         let oldest_version = self.table_versions.entry(relation_id).or_insert(version);
         *oldest_version = version.min(*oldest_version);
+    }
+
+    /// Claims the results of the merges of claimed files, in which a transaction finds the rows that it has deleted.
+    pub(crate) fn add_merges(&mut self, catalog: &Catalog) {
+        let removals = catalog.removed_files.values().filter(|removal| self.includes_file(removal));
+        self.query_ids.extend(catalog.find_merges(removals).into_values().cloned());
     }
 
     pub(crate) fn includes_file(&self, removal: &FileRemoval) -> bool {
@@ -51,6 +62,7 @@ impl Claim for Manifest {
 /// Keeps the files of the managed tables that one statement reads, even if later commits remove them.
 pub struct TableClaim {
     version: u64,
+    deadline: Option<Instant>,
     /// While the statement is being planned, it may yet open any table of this catalog.
     catalog: Mutex<Option<Arc<Catalog>>>,
     opened_ids: Mutex<Vec<RelationId>>,
@@ -69,6 +81,9 @@ impl TableClaim {
 
 impl Claim for TableClaim {
     fn add_claims(&self, claims: &mut Claims, newest: &Catalog) {
+        if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            return;
+        }
         let catalog = self.catalog.lock().clone();
         let tables = catalog.iter().flat_map(|catalog| &catalog.files);
         let changed_ids = tables.filter(|(id, files)| newest.files.get(id) != Some(files)).map(|(&id, _)| id);
@@ -79,7 +94,16 @@ impl Claim for TableClaim {
 impl Store {
     /// Claims every table of `catalog`, until the result is narrowed or dropped.
     pub fn claim_tables(&self, catalog: Arc<Catalog>) -> Arc<TableClaim> {
+        self.claim_tables_until(catalog, None)
+    }
+
+    pub(crate) fn claim_tables_for_transaction(&self, catalog: Arc<Catalog>) -> Arc<TableClaim> {
+        self.claim_tables_until(catalog, Some(Instant::now() + TRANSACTION_CLAIM_TIMEOUT))
+    }
+
+    fn claim_tables_until(&self, catalog: Arc<Catalog>, deadline: Option<Instant>) -> Arc<TableClaim> {
         self.register_claim(TableClaim {
+            deadline,
             version: catalog.version,
             catalog: Mutex::new(Some(catalog)),
             opened_ids: Mutex::default(),

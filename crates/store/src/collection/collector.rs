@@ -158,6 +158,7 @@ impl Collector {
         let mut lost_queries = reading.await.inspect_err(|_| {
             self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
         })?;
+        pass.claims.add_merges(&self.store.get_cached_catalog());
         // These two free space, so they precede the catalog's writes, which a full store refuses.
         self.collect_results(&mut pass).await?;
         if is_expiry_due && let Err(error) = self.expire_objects(&pass).await {

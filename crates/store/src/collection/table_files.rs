@@ -11,6 +11,7 @@ use plimsoll_protocol::result::ResultTarget;
 use plimsoll_storage::block_checksums::get_checksum_path;
 
 use crate::catalog::log::{Transaction, get_version_key};
+use crate::catalog::model::FileRemoval;
 use crate::collection::collector::{Collector, Pass};
 use crate::collection::reserve::skip_full_store;
 use crate::objects::document::{Document, skip_unreadable};
@@ -25,11 +26,7 @@ const EMPTY_TABLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 impl Catalog {
     /// Returns the attempts whose directories have a file of a table.
     pub(crate) fn list_referenced_attempts(&self) -> HashSet<AttemptId> {
-        self.files
-            .values()
-            .flat_map(|files| files.iter())
-            .filter_map(|file| parse_attempt_id(&file.key))
-            .collect()
+        self.list_file_keys().filter_map(|key| parse_attempt_id(key)).collect()
     }
 }
 
@@ -111,13 +108,16 @@ impl Collector {
     async fn list_retained_attempts(&self, catalog: &Catalog) -> Result<HashSet<AttemptId>> {
         let mut attempts = HashSet::new();
         for (key, removal) in catalog.removed_files.iter() {
-            if let Some(deadline) = removal.retained_until
-                && self.store.estimate_time().await? < deadline
-            {
+            if self.is_retained(removal).await? {
                 attempts.extend(parse_attempt_id(key));
             }
         }
         Ok(attempts)
+    }
+
+    async fn is_retained(&self, removal: &FileRemoval) -> Result<bool> {
+        let Some(deadline) = removal.retained_until else { return Ok(false) };
+        Ok(self.store.estimate_time().await? < deadline)
     }
 
     /// Returns the directories of the pending write `query_id`, if it is abandoned.
@@ -143,12 +143,11 @@ impl Collector {
     async fn delete_unused_files(&mut self, pass: &Pass, attempts: &HashSet<AttemptId>) -> Result<bool> {
         let catalog = self.store.get_cached_catalog();
         let (mut retained, mut expired_keys) = (catalog.list_referenced_attempts(), Vec::new());
-        let backup_attempts = self.list_retained_attempts(&catalog).await?;
         self.deleted_keys.retain(|key| catalog.removed_files.contains_key(key));
         for (key, removal) in catalog.removed_files.iter() {
             let attempt_id = parse_attempt_id(key).filter(|id| attempts.contains(id));
             let Some(attempt_id) = attempt_id.filter(|_| !self.deleted_keys.contains(key)) else { continue };
-            if pass.claims.includes_file(removal) || backup_attempts.contains(&attempt_id) {
+            if pass.claims.includes_file(removal) || self.is_retained(removal).await? {
                 retained.insert(attempt_id);
             } else if self.is_unclaimed(pass, attempt_id, key.clone()) {
                 expired_keys.push((attempt_id, key));

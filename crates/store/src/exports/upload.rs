@@ -323,7 +323,7 @@ impl TemporaryTable<'_> {
         let (key, byte_count) = (format!("{prefix}/{TEMPORARY_FILE_NAME}"), upload.byte_count);
         upload.finish(Ok(())).await?;
         store.put_new(&get_checksum_path(&key), content.into()).await?;
-        Ok(DataFile { key, byte_count, has_checksums: true, source_fingerprint: None })
+        Ok(DataFile { key, byte_count, has_checksums: true, ..DataFile::default() })
     }
 }
 

@@ -219,7 +219,7 @@ impl Store {
             );
         }
         let build_file = |(key, byte_count)| {
-            Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums, source_fingerprint: None })
+            Arc::new(DataFile { key, byte_count, has_checksums: *has_checksums, ..DataFile::default() })
         };
         Ok(Arc::new(sizes.into_iter().map(build_file).collect()))
     }

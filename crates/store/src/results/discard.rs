@@ -3,6 +3,7 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::ops::Range;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, QueryId};
@@ -45,9 +46,9 @@ impl Store {
         target: ResultTarget,
         attempt_id: AttemptId,
         partition: u32,
-        part_count: u32,
+        sequences: Range<u32>,
     ) -> Result<()> {
-        for sequence in 0..part_count {
+        for sequence in sequences {
             let key = get_part_key(target, attempt_id, partition, sequence);
             match self.directory {
                 Some(_) => self.remove_path(&key, |path| fs::remove_file(path)).await?,

@@ -10,5 +10,6 @@ mod parquet_leaves;
 pub(crate) mod part_file;
 pub(crate) mod part_upload;
 pub(crate) mod reader;
+pub(crate) mod streams;
 pub(crate) mod upload_probe;
 pub(crate) mod writer;

@@ -15,10 +15,10 @@ use plimsoll_protocol::result::{ResultPart, ResultTarget};
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio_util::sync::CancellationToken;
 
-use crate::Store;
 use crate::objects::layout::{RESULT_PREFIX, TABLE_PREFIX};
 use crate::results::directory_file::DirectoryFile;
 use crate::results::part_upload::StagedPart;
+use crate::{PartStream, Store};
 
 const BUFFER_BYTES: usize = 32 << 10;
 /// Only the leading partitions store a part inline, which bounds a manifest's size.
@@ -53,6 +53,7 @@ pub(crate) fn get_part_key(
     partition: u32,
     sequence: u32,
 ) -> String {
+    let target = PartStream::from_sequence(sequence).get_target(target);
     format!("{}/{}", get_attempt_prefix(target, attempt_id), get_part_name(target, partition, sequence))
 }
 

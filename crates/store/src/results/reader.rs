@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::objects::layout::FORMAT_KEY;
 use crate::results::part_file::get_part_key;
-use crate::{DataFile, DataFiles, Manifest, Outcome, STORE_OUTAGE_TIMEOUT, Store, StoreAccess};
+use crate::{DataFile, DataFiles, Manifest, Outcome, PartStream, STORE_OUTAGE_TIMEOUT, Store, StoreAccess};
 
 /// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.
 const READ_PERMIT_BYTES: u64 = 2 << 20;
@@ -88,7 +88,7 @@ impl ResultReader {
                 return Ok(part);
             }
             *cached = Some(match self.parts[index].is_inline {
-                true => self.load_part(&*self.reload_manifest().await?, index).await?,
+                true => self.load_part(&self.reload_manifest().await?, index).await?,
                 false => self.load_part(&self.manifest, index).await?,
             });
         }
@@ -112,10 +112,12 @@ impl ResultReader {
         self.parts.partition_point(|entry| entry.end_row <= row_index)
     }
 
-    async fn reload_manifest(&self) -> Result<Arc<Manifest>> {
+    async fn reload_manifest(&self) -> Result<Manifest> {
         let query_id = self.manifest.attempt_id.query_id;
         match self.store.read_outcome(query_id).await? {
-            Some(Outcome::Published(manifest)) => Ok(manifest),
+            Some(Outcome::Published(manifest)) => {
+                Ok(manifest.select_stream(PartStream::from_sequence(self.manifest.parts[0].sequence)))
+            }
             _ => bail!(UndefinedObject, "the result of query {query_id} has expired"),
         }
     }
@@ -212,16 +214,16 @@ impl Store {
             key: get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence),
             byte_count: part.byte_count,
             has_checksums: true,
-            source_fingerprint: None,
+            ..DataFile::default()
         });
         Ok(Arc::new(files.map(Arc::new).collect()))
     }
 
     /// Calls `verify` again after a storage error, if the store answers within [`OUTAGE_TIMEOUT`] of the first call.
-    async fn retry_after_outage<Verification: Future<Output = Result<()>>>(
+    pub(crate) async fn retry_after_outage<T, Verification: Future<Output = Result<T>>>(
         &self,
         verify: impl Fn() -> Verification,
-    ) -> Result<()> {
+    ) -> Result<T> {
         let deadline = Instant::now() + OUTAGE_TIMEOUT + OUTAGE_POLL_INTERVAL;
         let wait_for_answer = async {
             loop {
@@ -240,6 +242,13 @@ impl Store {
             }
             outcome => outcome,
         }
+    }
+
+    /// Verifies and decodes one part, outside any pool.
+    pub(crate) async fn read_batches(&self, manifest: &Manifest, index: usize) -> Result<Vec<RecordBatch>> {
+        let reading = self.retry_after_outage(|| self.read_part(manifest, index));
+        let content = self.limit_outage(StoreAccess::Read, reading).await?;
+        decode_part(content, &manifest.schema, manifest.parts[index].row_count)
     }
 
     async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {

@@ -11,23 +11,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_page::Batch;
 use plimsoll_protocol::execution::AttemptId;
-use plimsoll_protocol::result::{ColumnConstraint, ResultPart, ResultSpec, ResultTarget};
+use plimsoll_protocol::result::{
+    CHANGE_COLUMN_COUNT, ColumnConstraint, ResultPart, ResultSpec, ResultTarget, RowOperation,
+};
 use plimsoll_protocol::{Error, Result, error};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::Store;
+use crate::deletions::records::{RECORD_TYPES, RowAddress, encode_records};
 use crate::results::constraints::{check_row_sizes, enforce_constraints};
 use crate::results::manifest::check_quota;
 use crate::results::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
 use crate::results::part_file::{Destination, PartFile, get_attempt_prefix};
+use crate::{PartStream, Store};
 
 /// A coordinator holds whole Arrow parts in memory while it delivers them.
 const ARROW_PART_BYTES: u64 = 8 << 20;
@@ -43,18 +46,30 @@ const MAX_SLOT_COUNT: usize = 16;
 const SLOT_INTERVAL_BYTES: u64 = 8 << 20;
 /// What each slot after the first reserves for its buffers and its empty encoder.
 const SLOT_BYTES: usize = 1 << 20;
+/// A filtered copy of a batch, or else its records while they are built and encoded, if each row has its own.
+const CHANGE_SCRATCH_BYTES: usize = 2 << 20;
 
-pub struct ResultWriter(Arc<SharedState>);
+pub struct ResultWriter {
+    rows: Arc<StreamState>,
+    changes: Option<ChangeStreams>,
+    constraints: Vec<ColumnConstraint>,
+}
 
-struct SharedState {
+/// The further streams of a query that [changes a table's rows](RowOperation).
+struct ChangeStreams {
+    positions: Arc<StreamState>,
+    returned: Arc<StreamState>,
+}
+
+struct StreamState {
     destination: Destination,
     schema: SchemaRef,
     quota_bytes: u64,
-    constraints: Vec<ColumnConstraint>,
     memory: QueryMemory,
     slots: [Mutex<State>; MAX_SLOT_COUNT],
     slot_usage: Mutex<SlotUsage>,
-    part_count: AtomicU32,
+    first_sequence: u32,
+    next_sequence: AtomicU32,
     written_bytes: AtomicU64,
     /// The value of `written_bytes` when the parts of all partitions were last measured.
     measured_at_bytes: AtomicU64,
@@ -69,8 +84,10 @@ struct SlotUsage {
 
 struct State {
     encoder: Option<Encoder>,
+    /// That of the latest part.
+    sequence: u32,
     row_count: u64,
-    /// The bytes of the slot's parts that are counted in [`SharedState::written_bytes`].
+    /// The bytes of the slot's parts that are counted in [`StreamState::written_bytes`].
     counted_bytes: u64,
     parts: Vec<ResultPart>,
     reservation: Reservation,
@@ -94,28 +111,125 @@ impl ResultWriter {
         memory: &QueryMemory,
         staging_directory: &Path,
     ) -> Self {
+        let destination = Destination {
+            store,
+            target: spec.target,
+            attempt_id,
+            partition,
+            staging_directory: staging_directory.into(),
+            cancellation: CancellationToken::new(),
+            created_at: tokio::time::Instant::now(),
+        };
+        let create_stream =
+            |stream, types: &[DataType]| StreamState::new(&destination, stream, spec, types, memory);
+        let changes_rows = spec.target == ResultTarget::Table && types.len() > spec.column_names.len();
+        let (row_types, other_types) =
+            types.split_at(if changes_rows { spec.column_names.len() } else { types.len() });
+        let create_change_streams = || ChangeStreams {
+            positions: create_stream(PartStream::Positions, &RECORD_TYPES),
+            returned: create_stream(PartStream::Returned, &other_types[CHANGE_COLUMN_COUNT..]),
+        };
+        Self {
+            rows: create_stream(PartStream::Rows, row_types),
+            changes: changes_rows.then(create_change_streams),
+            constraints: spec.constraints.clone(),
+        }
+    }
+
+    /// Dropping the result ends every wait for the store within seconds, on whichever thread, and so releases the writer.
+    pub fn create_cancellation_guard(&self) -> DropGuard {
+        self.rows.destination.cancellation.clone().drop_guard()
+    }
+
+    /// Returns the scratch that a task needs to call [`Self::write`], beyond that of any operator.
+    pub fn get_scratch_bytes(&self) -> usize {
+        match self.rows.destination.target {
+            ResultTarget::Table if self.changes.is_some() => {
+                compute_scratch_bytes(&self.rows.schema) + CHANGE_SCRATCH_BYTES
+            }
+            ResultTarget::Table => compute_scratch_bytes(&self.rows.schema),
+            ResultTarget::Client | ResultTarget::Memory => 0,
+        }
+    }
+
+    /// Appends rows. The result keeps the order of the calls, unless any overlap.
+    pub fn write(&self, batch: Batch) -> Result<()> {
+        let Some(ChangeStreams { positions, returned }) =
+            self.changes.as_ref().filter(|_| batch.row_count > 0)
+        else {
+            return self.write_rows(batch).map(drop);
+        };
+        let (row_columns, other_columns) = batch.columns.split_at(self.rows.schema.fields().len());
+        let (change_columns, returned_columns) = other_columns.split_at(CHANGE_COLUMN_COUNT);
+        let operations = change_columns[CHANGE_COLUMN_COUNT - 1].as_primitive::<Int32Type>();
+        let is_written =
+            BooleanArray::from_unary(operations, |operation| operation != RowOperation::Delete as i32);
+        let start =
+            self.write_rows(Batch::new(row_columns.into(), batch.row_count).filter_rows(&is_written)?)?;
+        positions.write_batch(encode_records(change_columns, start)?)?;
+        if !returned_columns.is_empty() {
+            returned.write_batch(Batch::new(returned_columns.into(), batch.row_count))?;
+        }
+        Ok(())
+    }
+
+    fn write_rows(&self, batch: Batch) -> Result<RowAddress> {
+        if batch.row_count == 0 {
+            return Ok(RowAddress::default());
+        }
+        self.rows.write_batch(enforce_constraints(batch, &self.constraints).map_err(|(_, error)| error)?)
+    }
+
+    /// Makes all parts durable and returns them.
+    pub fn finish(&self) -> Result<Vec<ResultPart>> {
+        let (rows, destination) = (&self.rows, &self.rows.destination);
+        // A table with no rows still needs a file for its schema.
+        if destination.target == ResultTarget::Table
+            && destination.partition == 0
+            && rows.next_sequence.load(Relaxed) == 0
+            && !rows.schema.fields().is_empty()
+        {
+            rows.lock_slot(0)
+                .update(|state| rows.open_part(&mut state.encoder, &mut state.sequence).map(drop))?;
+        }
+        let mut streams = vec![rows];
+        streams.extend(self.changes.iter().flat_map(|changes| [&changes.positions, &changes.returned]));
+        let mut parts = Vec::new();
+        for stream in &streams {
+            for mut state in (0..MAX_SLOT_COUNT).map(|slot| stream.lock_slot(slot)) {
+                state.update(State::close_part)?;
+                parts.append(&mut state.parts);
+            }
+        }
+        parts.sort_unstable_by_key(|part| part.sequence);
+        streams.iter().for_each(|stream| stream.is_finished.store(true, Relaxed));
+        Ok(parts)
+    }
+}
+
+impl StreamState {
+    fn new(
+        destination: &Destination,
+        stream: PartStream,
+        spec: &ResultSpec,
+        types: &[DataType],
+        memory: &QueryMemory,
+    ) -> Arc<Self> {
         let fields = types.iter().enumerate().map(|(index, data_type)| {
-            Field::new(spec.column_names.get(index).map_or("", String::as_str), data_type.clone(), true)
+            let name = spec.column_names.get(index).filter(|_| stream == PartStream::Rows);
+            Field::new(name.map_or("", String::as_str), data_type.clone(), true)
         });
-        let reservation = memory.create_reservation(Usage::State);
-        let staging_directory = staging_directory.into();
-        let shared = Arc::new(SharedState {
-            destination: Destination {
-                store,
-                target: spec.target,
-                attempt_id,
-                partition,
-                staging_directory,
-                cancellation: CancellationToken::new(),
-                created_at: tokio::time::Instant::now(),
-            },
+        let (reservation, target) =
+            (memory.create_reservation(Usage::State), stream.get_target(destination.target));
+        let state = Arc::new(Self {
+            destination: Destination { target, ..destination.clone() },
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             quota_bytes: spec.quota_bytes,
-            constraints: spec.constraints.clone(),
             memory: memory.clone(),
             slots: std::array::from_fn(|_| {
                 Mutex::new(State {
                     encoder: None,
+                    sequence: 0,
                     row_count: 0,
                     counted_bytes: 0,
                     parts: vec![],
@@ -124,65 +238,29 @@ impl ResultWriter {
                 })
             }),
             slot_usage: Mutex::new(SlotUsage { call_counts: vec![0], reservation }),
-            part_count: 0.into(),
+            first_sequence: stream.get_first_sequence(),
+            next_sequence: stream.get_first_sequence().into(),
             written_bytes: 0.into(),
             measured_at_bytes: 0.into(),
             is_finished: false.into(),
         });
-        if spec.target == ResultTarget::Table {
-            memory.register_holder(Arc::downgrade(&shared) as Weak<dyn Revocable>);
+        if target == ResultTarget::Table {
+            memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         }
-        Self(shared)
+        state
     }
 
-    /// Dropping the result ends every wait for the store within seconds, on whichever thread, and so releases the writer.
-    pub fn create_cancellation_guard(&self) -> DropGuard {
-        self.0.destination.cancellation.clone().drop_guard()
-    }
-
-    /// Returns the scratch that a task needs to call [`Self::write`], beyond that of any operator.
-    pub fn get_scratch_bytes(&self) -> usize {
-        if self.0.destination.target == ResultTarget::Table {
-            compute_scratch_bytes(&self.0.schema)
-        } else {
-            0
-        }
-    }
-
-    /// Appends rows. The result keeps the order of the calls, unless any overlap.
-    pub fn write(&self, batch: Batch) -> Result<()> {
-        if batch.row_count == 0 {
-            return Ok(());
-        }
-        let batch = enforce_constraints(batch, &self.0.constraints).map_err(|(_, error)| error)?;
-        let slot = self.0.choose_slot();
-        let result = self.0.lock_slot(slot).update(|state| self.0.append(state, batch));
-        self.0.slot_usage.lock().call_counts[slot] -= 1;
+    /// Returns where the first row of `batch` is. The others follow it in the same part.
+    fn write_batch(&self, batch: Batch) -> Result<RowAddress> {
+        let slot = self.choose_slot();
+        let result = self.lock_slot(slot).update(|state| {
+            let position = state.row_count;
+            self.append(state, batch).map(|()| RowAddress { sequence: state.sequence, position })
+        });
+        self.slot_usage.lock().call_counts[slot] -= 1;
         result
     }
 
-    /// Makes all parts durable and returns them.
-    pub fn finish(&self) -> Result<Vec<ResultPart>> {
-        let destination = &self.0.destination;
-        // A table with no rows still needs a file for its schema.
-        if destination.target == ResultTarget::Table
-            && destination.partition == 0
-            && self.0.part_count.load(Relaxed) == 0
-        {
-            self.0.lock_slot(0).update(|state| self.0.open_part(&mut state.encoder).map(drop))?;
-        }
-        let mut parts = Vec::new();
-        for mut state in (0..MAX_SLOT_COUNT).map(|slot| self.0.lock_slot(slot)) {
-            state.update(State::close_part)?;
-            parts.append(&mut state.parts);
-        }
-        parts.sort_unstable_by_key(|part| part.sequence);
-        self.0.is_finished.store(true, Relaxed);
-        Ok(parts)
-    }
-}
-
-impl SharedState {
     /// Returns the least busy slot. Slots are added as the result grows, so that few parts are small.
     fn choose_slot(&self) -> usize {
         let SlotUsage { call_counts, reservation } = &mut *self.slot_usage.lock();
@@ -206,11 +284,16 @@ impl SharedState {
         })
     }
 
-    fn open_part<'a>(&self, open_encoder: &'a mut Option<Encoder>) -> Result<&'a mut Encoder> {
+    fn open_part<'a>(
+        &self,
+        open_encoder: &'a mut Option<Encoder>,
+        sequence: &mut u32,
+    ) -> Result<&'a mut Encoder> {
         if let Some(encoder) = open_encoder.take() {
             return Ok(open_encoder.insert(encoder));
         }
-        let file = PartFile::new(self.destination.clone(), self.part_count.fetch_add(1, Relaxed));
+        *sequence = self.next_sequence.fetch_add(1, Relaxed);
+        let file = PartFile::new(self.destination.clone(), *sequence);
         Ok(open_encoder.insert(match self.destination.target {
             ResultTarget::Client | ResultTarget::Memory => Encoder::Arrow(Box::new(
                 StreamWriter::try_new(file, &self.schema).map_err(build_write_error)?,
@@ -223,7 +306,7 @@ impl SharedState {
 
     fn append(&self, state: &mut State, batch: Batch) -> Result<()> {
         state.row_count += batch.row_count as u64;
-        let (part_bytes, is_part_full) = match self.open_part(&mut state.encoder)? {
+        let (part_bytes, is_part_full) = match self.open_part(&mut state.encoder, &mut state.sequence)? {
             Encoder::Arrow(writer) => {
                 let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
                 let batch = RecordBatch::try_new_with_options(
@@ -273,7 +356,7 @@ impl SharedState {
 }
 
 /// The attempt cannot be published without this partition, and its coordinator may be lost.
-impl Drop for SharedState {
+impl Drop for StreamState {
     fn drop(&mut self) {
         // A Parquet encoder flushes when it is dropped, which must not wait for the store on a runtime's thread.
         self.destination.cancellation.cancel();
@@ -281,10 +364,10 @@ impl Drop for SharedState {
             return;
         }
         let Destination { store, target, attempt_id, partition, .. } = self.destination.clone();
-        let part_count = self.part_count.load(Relaxed);
+        let sequences = self.first_sequence..self.next_sequence.load(Relaxed);
         // If this fails, a collector deletes the parts.
         let deletion =
-            async move { _ = store.discard_partition(target, attempt_id, partition, part_count).await };
+            async move { _ = store.discard_partition(target, attempt_id, partition, sequences).await };
         self.destination.store.storage.get_runtime().spawn(deletion.boxed());
     }
 }
@@ -310,7 +393,7 @@ impl State {
     }
 }
 
-impl Revocable for SharedState {
+impl Revocable for StreamState {
     fn get_revocable_bytes(&self) -> usize {
         self.slots.iter().filter_map(Mutex::try_lock).map(|state| state.reservation.get_bytes()).sum()
     }

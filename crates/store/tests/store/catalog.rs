@@ -74,7 +74,7 @@ async fn transactions_conflict_only_if_they_remove_the_same_file() {
     };
     let transactions = [first, build_removal(0), second, build_removal(1), build_removal(0)].map(|change| {
         let mut transaction = CatalogTransaction::default();
-        transaction.add_step(&store, move |_| Ok(vec![change.clone()])).unwrap();
+        transaction.add_step(&store, &store.get_cached_catalog(), move |_| Ok(vec![change.clone()])).unwrap();
         transaction
     });
     let mut sqlstates = Vec::new();

@@ -40,7 +40,7 @@ use self::sample::{Omissions, SampleLimits, SampledFile, visit_sample};
 pub(crate) use self::shared_listings::SharedListings;
 pub(crate) use self::stream_log::describe_damaged_files;
 use self::tree::Directory;
-pub use self::widening::WidenedColumn;
+pub use self::widening::{WidenedColumn, apply_widening};
 use crate::MetadataStorage;
 use crate::column::{
     NameUsage, TableDefinition, TypeSource, build_sample_error, is_same_name, list_sql_names,
@@ -149,7 +149,7 @@ impl DirectorySource {
                 && stored
                     .all(|stored| stored.is_ok_and(|stored| stored.is_none_or(|stored| stored.is_all_null)));
         }
-        widening::apply_widening(&mut definition, &declaration.widened_columns);
+        apply_widening(&mut definition, &declaration.widened_columns);
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
         unseen_names.retain(|name| !sample.iter().any(|file| has_column(file, name)));
         Ok(Self {
@@ -224,6 +224,10 @@ impl TableSource for DirectorySource {
                 .map(Continue)
         };
         visit_sample(&self.storage, &self.root, SampleLimits::ALL_FILES, check_file).await.map(drop)
+    }
+
+    async fn check_scanned_columns(&self, scans: &[ScanSpec]) -> Result<()> {
+        self.check_declared_columns(&self.root, scans).await
     }
 
     async fn take_snapshot(&self, request: &SnapshotRequest<'_>) -> Result<TableSnapshot> {

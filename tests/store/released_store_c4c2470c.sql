@@ -1,0 +1,15 @@
+CREATE TABLE sales.scans (id bigint NOT NULL, code varchar(4), codes varchar[], payload json, valid_until date);
+INSERT INTO sales.scans VALUES (1, 'ber', '{a,b}', '{"b": 1,  "a": 2}', '2026-05-06');
+INSERT INTO sales.scans (id) SELECT n FROM generate_series(2, 3) n;
+INSERT INTO sales.scans (id) VALUES (4);
+INSERT INTO sales.scans (id) VALUES (5);
+INSERT INTO sales.scans (id) VALUES (6);
+INSERT INTO sales.scans (id) VALUES (7);
+INSERT INTO sales.scans (id) VALUES (8);
+INSERT INTO sales.scans (id) VALUES (9);
+CREATE TABLE sales.rates AS SELECT 'ber' AS code, 1.25 AS rate;
+CREATE VIEW sales.priced (number) AS SELECT id, code, rate FROM sales.scans JOIN sales.rates USING (code) ORDER BY 1;
+CREATE OR REPLACE TABLE sales.rates AS SELECT 2.5 AS rate, 'ber' AS code;
+CREATE OR REPLACE VIEW sales.all_orders AS SELECT * FROM sales.orders;
+COMMENT ON VIEW sales.priced IS 'Scans with their rates';
+SELECT id, code, codes, payload FROM sales.scans ORDER BY id;
