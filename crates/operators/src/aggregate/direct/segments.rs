@@ -1,9 +1,11 @@
 //! The slots of a direct table, in *segments* that are allocated and evicted one by one.
+//!
+//! A segment whose slots keep filling up is *widened*: its slots are followed by their [carries](super::states).
 
 use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{prefetch_for_write, vectorize};
 
-use super::states::{WordMasks, match_word_count};
+use super::states::{CARRY_BITS, SlotFormat, WordMasks, match_word_count};
 
 pub const SEGMENT_BITS: u32 = 8;
 pub const SEGMENT_SLOT_COUNT: usize = 1 << SEGMENT_BITS;
@@ -13,8 +15,16 @@ const MIN_MISSED_BIT_COUNT: u32 = 20;
 /// Each eviction of a segment multiplies the idle time before the next one by this power of two.
 const IDLE_BACKOFF_BITS: u32 = 3;
 
-/// The rows whose slots are prefetched together.
-const BLOCK_ROWS: usize = 256;
+/// A segment is widened once this many of its slots have been emitted because they were full.
+const MIN_WIDENING_OVERFLOW_COUNT: u8 = 8;
+/// A group is emitted once one of its carries reaches this.
+const CARRY_LIMIT: u16 = 1 << 15;
+/// The full slots whose carries are prefetched together.
+const MAX_PENDING_CARRY_COUNT: usize = 128;
+const _: () = assert!(MAX_PENDING_CARRY_COUNT << CARRY_BITS <= CARRY_LIMIT as usize);
+
+/// A row's slot is prefetched this many rows before its update, which covers a busy machine's memory latency.
+const PREFETCH_DISTANCE_ROWS: usize = 256;
 /// One in this many rows records the use of its segment.
 const USE_SAMPLING_STRIDE: usize = 16;
 
@@ -29,6 +39,7 @@ pub struct Entry {
     missed_slots: u32,
     last_use: Tick,
     eviction_count: u8,
+    overflow_count: u8,
 }
 
 /// The encoded rows of one batch.
@@ -36,8 +47,6 @@ pub struct EncodedRows {
     pub slot_numbers: Vec<u32>,
     pub operands: Vec<u64>,
     pub tick: Tick,
-    /// Whether the slots are probably not in this core's cache.
-    pub needs_prefetch: bool,
 }
 
 /// Groups outside a table.
@@ -45,42 +54,70 @@ pub struct EncodedRows {
 pub struct PackedGroups {
     pub slot_numbers: Vec<u32>,
     pub slots: Vec<u64>,
+    /// For each group, those of [`SlotFormat::carried_fields`].
+    pub carries: Vec<u16>,
+}
+
+/// Returns the slots of an allocated segment, and their carries, which are empty unless it is widened.
+fn split_segment<'a>(words: &'a mut [u64], format: &SlotFormat) -> (&'a mut [u64], &'a mut [u16]) {
+    let (slots, carries) = words.split_at_mut(format.word_count * SEGMENT_SLOT_COUNT);
+    (slots, bytemuck::cast_slice_mut(carries))
+}
+
+/// Like [`split_segment`], for one slot.
+fn get_slot<'a>(words: &'a mut [u64], slot_number: u32, format: &SlotFormat) -> (&'a mut [u64], &'a mut [u16]) {
+    let ((slots, carries), index) = (split_segment(words, format), slot_number as usize % SEGMENT_SLOT_COUNT);
+    let carry_count = carries.len() / SEGMENT_SLOT_COUNT;
+    (&mut slots[index * format.word_count..][..format.word_count], &mut carries[index * carry_count..][..carry_count])
 }
 
 impl PackedGroups {
-    fn move_slot(&mut self, slot_number: u32, slot: &mut [u64]) {
+    fn move_slot(&mut self, slot_number: u32, (slot, carries): (&mut [u64], &mut [u16]), format: &SlotFormat) {
         self.slot_numbers.push(slot_number);
         self.slots.extend(slot.iter_mut().map(std::mem::take));
+        self.carries.extend(carries.iter_mut().map(std::mem::take));
+        self.carries.resize(self.slot_numbers.len() * format.carried_fields.len(), 0);
     }
 
-    /// Replaces the groups with one for each of `rows`.
-    fn gather_rows<const WORD_COUNT: usize>(&mut self, encoded: &EncodedRows, rows: &[u32]) {
-        self.slot_numbers.resize(rows.len(), 0);
-        self.slots.resize(rows.len() * WORD_COUNT, 0);
-        let slot_numbers = &encoded.slot_numbers[..];
-        let operands = &encoded.operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
-        for ((slot_number, slot), &row) in
-            self.slot_numbers.iter_mut().zip(self.slots.as_chunks_mut().0).zip(rows)
-        {
-            (*slot_number, *slot) = (slot_numbers[row as usize], operands[row as usize]);
+    /// Returns a group without carries for each of `rows`.
+    fn gather_rows<const WORD_COUNT: usize>(encoded: &EncodedRows, rows: &[u32]) -> Self {
+        let operands = encoded.operands.as_chunks::<WORD_COUNT>().0;
+        Self {
+            slot_numbers: rows.iter().map(|&row| encoded.slot_numbers[row as usize]).collect(),
+            slots: Vec::from_iter(rows.iter().map(|&row| operands[row as usize])).into_flattened(),
+            carries: Vec::new(),
         }
     }
 
     /// Appends the occupied slots of a segment.
-    pub fn append_segment(&mut self, (segment_number, slots): &Segment) {
-        let word_count = slots.len() / SEGMENT_SLOT_COUNT;
-        let mut count = self.slot_numbers.len();
+    pub fn append_segment(&mut self, (segment_number, mut words): Segment, format: &SlotFormat) {
+        let ((slots, carries), carry_count) = (split_segment(&mut words, format), format.carried_fields.len());
+        let (start, mut count) = (self.slot_numbers.len(), self.slot_numbers.len());
         self.slot_numbers.resize(count + SEGMENT_SLOT_COUNT, 0);
         self.slots.resize(self.slots.len() + slots.len(), 0);
-        match_word_count!(word_count, WORD_COUNT => {
+        // A slot may have moved all its bits to its carries.
+        let mut carry_bits = [0; SEGMENT_SLOT_COUNT];
+        for (bits, carries) in carry_bits.iter_mut().zip(carries.chunks_exact(carry_count.max(1))) {
+            *bits = carries.iter().fold(0, |bits, carry| bits | carry);
+        }
+        match_word_count!(format.word_count, WORD_COUNT => {
             let copies = self.slots.as_chunks_mut::<WORD_COUNT>().0;
-            for (slot, slot_number) in slots.as_chunks::<WORD_COUNT>().0.iter().zip(segment_number << SEGMENT_BITS..) {
+            let slots = slots.as_chunks::<WORD_COUNT>().0.iter().zip(carry_bits);
+            for ((slot, carry_bits), slot_number) in slots.zip(segment_number << SEGMENT_BITS..) {
                 (self.slot_numbers[count], copies[count]) = (slot_number, *slot);
-                count += usize::from(slot.iter().fold(0, |bits, word| bits | word) != 0);
+                count += usize::from(slot.iter().fold(carry_bits.into(), |bits: u64, word| bits | word) != 0);
             }
         });
         self.slot_numbers.truncate(count);
-        self.slots.truncate(count * word_count);
+        self.slots.truncate(count * format.word_count);
+        if count - start == SEGMENT_SLOT_COUNT {
+            self.carries.extend_from_slice(carries);
+        } else if !carries.is_empty() {
+            for &number in &self.slot_numbers[start..] {
+                self.carries.extend(&carries[number as usize % SEGMENT_SLOT_COUNT * carry_count..][..carry_count]);
+            }
+        }
+        self.carries.resize(count * carry_count, 0);
     }
 }
 
@@ -94,9 +131,14 @@ pub fn get_shard_index(segment_number: u32, shard_bits: u32) -> u32 {
         & ((1 << shard_bits) - 1)
 }
 
-/// Returns the reservation of one segment, which includes its element in a list of evicted ones.
+/// Returns the reservation of a segment of `word_count` words, which includes its element in a list of evicted ones.
+fn measure_words(word_count: usize) -> usize {
+    get_allocation_bytes(8 * word_count) + 3 * size_of::<Segment>()
+}
+
+/// Returns the reservation of one segment that is not widened.
 pub fn get_segment_bytes(word_count: usize) -> usize {
-    get_allocation_bytes(8 * word_count * SEGMENT_SLOT_COUNT) + 3 * size_of::<Segment>()
+    measure_words(word_count * SEGMENT_SLOT_COUNT)
 }
 
 /// The segments that share one lock.
@@ -139,106 +181,108 @@ impl Shard {
 
     /// Moves every entry to the one of `shards` that has its new segment number.
     pub fn move_entries(&mut self, shards: &mut [Self], renumber: impl Fn(u32) -> u32) {
-        let (shard_bits, segment_bytes) = (self.shard_bits, get_segment_bytes(self.word_count));
+        let shard_bits = self.shard_bits;
         let mut reservation = self.reservation.split(self.reservation.get_bytes());
         for (number, entry) in self.list_entries().filter(|(_, entry)| entry.missed_slots != 0) {
             let number = renumber(number);
             let shard = &mut shards[get_shard_index(number, shard_bits) as usize];
             if !entry.slots.is_empty() {
-                shard.reservation.merge(reservation.split(segment_bytes));
+                shard.reservation.merge(reservation.split(measure_words(entry.slots.len())));
             }
             shard.entries[(number >> shard_bits) as usize] = std::mem::take(entry);
         }
     }
 
-    /// Aggregates `rows`, or else all rows, and returns those whose segment is not allocated. Moves slots that are
-    /// full to `full_groups`.
+    /// Aggregates `rows`, or else all rows, and returns those whose segment is not allocated. Moves groups that have
+    /// no room for another row to `full_groups`.
     pub fn update_slots(
         &mut self,
         encoded: &EncodedRows,
         rows: Option<&[u32]>,
-        masks: &WordMasks,
+        format: &SlotFormat,
         full_groups: &mut PackedGroups,
     ) -> Vec<u32> {
-        let (mut missed_rows, mut missed_indexes, mut gathered) =
-            (Vec::new(), [0; BLOCK_ROWS], PackedGroups::default());
-        let (row_count, word_count) = (rows.map_or(encoded.slot_numbers.len(), <[_]>::len), self.word_count);
-        for start in (0..row_count).step_by(BLOCK_ROWS) {
-            let end = row_count.min(start + BLOCK_ROWS);
-            let (slot_numbers, operands) = match rows {
-                None => (&encoded.slot_numbers[start..end], &encoded.operands[start * word_count..]),
-                Some(rows) => {
-                    match_word_count!(word_count, WORD_COUNT => gathered.gather_rows::<WORD_COUNT>(encoded, &rows[start..end]));
-                    (&gathered.slot_numbers[..], &gathered.slots[..])
-                }
-            };
-            for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
-                self.get_entry(slot_number).last_use = encoded.tick;
+        let gathered = rows.map(|rows| {
+            match_word_count!(self.word_count, WORD_COUNT => PackedGroups::gather_rows::<WORD_COUNT>(encoded, rows))
+        });
+        let (slot_numbers, operands) = match &gathered {
+            None => (&encoded.slot_numbers[..], &encoded.operands[..]),
+            Some(groups) => (&groups.slot_numbers[..], &groups.slots[..]),
+        };
+        for &slot_number in slot_numbers.iter().take(PREFETCH_DISTANCE_ROWS) {
+            prefetch_slot(&self.entries, self.get_entry_shift(), slot_number, self.word_count);
+        }
+        for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
+            self.get_entry(slot_number).last_use = encoded.tick;
+        }
+        let update_rows = match_word_count!(self.word_count, WORD_COUNT => Self::update_rows::<WORD_COUNT> as UpdateRows);
+        let (mut start, mut missed_rows, mut pending) =
+            (0, Vec::with_capacity(slot_numbers.len()), PackedGroups::default());
+        while let Some(row) = update_rows(self, (slot_numbers, operands), start, &format.masks, &mut missed_rows) {
+            self.make_room(slot_numbers[row], format, &mut pending, full_groups);
+            if pending.slot_numbers.len() == MAX_PENDING_CARRY_COUNT {
+                self.add_carries(&mut pending, format, full_groups);
             }
-            if encoded.needs_prefetch {
-                self.prefetch_slots(slot_numbers);
-            }
-            let missed_count = match_word_count!(word_count, WORD_COUNT => {
-                self.update_block::<WORD_COUNT>(slot_numbers, operands, masks, &mut missed_indexes, full_groups)
-            });
-            for index in missed_indexes[..missed_count].iter().map(|&index| usize::from(index)) {
-                let entry = self.get_entry(slot_numbers[index]);
-                entry.missed_slots |= 1 << ((slot_numbers[index] as u8).wrapping_mul(157) >> 3);
-                entry.last_use = encoded.tick;
-                missed_rows.push(rows.map_or((start + index) as u32, |rows| rows[start + index]));
-            }
+            start = row + 1;
+        }
+        self.add_carries(&mut pending, format, full_groups);
+        for row in &mut missed_rows {
+            let slot_number = slot_numbers[*row as usize];
+            let entry = self.get_entry(slot_number);
+            entry.missed_slots |= 1 << ((slot_number as u8).wrapping_mul(157) >> 3);
+            entry.last_use = encoded.tick;
+            *row = rows.map_or(*row, |rows| rows[*row as usize]);
         }
         missed_rows
     }
 
+    fn get_entry_shift(&self) -> u32 {
+        SEGMENT_BITS + self.shard_bits
+    }
+
     fn get_entry(&mut self, slot_number: u32) -> &mut Entry {
-        &mut self.entries[(slot_number >> (SEGMENT_BITS + self.shard_bits)) as usize]
+        let index = slot_number >> self.get_entry_shift();
+        &mut self.entries[index as usize]
     }
 
-    #[inline(never)]
-    fn prefetch_slots(&self, slot_numbers: &[u32]) {
-        let (entries, entry_shift, word_count) =
-            (&self.entries[..], SEGMENT_BITS + self.shard_bits, self.word_count);
-        for slot_number in slot_numbers.iter().map(|&number| number as usize) {
-            let slots = entries[slot_number >> entry_shift].slots.as_ptr();
-            prefetch_for_write(slots.wrapping_add(slot_number % SEGMENT_SLOT_COUNT * word_count));
-        }
-    }
-
-    /// Returns how many indexes of `slot_numbers` it wrote to `missed_indexes`.
-    fn update_block<const WORD_COUNT: usize>(
+    /// Aggregates the rows from `start` up to the first that fills its slot, and returns that row.
+    fn update_rows<const WORD_COUNT: usize>(
         &mut self,
-        slot_numbers: &[u32],
-        operands: &[u64],
+        (slot_numbers, operands): (&[u32], &[u64]),
+        start: usize,
         masks: &WordMasks,
-        missed_indexes: &mut [u16; BLOCK_ROWS],
-        full_groups: &mut PackedGroups,
-    ) -> usize {
-        let (mut start, mut missed_count, entry_shift) = (0, 0, SEGMENT_BITS + self.shard_bits);
-        // The inner loop makes no call, so its values stay in registers.
-        while let Some(full_index) = vectorize! {
+        missed_rows: &mut Vec<u32>,
+    ) -> Option<usize> {
+        let entry_shift = self.get_entry_shift();
+        // The loop makes no call, so its values stay in registers.
+        vectorize! {
             let (entries, entry_shift, slot_numbers) = (&mut self.entries[..], entry_shift, slot_numbers);
             let operands = &operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
-            let WordMasks { sums, flags, extremes, guards } = masks.clone();
+            let [sums, flags, extremes, guards] = [&masks.sums, &masks.flags, &masks.extremes, &masks.guards]
+                .map(|masks| *masks.first_chunk::<WORD_COUNT>().expect("the masks cover the widest slot"));
             // One word takes scalar instructions, which are worth skipping.
-            let (is_only_sums, is_only_flags) = (flags[0] | extremes[0] == 0, sums[0] | extremes[0] == 0);
+            let has_flags = flags[0] != 0;
             for row in start..slot_numbers.len() {
+                if let Some(&later_number) = slot_numbers.get(row + PREFETCH_DISTANCE_ROWS) {
+                    prefetch_slot(entries, entry_shift, later_number, WORD_COUNT);
+                }
                 let (slot_number, operand) = (slot_numbers[row], operands[row]);
                 let slots = &mut entries[(slot_number >> entry_shift) as usize].slots;
                 let Some(slots) = slots.get_mut(..WORD_COUNT * SEGMENT_SLOT_COUNT) else {
                     std::hint::cold_path();
-                    missed_indexes[missed_count] = row as u16;
-                    missed_count += 1;
+                    assert!(missed_rows.len() < missed_rows.capacity(), "missed_rows has room for all rows");
+                    missed_rows.push(row as u32);
                     continue;
                 };
                 let slot = &mut slots.as_chunks_mut::<WORD_COUNT>().0[slot_number as usize % SEGMENT_SLOT_COUNT];
                 let (mut words, mut set_guards) = (*slot, 0);
                 for index in 0..WORD_COUNT {
-                    let word = words[index].wrapping_add(operand[index] & sums[index]) | operand[index] & flags[index];
-                    words[index] = match WORD_COUNT {
-                        1 if is_only_sums => words[index].wrapping_add(operand[index]),
-                        1 if is_only_flags => words[index] | operand[index],
-                        _ => word.max(word & !extremes[index] | operand[index] & extremes[index]),
+                    let (old, operand) = (words[index], operand[index]);
+                    words[index] = if WORD_COUNT == 1 && !has_flags {
+                        old.wrapping_add(operand & sums[index]).max((old & sums[index]).wrapping_add(operand))
+                    } else {
+                        let word = old.wrapping_add(operand & sums[index]) | operand & flags[index];
+                        word.max(word & !extremes[index] | operand & extremes[index])
                     };
                     set_guards |= words[index] & guards[index];
                 }
@@ -248,13 +292,61 @@ impl Shard {
                 }
             }
             None
-        } {
-            let slot_number = slot_numbers[full_index];
-            let slots = self.get_entry(slot_number).slots.as_chunks_mut::<WORD_COUNT>().0;
-            full_groups.move_slot(slot_number, &mut slots[slot_number as usize % SEGMENT_SLOT_COUNT]);
-            start = full_index + 1;
         }
-        missed_count
+    }
+
+    /// Clears the guards of a full slot. Its carried bits go to `pending`, or else its group goes to `full_groups`.
+    fn make_room(
+        &mut self,
+        slot_number: u32,
+        format: &SlotFormat,
+        pending: &mut PackedGroups,
+        full_groups: &mut PackedGroups,
+    ) {
+        let index = slot_number >> self.get_entry_shift();
+        let entry = &mut self.entries[index as usize];
+        let (slot, carries) = get_slot(&mut entry.slots, slot_number, format);
+        if !carries.is_empty() {
+            prefetch_for_write(carries.as_ptr());
+            pending.slot_numbers.push(slot_number);
+            for (word, carried_bits) in slot.iter_mut().zip(&format.masks.carried) {
+                pending.slots.push(*word);
+                *word &= !carried_bits;
+            }
+            return;
+        }
+        full_groups.move_slot(slot_number, (slot, carries), format);
+        entry.overflow_count = entry.overflow_count.saturating_add(1);
+        let word_count = entry.slots.len() + format.carried_fields.len() * SEGMENT_SLOT_COUNT / 4;
+        if entry.overflow_count >= MIN_WIDENING_OVERFLOW_COUNT
+            && word_count > entry.slots.len()
+            && self.reservation.try_grow(measure_words(word_count) - measure_words(entry.slots.len()))
+        {
+            let mut words = vec![0; word_count];
+            words[..entry.slots.len()].copy_from_slice(&entry.slots);
+            entry.slots = words.into();
+        }
+    }
+
+    /// Empties `pending`, which has slots of widened segments as they were before their carried bits were cleared.
+    fn add_carries(&mut self, pending: &mut PackedGroups, format: &SlotFormat, full_groups: &mut PackedGroups) {
+        let mut carry_bits = 0;
+        for (&slot_number, words) in pending.slot_numbers.iter().zip(pending.slots.chunks(format.word_count)) {
+            let (_, carries) = get_slot(&mut self.get_entry(slot_number).slots, slot_number, format);
+            for (carry, &(word, shift)) in carries.iter_mut().zip(&format.carried_fields) {
+                *carry += (words[word] >> shift) as u16 % (1 << CARRY_BITS);
+                carry_bits |= *carry;
+            }
+        }
+        // The fields of a group agree with each other only now.
+        for &slot_number in pending.slot_numbers.iter().take_while(|_| carry_bits >= CARRY_LIMIT) {
+            let (slot, carries) = get_slot(&mut self.get_entry(slot_number).slots, slot_number, format);
+            if carries.iter().any(|&carry| carry >= CARRY_LIMIT) {
+                full_groups.move_slot(slot_number, (slot, carries), format);
+            }
+        }
+        pending.slot_numbers.clear();
+        pending.slots.clear();
     }
 
     /// Returns the indexes of the entries that `missed_rows` need: of all that have enough groups, and of up to
@@ -289,24 +381,42 @@ impl Shard {
         is_granted
     }
 
-    /// Removes up to `max_count` segments that have been idle for `min_idle_ticks` at `tick`.
-    pub fn evict_segments(
-        &mut self,
-        tick: Tick,
-        min_idle_ticks: usize,
-        max_count: usize,
-    ) -> (Vec<Segment>, Reservation) {
-        let is_idle = |entry: &Entry| {
+    /// Removes the segments that have been idle for `min_idle_ticks` at `tick`.
+    pub fn evict_idle_segments(&mut self, tick: Tick, min_idle_ticks: usize) -> (Vec<Segment>, Reservation) {
+        self.evict_segments(usize::MAX, &|entry| {
             usize::from(tick.wrapping_sub(entry.last_use).cast_signed().max(0).cast_unsigned())
                 >= min_idle_ticks << (IDLE_BACKOFF_BITS * u32::from(entry.eviction_count))
-        };
+        })
+    }
+
+    pub fn evict_all_segments(&mut self) -> (Vec<Segment>, Reservation) {
+        self.evict_segments(usize::MAX, &|_| true)
+    }
+
+    /// Removes up to `max_count` segments. Widened ones come last, since a page packs all its rows as wide as the
+    /// largest.
+    pub fn evict_next_segments(&mut self, max_count: usize) -> (Vec<Segment>, Reservation) {
+        let narrow_length = self.word_count * SEGMENT_SLOT_COUNT;
+        let evicted = self.evict_segments(max_count, &|entry| entry.slots.len() == narrow_length);
+        if evicted.0.is_empty() { self.evict_segments(max_count, &|_| true) } else { evicted }
+    }
+
+    fn evict_segments(&mut self, max_count: usize, is_evicted: &dyn Fn(&Entry) -> bool) -> (Vec<Segment>, Reservation) {
         let evict = |(number, entry): (u32, &mut Entry)| {
             entry.eviction_count = (entry.eviction_count + 1).min(2);
             (number, std::mem::take(&mut entry.slots))
         };
-        let entries = self.list_entries().filter(|(_, entry)| !entry.slots.is_empty() && is_idle(entry));
+        let entries = self.list_entries().filter(|(_, entry)| !entry.slots.is_empty() && is_evicted(entry));
         let segments: Vec<_> = entries.take(max_count).map(evict).collect();
-        let reservation = self.reservation.split(segments.len() * get_segment_bytes(self.word_count));
+        let reservation = self.reservation.split(segments.iter().map(|(_, words)| measure_words(words.len())).sum());
         (segments, reservation)
     }
+}
+
+type UpdateRows = fn(&mut Shard, (&[u32], &[u64]), usize, &WordMasks, &mut Vec<u32>) -> Option<usize>;
+
+#[inline(always)]
+fn prefetch_slot(entries: &[Entry], entry_shift: u32, slot_number: u32, word_count: usize) {
+    let slots = entries[(slot_number >> entry_shift) as usize].slots.as_ptr();
+    prefetch_for_write(slots.wrapping_add(slot_number as usize % SEGMENT_SLOT_COUNT * word_count));
 }

@@ -4,6 +4,9 @@
 //! is unsigned, and 0 in an empty slot. A count or sum is narrower than its worst case, and its top bit is a
 //! *guard*, which no operand has. A slot whose guards are clear therefore cannot overflow in one update, and a slot
 //! with a set guard is still exact: the table emits it and starts the group again.
+//!
+//! In a *narrow* layout that would happen every few dozen rows. There the top bits of each count and sum are instead
+//! added to its *carry*, which only the segments that need it have.
 
 use std::ops::Range;
 
@@ -26,6 +29,13 @@ pub const MAX_WORD_COUNT: usize = 16;
 const SUM_SLACK_BITS: u32 = 3;
 /// An extreme's field covers at least this power of two times the observed range.
 const EXTREME_SLACK_BITS: u32 = 2;
+/// The same in a narrow layout, where it is the range plus this fraction of it.
+const NARROW_EXTREME_SLACK_DIVISOR: i128 = 4;
+const NARROW_HEADROOM_BITS: u32 = 4;
+/// The top bits of a field that are moved to its carry.
+pub const CARRY_BITS: u32 = 4;
+/// Keeps the sum of a field and its carry within [`MAX_FIELD_BITS`].
+const MAX_CARRIED_FIELD_BITS: u32 = MAX_FIELD_BITS + CARRY_BITS - u16::BITS;
 /// Keeps every decoded sum within `i64`.
 const MAX_FIELD_BITS: u32 = 62;
 const MIN_HEADROOM_BITS: u32 = 8;
@@ -83,6 +93,10 @@ impl Field {
         matches!(self.kind, FieldKind::Flag | FieldKind::TermFlag)
     }
 
+    fn is_additive(&self) -> bool {
+        matches!(self.kind, FieldKind::Count | FieldKind::Sum | FieldKind::Limb)
+    }
+
     fn is_extreme(&self) -> bool {
         matches!(self.kind, FieldKind::Max | FieldKind::Min)
     }
@@ -105,6 +119,16 @@ pub struct WordMasks {
     /// At most one field, which is above all others.
     pub extremes: [u64; MAX_WORD_COUNT],
     pub guards: [u64; MAX_WORD_COUNT],
+    pub carried: [u64; MAX_WORD_COUNT],
+}
+
+/// What a table must know of a layout to update its slots.
+#[derive(Clone, Default)]
+pub struct SlotFormat {
+    pub word_count: usize,
+    pub masks: WordMasks,
+    /// The word and the position of the carried bits of each additive field. It is empty unless the layout is narrow.
+    pub carried_fields: Vec<(usize, u32)>,
 }
 
 #[derive(Clone)]
@@ -114,8 +138,8 @@ pub struct StateLayout {
     /// By argument, the values of the batches that this layout and its predecessors were planned for.
     ranges: Vec<ValueRange>,
     headroom_bits: u32,
-    pub word_count: usize,
-    pub masks: WordMasks,
+    is_narrow: bool,
+    pub format: SlotFormat,
 }
 
 fn count_bits(value: i128) -> u32 {
@@ -124,32 +148,54 @@ fn count_bits(value: i128) -> u32 {
 
 impl StateLayout {
     /// Returns a layout in which a slot takes at least `2^headroom_bits` rows like those of `input`, if that is
-    /// possible.
+    /// possible. With `may_be_narrow` it returns a narrow layout instead, if that has smaller slots.
     pub fn plan(
         schema: &DirectSchema,
         input: &DirectInput,
         previous: Option<&Self>,
         headroom_bits: u32,
+        may_be_narrow: bool,
     ) -> Option<Self> {
         let mut ranges: Vec<_> = input.arguments.iter().map(|argument| argument.range).collect();
         for (range, previous) in ranges.iter_mut().zip(previous.iter().flat_map(|layout| &layout.ranges)) {
             range.include(previous);
         }
-        let (fields, masks) = (Vec::new(), WordMasks::default());
-        let mut layout = Self { fields, aggregates: Vec::new(), ranges, headroom_bits, word_count: 0, masks };
+        let try_plan = |headroom_bits, is_narrow| {
+            let (fields, aggregates, format) = Default::default();
+            let layout = Self { fields, aggregates, ranges: ranges.clone(), headroom_bits, is_narrow, format };
+            layout.add_aggregates(schema).filter(|layout| layout.covers_arguments(input))
+        };
+        let wide = try_plan(headroom_bits, false)?;
+        let narrow = may_be_narrow.then(|| try_plan(NARROW_HEADROOM_BITS, true)).flatten();
+        Some(narrow.filter(|narrow| narrow.format.word_count < wide.format.word_count).unwrap_or(wide))
+    }
+
+    fn add_aggregates(mut self, schema: &DirectSchema) -> Option<Self> {
         for aggregate in &schema.aggregates {
-            let fields = layout.add_aggregate(aggregate)?;
-            layout.aggregates.push(fields);
+            let fields = self.add_aggregate(aggregate)?;
+            self.aggregates.push(fields);
         }
         // An occupied slot must differ from an empty one.
-        if layout.fields.iter().all(|field| field.argument.is_some()) {
-            layout.add_field(FieldKind::Flag, None)?;
+        if self.fields.iter().all(|field| field.argument.is_some()) {
+            self.add_field(FieldKind::Flag, None)?;
         }
-        layout.word_count = WORD_COUNTS
+        if self.fields.iter().any(|field| field.width > self.get_max_width(field.is_additive())) {
+            return None;
+        }
+        self.format.word_count = WORD_COUNTS
             .into_iter()
-            .find(|&word_count| word_count <= schema.max_word_count && layout.try_assign_words(word_count))?;
-        (0..layout.word_count).for_each(|word| layout.assign_bits(word));
-        layout.covers_arguments(input).then_some(layout)
+            .find(|&word_count| word_count <= schema.max_word_count && self.try_assign_words(word_count))?;
+        (0..self.format.word_count).for_each(|word| self.assign_bits(word));
+        for field in self.fields.iter().filter(|field| self.is_narrow && field.is_additive()) {
+            let shift = field.shift + field.width - CARRY_BITS;
+            self.format.masks.carried[field.word] |= get_bit_mask(CARRY_BITS) << shift;
+            self.format.carried_fields.push((field.word, shift));
+        }
+        Some(self)
+    }
+
+    fn get_max_width(&self, is_additive: bool) -> u32 {
+        if self.is_narrow && is_additive { MAX_CARRIED_FIELD_BITS } else { MAX_FIELD_BITS }
     }
 
     fn add_aggregate(&mut self, &Aggregate { function, column }: &Aggregate) -> Option<AggregateFields> {
@@ -193,7 +239,8 @@ impl StateLayout {
         }
         let range = argument.map_or(ValueRange::EMPTY, |argument| self.ranges[argument]);
         let (base, width) = match kind {
-            FieldKind::Count => (0, self.headroom_bits + 1),
+            // A sum's terms are usually under half of their bound, so a count needs a bit more to fill up as late.
+            FieldKind::Count => (0, self.headroom_bits + 1 + u32::from(self.is_narrow)),
             FieldKind::Flag => (0, 1),
             FieldKind::Limb | FieldKind::TermFlag => {
                 unreachable!("the fields of a float sum are added together")
@@ -204,7 +251,13 @@ impl StateLayout {
                 (base, (operand_bits + self.headroom_bits + 1).min(MAX_FIELD_BITS))
             }
             FieldKind::Max | FieldKind::Min => {
-                (0, (range.get_base_and_width()?.1 + EXTREME_SLACK_BITS).min(MAX_FIELD_BITS))
+                let range_bits = range.get_base_and_width()?.1;
+                let span = if range.min > range.max { 0 } else { range.max - range.min };
+                let width = match self.is_narrow {
+                    true => count_bits(span + span / NARROW_EXTREME_SLACK_DIVISOR + 2),
+                    false => range_bits + EXTREME_SLACK_BITS,
+                };
+                (0, width.min(MAX_FIELD_BITS))
             }
         };
         self.fields.push(Field { kind, argument, base, word: 0, shift: 0, width });
@@ -225,6 +278,7 @@ impl StateLayout {
 
     /// Positions the fields of one word, and divides its spare bits among them.
     fn assign_bits(&mut self, word: usize) {
+        let (max_widths, masks) = ([false, true].map(|is_additive| self.get_max_width(is_additive)), &mut self.format.masks);
         let (extremes, others): (Vec<_>, Vec<_>) =
             self.fields.iter_mut().filter(|field| field.word == word).partition(|field| field.is_extreme());
         let fields: Vec<_> = others.into_iter().chain(extremes).collect();
@@ -233,20 +287,21 @@ impl StateLayout {
         let mut shift = 0;
         for field in fields {
             if !field.is_flag() {
-                let added_bits = (spare_bits / remaining_count).min(MAX_FIELD_BITS - field.width);
+                let max_width = max_widths[usize::from(field.is_additive())];
+let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
                 (field.width, spare_bits, remaining_count) =
                     (field.width + added_bits, spare_bits - added_bits, remaining_count - 1);
             }
             (field.shift, shift) = (shift, shift + field.width);
             let mask = get_bit_mask(field.width) << field.shift;
             match field.kind {
-                FieldKind::Flag | FieldKind::TermFlag => self.masks.flags[word] |= mask,
+                FieldKind::Flag | FieldKind::TermFlag => masks.flags[word] |= mask,
                 FieldKind::Count | FieldKind::Sum | FieldKind::Limb => {
-                    self.masks.sums[word] |= mask;
-                    self.masks.guards[word] |= 1 << (shift - 1);
+                    masks.sums[word] |= mask;
+                    masks.guards[word] |= 1 << (shift - 1);
                 }
                 FieldKind::Max | FieldKind::Min => {
-                    self.masks.extremes[word] |= mask;
+                    masks.extremes[word] |= mask;
                     let range = self.ranges[field.argument.expect("an extreme has an argument")];
                     let (center, radius) = (range.min.midpoint(range.max) as i64, 1 << (field.width - 1));
                     field.base =
@@ -288,7 +343,7 @@ impl StateLayout {
 
     /// Returns the operands of all rows, which the layout must cover.
     pub fn encode_operands(&self, input: &DirectInput) -> Vec<u64> {
-        match_word_count!(self.word_count, WORD_COUNT => self.interleave_operands::<WORD_COUNT>(input))
+        match_word_count!(self.format.word_count, WORD_COUNT => self.interleave_operands::<WORD_COUNT>(input))
     }
 
     fn interleave_operands<const WORD_COUNT: usize>(&self, input: &DirectInput) -> Vec<u64> {
@@ -347,17 +402,30 @@ impl StateLayout {
         }
     }
 
-    /// Returns the state columns of `slots`, which are consecutive and occupied.
+    /// Returns the state columns of the groups that have `slots` and `carries`.
     pub fn decode_states(
         &self,
-        slots: &[u64],
+        (slots, carries): (&[u64], &[u16]),
         aggregates: &[Aggregate],
         types: &[DataType],
     ) -> Vec<ArrayRef> {
+        let SlotFormat { word_count, carried_fields, .. } = &self.format;
+        let has_carries = vectorize!(carries.iter().fold(0, |bits, carry| bits | carry)) != 0;
         let read_field = |index: usize| -> Vec<i64> {
             let Field { word, shift, width, .. } = self.fields[index];
-            let mask = get_bit_mask(width);
-            slots.chunks_exact(self.word_count).map(|slot| (slot[word] >> shift & mask) as i64).collect()
+            let (mask, mut values) = (get_bit_mask(width), Vec::new());
+            let get_value = move |word: &u64| (word >> shift & mask) as i64;
+            match word_count {
+                1 => vectorize!(values.extend(slots.iter().map(get_value))),
+                _ => values.extend(slots.chunks_exact(*word_count).map(|slot| get_value(&slot[word]))),
+            }
+            if has_carries && self.fields[index].is_additive() {
+                let carry_index = self.fields[..index].iter().filter(|field| field.is_additive()).count();
+                for (value, carries) in values.iter_mut().zip(carries.chunks_exact(carried_fields.len())) {
+                    *value += i64::from(carries[carry_index]) << (width - CARRY_BITS);
+                }
+            }
+            values
         };
         let find_nulls = |values: &[i64]| {
             NullBuffer::new(BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0))
@@ -392,7 +460,7 @@ impl StateLayout {
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        2 * (size_of_val(&self.fields[..]) + size_of_val(&self.aggregates[..]))
+        2 * (size_of_val(&self.fields[..]) + size_of_val(&self.aggregates[..]) + size_of_val(&self.format.carried_fields[..]))
             + size_of_val(&self.ranges[..])
     }
 }

@@ -27,9 +27,6 @@ const MIN_IDLE_TICKS_AFTER_REFUSAL: usize = 2;
 const MAX_UNSWEPT_BYTES: usize = 64 << 20;
 /// The segments that a table allocates however few groups they have.
 pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
-/// The slots of a batch are prefetched if they are spread over more than this.
-const MAX_CACHED_BYTES: usize = 256 << 10;
-const SAMPLE_ROW_COUNT: usize = 256;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
 /// A table that fails within its trial is given up if its dictionaries take more than this.
@@ -75,21 +72,22 @@ impl RemovedGroups {
         let (key_types, state_types) = types.split_at(schema.grouping.spec.keys.len());
         let row_bytes = types.iter().map(get_decoded_width).sum::<usize>() + keys.bound_string_bytes();
         // A serialized float sum takes at most twice the bytes of its limbs.
-        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 16 * states.word_count)).clamp(1, MAX_BATCH_ROWS);
+        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 16 * states.format.word_count)).clamp(1, MAX_BATCH_ROWS);
         let mut segments = segments.into_iter();
         loop {
             let mut freed_bytes = 0;
             while groups.slot_numbers.len() < max_row_count
                 && let Some(segment) = segments.next()
             {
-                groups.append_segment(&segment);
                 freed_bytes += size_of_val(&segment.1[..]);
+                groups.append_segment(segment, &states.format);
             }
             reservation.shrink_to(reservation.get_bytes() - freed_bytes);
             let row_count @ 1.. = groups.slot_numbers.len().min(max_row_count) else { return Ok(()) };
             let mut columns = keys.decode_keys(groups.slot_numbers.drain(..row_count).as_slice(), key_types);
-            let slots = groups.slots.drain(..row_count * states.word_count);
-            columns.extend(states.decode_states(slots.as_slice(), &schema.aggregates, state_types));
+            let slots = groups.slots.drain(..row_count * states.format.word_count);
+            let carries = groups.carries.drain(..row_count * states.format.carried_fields.len());
+            columns.extend(states.decode_states((slots.as_slice(), carries.as_slice()), &schema.aggregates, state_types));
             emit(Batch::new(columns, row_count))?;
         }
     }
@@ -116,24 +114,13 @@ impl Generation {
         self.missed_row_count.load(Relaxed) > warmup_row_count.max(self.row_count.load(Relaxed) / 3 * 2)
     }
 
-    fn evict_shard(&self, shard: &mut Shard, max_segment_count: usize) -> RemovedGroups {
-        RemovedGroups::from_segments(&self.layout, shard.evict_segments(0, 0, max_segment_count))
+    fn evict_shard(&self, shard: &mut Shard) -> RemovedGroups {
+        RemovedGroups::from_segments(&self.layout, shard.evict_all_segments())
     }
 
     fn remove_groups(self, removed: &mut Vec<RemovedGroups>) {
-        removed.extend(self.shards.iter().map(|shard| self.evict_shard(&mut shard.lock(), usize::MAX)));
+        removed.extend(self.shards.iter().map(|shard| self.evict_shard(&mut shard.lock())));
     }
-}
-
-/// Estimates, from the distinct segments of sampled rows, whether the slots of a batch exceed the cache.
-fn are_slots_scattered(slot_numbers: &[u32], word_count: usize) -> bool {
-    let mut segment_bits = [0u64; 64];
-    for number in slot_numbers.iter().step_by(slot_numbers.len().div_ceil(SAMPLE_ROW_COUNT)) {
-        let bit = ((number >> SEGMENT_BITS).wrapping_mul(0x9E37_79B9) >> 20) as usize;
-        segment_bits[bit / 64] |= 1 << (bit % 64);
-    }
-    let segment_count: u32 = segment_bits.iter().map(|bits| bits.count_ones()).sum();
-    segment_count as usize * get_segment_bytes(word_count) > MAX_CACHED_BYTES
 }
 
 enum LayoutFailure {
@@ -179,11 +166,7 @@ impl DirectTable {
         }
         let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
         let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
-        let states = &generation.layout.states;
-        let needs_prefetch = self.config.is_shared && self.schema.context.lane_count > 1
-            || are_slots_scattered(&slot_numbers, states.word_count);
-        let encoded =
-            EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, needs_prefetch };
+        let encoded = EncodedRows { slot_numbers, operands: generation.layout.states.encode_operands(input), tick };
         let mut missed_rows = Vec::new();
         let mut update_shard = |shard: &mut Shard, rows: Option<&[u32]>| {
             missed_rows.extend(self.update_shard(generation, shard, &encoded, rows, removed))
@@ -219,10 +202,10 @@ impl DirectTable {
         removed: &mut Vec<RemovedGroups>,
     ) -> Vec<u32> {
         let layout = &generation.layout;
-        let (masks, mut groups) = (&layout.states.masks, PackedGroups::default());
-        let mut missed_rows = shard.update_slots(encoded, rows, masks, &mut groups);
+        let (format, mut groups) = (&layout.states.format, PackedGroups::default());
+        let mut missed_rows = shard.update_slots(encoded, rows, format, &mut groups);
         if !missed_rows.is_empty() && self.try_grow_shard(generation, shard, encoded, &missed_rows, removed) {
-            missed_rows = shard.update_slots(encoded, Some(&missed_rows), masks, &mut groups);
+            missed_rows = shard.update_slots(encoded, Some(&missed_rows), format, &mut groups);
         }
         if !groups.slots.is_empty() {
             let no_segments = (Vec::new(), shard.reservation.create_sibling());
@@ -246,7 +229,7 @@ impl DirectTable {
         let (memory, shard_bits) = (&self.schema.context.memory, self.config.shard_bits);
         let layout = &generation.layout;
         let table_bytes = shard.reservation.get_bytes() << shard_bits;
-        let segment_count = table_bytes / get_segment_bytes(layout.states.word_count);
+        let segment_count = table_bytes / get_segment_bytes(layout.states.format.word_count);
         let max_sparse_count = MAX_SPARSE_SEGMENT_COUNT.saturating_sub(segment_count) >> shard_bits;
         let indexes = shard.select_entries(encoded, missed_rows, max_sparse_count);
         if indexes.is_empty() {
@@ -268,7 +251,7 @@ impl DirectTable {
             && (!is_granted || table_bytes > MAX_UNSWEPT_BYTES || exceeds_share && !memory.has_spare_memory())
         {
             shard.last_sweep = encoded.tick;
-            let segments = shard.evict_segments(encoded.tick, min_idle_ticks, usize::MAX);
+            let segments = shard.evict_idle_segments(encoded.tick, min_idle_ticks);
             removed.push(RemovedGroups::from_segments(layout, segments));
         }
         is_granted
@@ -287,12 +270,13 @@ impl DirectTable {
             KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits)
                 .ok_or(LayoutFailure::UnsuitableInput)
         };
-        let plan_states = |previous| {
-            StateLayout::plan(&self.schema, input, previous, headroom_bits)
+        let plan_states = |previous, may_be_narrow: bool| {
+            let may_be_narrow = may_be_narrow && std::env::var_os("XWIDE").is_none();
+            StateLayout::plan(&self.schema, input, previous, headroom_bits, self.config.is_shared && may_be_narrow)
                 .ok_or(LayoutFailure::UnsuitableInput)
         };
         let Some(mut previous) = previous else {
-            return self.try_create_generation(plan_keys(None)?, plan_states(None)?, None);
+            return self.try_create_generation(plan_keys(None)?, plan_states(None, true)?, None);
         };
         let (layout, row_count) = (previous.layout.clone(), *previous.row_count.get_mut());
         let (is_effective, covers_arguments) =
@@ -308,7 +292,7 @@ impl DirectTable {
             return Ok(generation);
         }
         let segment_count = previous.shards[0].get_mut().reservation.get_bytes()
-            / get_segment_bytes(layout.states.word_count);
+            / get_segment_bytes(layout.states.format.word_count);
         previous.remove_groups(removed);
         let are_keys_many = covers_arguments
             && row_count < MIN_TRIAL_ROWS
@@ -320,7 +304,9 @@ impl DirectTable {
         let may_move = self.config.is_shared && row_count >= MIN_TRIAL_ROWS;
         let keys = plan_keys(Some(&layout.keys))
             .or_else(|failure| if may_move { plan_keys(None) } else { Err(failure) })?;
-        self.try_create_generation(keys, plan_states(Some(&layout.states))?, None)
+        // A narrow layout has little slack for arguments whose ranges go on growing.
+        let may_be_narrow = covers_arguments || row_count < MIN_TRIAL_ROWS;
+        self.try_create_generation(keys, plan_states(Some(&layout.states), may_be_narrow)?, None)
     }
 
     /// If the memory is granted, moves the groups of `original`, whose layout `keys` and `states` extend.
@@ -340,7 +326,7 @@ impl DirectTable {
             return Err(LayoutFailure::RefusedMemory);
         }
         let create_shard = |index| {
-            Shard::new(index, shard_bits, keys.segment_count, states.word_count, reservation.create_sibling())
+            Shard::new(index, shard_bits, keys.segment_count, states.format.word_count, reservation.create_sibling())
         };
         let mut shards: Vec<_> = (0..1 << shard_bits).map(create_shard).collect();
         let [row_count, missed_row_count] = original.map_or_else(Default::default, |original| {
@@ -367,7 +353,8 @@ impl DirectTable {
         let generation = guard.as_ref()?;
         let mut shard =
             generation.shards.iter().map(Mutex::lock).find(|shard| shard.reservation.get_bytes() > 0)?;
-        Some(generation.evict_shard(&mut shard, (generation.layout.keys.segment_count / 256).max(128)))
+        let segments = shard.evict_next_segments((generation.layout.keys.segment_count / 256).max(128));
+        Some(RemovedGroups::from_segments(&generation.layout, segments))
     }
 
     pub fn get_revocable_bytes(&self) -> usize {
@@ -388,7 +375,7 @@ impl DirectTable {
                 }
                 *bytes = bytes.saturating_sub(shard.reservation.get_bytes());
                 self.schema.context.move_revoked_rows(|| {
-                    generation.evict_shard(&mut shard, usize::MAX).emit_state_rows(&self.schema, store)
+                    generation.evict_shard(&mut shard).emit_state_rows(&self.schema, store)
                 });
             }
         }
