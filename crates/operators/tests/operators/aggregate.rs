@@ -8,6 +8,7 @@ use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use plimsoll_expr::{ExactSum, evaluate_constant};
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
+use plimsoll_operators::pipeline::Operator;
 use plimsoll_page::{Batch, hash_rows, mix};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
@@ -17,6 +18,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::coding::RandomCoder;
 use crate::harness::{Harness, MODES, Mode};
 use crate::tables::{
     Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value,
@@ -26,6 +28,8 @@ pub struct Case {
     pub types: Vec<DataType>,
     pub rows: Vec<Row>,
     pub spec: AggregateSpec,
+    /// Whether the partial phase gets coded batches.
+    pub is_coded: bool,
 }
 
 fn compare_values(left: &Scalar, right: &Scalar) -> Ordering {
@@ -116,7 +120,7 @@ impl Case {
             aggregates.extend(functions.map(|function| Aggregate { function, column: Some(column) }));
         }
         let spec = AggregateSpec { keys: (0..key_types.len()).collect(), aggregates, is_partial: false };
-        Self { types: [key_types, argument_types].concat(), rows, spec }
+        Self { types: [key_types, argument_types].concat(), rows, spec, is_coded: false }
     }
 
     fn compute_reference(&self) -> Vec<Row> {
@@ -147,7 +151,9 @@ impl Case {
         let (mut spec, mut types) = (self.spec.clone(), self.types.clone());
         if has_partial_phase {
             let partial = PartialAggregate::new(&harness.context, &spec, &types);
-            batches = [harness.push_batches(&*partial, &batches)?, harness.drain_source(&*partial)?].concat();
+            let coder = RandomCoder { operator: partial.clone(), seed };
+            let operator: &dyn Operator = if self.is_coded { &coder } else { &*partial };
+            batches = [harness.push_batches(operator, &batches)?, harness.drain_source(&*partial)?].concat();
             batches.retain(|batch| batch.row_count > 0);
             (types, spec) = (spec.get_output_types(&types), spec.build_merge_spec());
         }

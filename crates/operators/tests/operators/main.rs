@@ -1,6 +1,7 @@
 //! Compares whole operator results with naive references, over seeded random tables, in each memory mode.
 
 mod aggregate;
+mod coding;
 mod extent_index;
 mod harness;
 mod join;

@@ -53,7 +53,7 @@ fn draw_changing_column(
     (0..row_count).map(draw_value).collect()
 }
 
-fn check_changing_ranges(seed: u64) {
+fn check_changing_ranges(seed: u64, is_coded: bool) {
     const ROW_COUNT: usize = 20_000;
     let random = &mut StdRng::seed_from_u64(seed);
     let key_choices = [&TYPES[..], &INTEGER_TYPES].concat();
@@ -67,17 +67,106 @@ fn check_changing_ranges(seed: u64) {
         let values = draw_changing_column(random, data_type, distinct_count, ROW_COUNT);
         case.rows.iter_mut().zip(values).for_each(|(row, value)| row[column] = value);
     }
+    case.is_coded = is_coded;
     case.check(*MODES.get(seed as usize % 7).unwrap_or(&Mode::LargePool), true, seed);
+}
+
+fn check_many_changing_ranges(is_coded: bool) {
+    std::thread::scope(|scope| {
+        for first_seed in 0..4 {
+            scope.spawn(move || {
+                (0..60).for_each(|index| check_changing_ranges(first_seed * 100_000 + index, is_coded))
+            });
+        }
+    });
 }
 
 #[test]
 fn aggregates_keys_and_arguments_whose_ranges_change() {
+    check_many_changing_ranges(false);
+}
+
+#[test]
+fn computes_the_same_groups_from_every_coding_and_selection() {
+    check_many_changing_ranges(true);
+}
+
+/// Most groups have a row or two, some have hundreds, and one exceeds its carries. Arguments are at the bounds of
+/// their widths.
+#[test]
+fn keeps_narrow_states_exact_when_they_overflow() {
+    let check_seed = |seed: u64| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let row_count = if seed < 4 { 220_000 } else { 30_000 };
+        let mut case = Case::draw(random, &[DataType::Int32], &[const { DataType::Int64 }; 2], 0, 1);
+        case.spec.aggregates.retain(|aggregate| match aggregate.function {
+            AggregateFunction::Sum => true,
+            _ => aggregate.column.is_none() || seed >= 4 && random.random_ratio(1, 4),
+        });
+        let mut draw_bounds = || {
+            let magnitude = (1i128 << random.random_range(0..if seed < 4 { 12 } else { 34 }))
+                + random.random_range(-1..=0);
+            (*[0, 0, -magnitude, magnitude].choose(random).unwrap(), magnitude)
+        };
+        let (bounds, null_probability) = ([draw_bounds(), draw_bounds()], [0.0, 0.0, 0.3][seed as usize % 3]);
+        let draw_row = |index: usize| {
+            let key = match index % 10 {
+                0 => random.random_range(0..30_000),
+                1 => 1000 * random.random_range(0..20),
+                _ => 7,
+            };
+            let mut draw_argument = |(min, max)| match random.random_bool(null_probability) {
+                true => Scalar::Null,
+                false => Scalar::Integer(*[min, max, max].choose(random).unwrap()),
+            };
+            vec![Scalar::Integer(key), draw_argument(bounds[0]), draw_argument(bounds[1])]
+        };
+        case.rows = (0..row_count).map(draw_row).collect();
+        case.is_coded = seed % 2 == 1;
+        case.check(*MODES.get(seed as usize / 4).unwrap_or(&Mode::LargePool), true, seed);
+    };
     std::thread::scope(|scope| {
         for first_seed in 0..4 {
-            scope
-                .spawn(move || (0..60).for_each(|index| check_changing_ranges(first_seed * 100_000 + index)));
+            scope.spawn(move || (first_seed..60).step_by(4).for_each(check_seed));
         }
     });
+}
+
+/// A count, two sums and a maximum of 15 to 17 bits take one word, although some groups have thousands of rows.
+#[test]
+fn widens_only_the_states_of_large_groups() {
+    const GROUP_COUNT: u64 = 200_000;
+    let rows = 0..2_000_000;
+    let build_column = |get_value: &dyn Fn(u64) -> u64| {
+        Arc::new(Int64Array::from_iter_values(rows.clone().map(|row| get_value(row) as i64))) as ArrayRef
+    };
+    let columns = vec![
+        build_column(&|row| mix(row) % if row % 2 == 0 { GROUP_COUNT } else { 500 }),
+        build_column(&|row| mix(!row) % 30_000),
+        build_column(&|row| mix(row << 32) % 25_000),
+        build_column(&|row| mix(mix(row)) % 90_000),
+    ];
+    let functions = [AggregateFunction::Sum, AggregateFunction::Sum, AggregateFunction::Max];
+    let mut aggregates = vec![Aggregate { function: AggregateFunction::Count, column: None }];
+    aggregates
+        .extend((1..).zip(functions).map(|(column, function)| Aggregate { function, column: Some(column) }));
+    let spec = AggregateSpec { keys: vec![0], aggregates, is_partial: true };
+    let harness = Harness::new(Mode::LargePool, 0, 0).with_one_lane();
+    let aggregate = PartialAggregate::new(&harness.context, &spec, &[const { DataType::Int64 }; 4]);
+    let batches = Batch::new(columns, rows.end as usize).split_to_limits();
+    let output =
+        [harness.push_batches(&*aggregate, &batches).unwrap(), harness.drain_source(&*aggregate).unwrap()];
+    drop(aggregate);
+    let counts: Vec<i64> = output
+        .iter()
+        .flatten()
+        .flat_map(|batch| batch.columns[1].as_primitive::<Int64Type>().values())
+        .copied()
+        .collect();
+    assert_eq!(counts.iter().sum::<i64>(), rows.end as i64);
+    assert!(counts.len() as u64 <= GROUP_COUNT, "{} state rows", counts.len());
+    let peak_bytes = harness.finish().peak_memory_bytes;
+    assert!(peak_bytes < 10 * GROUP_COUNT, "{peak_bytes} bytes");
 }
 
 /// In half of the cases the terms cancel, so that a lost low bit changes the result.

@@ -135,16 +135,17 @@ impl CodedColumn {
             return Self::Codes(Codes { codes: codes.into(), max_code, nulls: column.nulls, mapping });
         }
         if matches!(data_type, DataType::Utf8View | DataType::BinaryView)
-            && let Column { values: Values::Strings(strings), nulls } = Column::from_array(&array)
+            && let valid_values = remove_nulls(&array)
+            && let Values::Strings(strings) = Column::from_array(&valid_values).values
             && let Some(Dictionary { codes, first_rows }) = Dictionary::try_from_strings(&strings, u8::MAX)
             && let Some(max_code) = (first_rows.len() as u32).checked_sub(1)
         {
-            let entries = take_array(&remove_nulls(&array), first_rows.into(), None);
+            let entries = take_array(&valid_values, first_rows.into(), None);
             let mapping = Mapping::Dictionary(Strings::compact_array(&entries).unwrap_or(entries));
             return Self::Codes(Codes {
                 codes: codes.into_iter().map(u32::from).collect(),
                 max_code,
-                nulls,
+                nulls: Self::Array(array).get_nulls(),
                 mapping,
             });
         }

@@ -7,6 +7,8 @@ use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Column, Integer, match_values, vectorize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::input::{Coding, RangedColumn};
+
 const MAX_CODE_COUNT: usize = 8192;
 const MAX_DATA_BYTES: usize = 64 << 10;
 const MAX_VALUE_BYTES: usize = 256;
@@ -16,6 +18,8 @@ const MIN_ROWS_PER_ADDED_CODE: usize = 8;
 /// Comparing a row with up to this many values, in vectors of `COMPARED_ROWS` rows, is faster than hashing it.
 const MAX_COMPARED_COUNT: usize = 16;
 const COMPARED_ROWS: usize = 32;
+/// Input codes are translated by an array, if it has at most this many elements for each row.
+const MAX_TRANSLATIONS_PER_ROW: usize = 4;
 const NO_CODE: i16 = -1;
 
 #[derive(Clone, Default)]
@@ -49,12 +53,12 @@ impl Dictionary {
     }
 
     /// Returns the code of each row that is not NULL, or `None` if a value or NULL has no code.
-    pub fn encode_column(&self, column: &Column) -> Option<Vec<i16>> {
+    pub fn encode_column(&self, column: &RangedColumn) -> Option<Vec<i16>> {
         map_values(column, self.get_code_count(), &mut |value| self.find_code(value))
     }
 
     /// Gives each value of `column` a code. Returns `None` if the values are too many or too long.
-    pub fn try_extend(mut self, column: &Column, row_count: usize) -> Option<Self> {
+    pub fn try_extend(mut self, column: &RangedColumn, row_count: usize) -> Option<Self> {
         let added_code_limit = MIN_ADDED_CODE_LIMIT.max(row_count / MIN_ROWS_PER_ADDED_CODE);
         let max_code_count = MAX_CODE_COUNT.min(self.get_code_count() + added_code_limit);
         map_values(column, MIN_ADDED_CODE_LIMIT, &mut |value| {
@@ -107,10 +111,54 @@ impl Dictionary {
 type GetCode<'a> = dyn FnMut(Option<&[u8]>) -> Option<i16> + 'a;
 
 /// Applies `get_code` to each row of a column that has about `code_count` values, until it returns `None`.
-fn map_values(column: &Column, code_count: usize, get_code: &mut GetCode) -> Option<Vec<i16>> {
+fn map_values(input: &RangedColumn, code_count: usize, get_code: &mut GetCode) -> Option<Vec<i16>> {
+    let column = &input.column;
     if column.nulls.is_some() {
         get_code(None)?;
     }
+    match input.coding {
+        Coding::Values => map_plain_values(column, code_count, get_code),
+        Coding::Linear { base, step, value_bytes, max_code } => {
+            translate_codes(input, max_code as usize + 1, code_count, &mut |code| {
+                let value = i128::from(base) + i128::from(step) * code as i128;
+                let start = if cfg!(target_endian = "little") { 0 } else { size_of::<i128>() - value_bytes };
+                get_code(Some(&value.to_ne_bytes()[start..][..value_bytes]))
+            })
+        }
+        Coding::Strings(ref entries) => {
+            translate_codes(input, entries.get_views().len(), code_count, &mut |code| {
+                get_code(Some(entries.get_bytes(code)))
+            })
+        }
+    }
+}
+
+/// Calls `translate` about once for each distinct code of `input`, all of which are below `input_code_count`.
+fn translate_codes(
+    input: &RangedColumn,
+    input_code_count: usize,
+    code_count: usize,
+    translate: &mut dyn FnMut(usize) -> Option<i16>,
+) -> Option<Vec<i16>> {
+    let (input_codes, column) = (input.get_codes(), &input.column);
+    if input_code_count > MAX_TRANSLATIONS_PER_ROW * input_codes.len() {
+        return map_with_cache(input_codes, column, code_count, &mut |row| {
+            translate(input_codes[row] as usize)
+        });
+    }
+    let (mut translations, mut codes) = (vec![NO_CODE; input_code_count], vec![0; input_codes.len()]);
+    for (row, (&input_code, code)) in input_codes.iter().zip(&mut codes).enumerate() {
+        let translation = &mut translations[input_code as usize];
+        if *translation == NO_CODE && column.is_valid(row) {
+            std::hint::cold_path();
+            *translation = translate(input_code as usize)?;
+        }
+        *code = *translation;
+    }
+    Some(codes)
+}
+
+fn map_plain_values(column: &Column, code_count: usize, get_code: &mut GetCode) -> Option<Vec<i16>> {
     match_values!(&column.values,
         integers => map_with_cache(integers, column, code_count, &mut |row| {
             get_code(Some(bytemuck::bytes_of(&integers[row])))

@@ -16,9 +16,9 @@ use plimsoll_page::{
 };
 
 use super::dictionary::Dictionary;
+use super::input::{DirectInput, RangedColumn};
 use super::segments::SEGMENT_BITS;
 use super::terms::add_terms;
-use super::{DirectInput, RangedColumn};
 
 /// Integers within this bound can be their own codes without overflow.
 const MAX_CODE_MAGNITUDE: i128 = 1 << 60;
@@ -78,16 +78,25 @@ impl Dimension {
         Some(codes.start >> self.slot_bits..((codes.end - 1) >> self.slot_bits) + 1)
     }
 
-    fn add_codes<T: Integer>(&self, slot_numbers: &mut [u32], codes: &[T], nulls: Option<&NullBuffer>) {
+    /// A row's code is `base + step * element`.
+    fn add_codes<T: Integer>(
+        &self,
+        slot_numbers: &mut [u32],
+        (elements, nulls): (&[T], Option<&NullBuffer>),
+        (base, step): (i64, u64),
+    ) {
         let Self { slot_bits, slot_shift, stride, .. } = *self;
         let first_code = (self.digits.start << slot_bits) as u32;
-        let get_term = move |code: i64| {
-            let offset = (code as u32).wrapping_sub(first_code);
+        let get_term = move |offset: u32| {
             (offset & ((1 << slot_bits) - 1)) << slot_shift
                 | (offset >> slot_bits).wrapping_mul(stride << SEGMENT_BITS)
         };
-        let null_term = self.get_null_code().map_or(0, get_term);
-        add_terms(slot_numbers, (codes, nulls), 0, null_term, move |code: T| get_term(code.to_word()));
+        let null_term =
+            self.get_null_code().map_or(0, |code| get_term((code as u32).wrapping_sub(first_code)));
+        let (base, step) = ((base as u32).wrapping_sub(first_code), step as u32);
+        add_terms(slot_numbers, (elements, nulls), 0, null_term, move |element: T| {
+            get_term((element.to_word() as u32).wrapping_mul(step).wrapping_add(base))
+        });
     }
 
     fn get_digit(&self, segment_number: u32) -> i64 {
@@ -141,7 +150,7 @@ impl KeyLayout {
     ) -> Option<Self> {
         let mut candidates = Vec::new();
         for (index, (key, data_type)) in input.keys.iter().zip(key_types).enumerate() {
-            let dictionary = Dictionary::default().try_extend(&key.column, input.row_count);
+            let dictionary = Dictionary::default().try_extend(key, input.row_count);
             let (mut range, previous) = (key.range, previous.map(|layout| &layout.dimensions[index]));
             previous.inspect(|previous| range.include(&previous.range));
             let is_bounded = -MAX_CODE_MAGNITUDE < range.min && range.max <= MAX_CODE_MAGNITUDE;
@@ -233,9 +242,9 @@ impl KeyLayout {
     pub fn try_extend(&self, input: &DirectInput, max_segment_count: usize) -> Option<Self> {
         let mut layout = self.clone();
         let has_slack = self.segment_count < max_segment_count / 2;
-        for (dimension, RangedColumn { column, range }) in layout.dimensions.iter_mut().zip(&input.keys) {
+        for (dimension, key @ RangedColumn { range, .. }) in layout.dimensions.iter_mut().zip(&input.keys) {
             if let Coder::Dictionary(dictionary) = &mut dimension.coder {
-                *dictionary = std::mem::take(dictionary).try_extend(column, input.row_count)?;
+                *dictionary = std::mem::take(dictionary).try_extend(key, input.row_count)?;
             }
             let (required, digits) = (dimension.bound_digits(range)?, &mut dimension.digits);
             let slack = (digits.end - digits.start) / if has_slack { 4 } else { 64 };
@@ -262,13 +271,10 @@ impl KeyLayout {
     pub fn encode_keys(&self, input: &DirectInput) -> Option<Vec<u32>> {
         let (mut slot_numbers, replica_mask) = (Vec::with_capacity(input.row_count), self.replica_mask);
         vectorize!(slot_numbers.extend((0..input.row_count as u32).map(move |row| row & replica_mask)));
-        for (dimension, RangedColumn { column, range }) in self.dimensions.iter().zip(&input.keys) {
+        for (dimension, key @ RangedColumn { column, range, .. }) in self.dimensions.iter().zip(&input.keys) {
+            let nulls = column.nulls.as_ref();
             if let Coder::Dictionary(dictionary) = &dimension.coder {
-                dimension.add_codes(
-                    &mut slot_numbers,
-                    &dictionary.encode_column(column)?,
-                    column.nulls.as_ref(),
-                );
+                dimension.add_codes(&mut slot_numbers, (&dictionary.encode_column(key)?, nulls), (0, 1));
                 continue;
             }
             let required = dimension.bound_digits(range)?;
@@ -276,7 +282,7 @@ impl KeyLayout {
                 return None;
             }
             match_values!(&column.values,
-                integers => dimension.add_codes(&mut slot_numbers, integers, column.nulls.as_ref()),
+                integers => dimension.add_codes(&mut slot_numbers, (integers, nulls), key.get_base_and_step()),
                 _ => unreachable!("a string column has a dictionary"),
             );
         }

@@ -8,12 +8,14 @@
 //! to hash tables for a while.
 
 mod dictionary;
+mod input;
 mod keys;
 mod limbs;
 mod segments;
 mod states;
 mod table;
 mod terms;
+mod update;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,13 +24,15 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use arrow::array::ArrayRef;
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
-use plimsoll_page::{Batch, Column, Integer, Strings, ValueRange, extend_from_words, match_physical_type};
+use plimsoll_page::{Batch, CodedBatch, Column, Integer, Strings, extend_from_words, match_physical_type};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 
+use self::input::DirectInput;
+pub use self::input::measure_read_row_bytes;
 use self::states::MAX_WORD_COUNT;
-use self::table::{DirectTable, MAX_SPARSE_SEGMENT_COUNT, TableConfig};
-use super::{Grouping, get_summed_column, get_validity_column};
+use self::table::{DirectTable, MAX_SPARSE_SEGMENT_COUNT, RemovedGroups, TableConfig};
+use super::Grouping;
 use crate::Context;
 
 const MAX_KEY_COUNT: usize = 8;
@@ -39,6 +43,8 @@ const POOL_BYTES_PER_LANE_SEGMENT: usize = 2 << 20;
 /// The shared table's directory may have an entry for every this many bytes of the pool.
 const POOL_BYTES_PER_DIRECTORY_ENTRY: usize = 1 << 10;
 const MAX_DIRECTORY_ENTRY_COUNT: usize = 1 << 18;
+/// A batch is compacted if more than this fraction of its rows is unselected.
+const MAX_UNSELECTED_DIVISOR: usize = 16;
 /// After a failure, no table is tried for four times the rows so far, within these bounds.
 const MIN_PAUSE_ROWS: usize = 1 << 17;
 const MAX_PAUSE_ROWS: usize = 1 << 23;
@@ -53,32 +59,6 @@ struct DirectSchema {
     arguments: Vec<(usize, bool)>,
     /// The widest slot whose operands the operator has scratch for.
     max_word_count: usize,
-}
-
-struct RangedColumn {
-    column: Column,
-    /// For strings, only `has_nulls` is set. For summed floats, it has bit positions.
-    range: ValueRange,
-}
-
-impl RangedColumn {
-    fn new(column: Column) -> Self {
-        let range = plimsoll_page::match_values!(&column.values,
-            integers => (!integers.is_empty()).then(|| column.compute_range()),
-            _ => None,
-        );
-        Self {
-            range: range.unwrap_or(ValueRange { has_nulls: column.nulls.is_some(), ..ValueRange::EMPTY }),
-            column,
-        }
-    }
-}
-
-/// The columns of one batch that a direct table reads.
-struct DirectInput {
-    keys: Vec<RangedColumn>,
-    arguments: Vec<RangedColumn>,
-    row_count: usize,
 }
 
 impl DirectSchema {
@@ -116,24 +96,6 @@ impl DirectSchema {
             max_word_count,
         };
         (grouping.spec.keys.len() <= MAX_KEY_COUNT).then_some(schema)
-    }
-
-    fn prepare_input(&self, batch: &Batch) -> DirectInput {
-        let keys =
-            self.grouping.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
-        let arguments = self.arguments.iter().map(|&(column, reads_values)| match reads_values {
-            true if batch.columns[column].data_type().is_floating() => {
-                let column = get_summed_column(&batch.columns[column]);
-                RangedColumn { range: limbs::find_bit_positions(&column), column }
-            }
-            true => RangedColumn::new(Column::from_array(&batch.columns[column])),
-            false => RangedColumn::new(get_validity_column(&batch.columns[column])),
-        });
-        DirectInput {
-            keys: keys.map(RangedColumn::new).collect(),
-            arguments: arguments.collect(),
-            row_count: batch.row_count,
-        }
     }
 }
 
@@ -194,29 +156,29 @@ impl DirectTables {
         })
     }
 
-    /// Aggregates `batch`, and returns the rows that found no slot. Returns `None` if no table suits the batch.
+    /// Aggregates `batch`, which has a selected row, and may compact it. Returns its rows that found no slot, or
+    /// `None` if no table suits it.
     pub fn push(
         &self,
-        batch: &Batch,
+        batch: &mut CodedBatch,
         lane: usize,
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<Option<Vec<u32>>> {
-        let row_count = self.row_count.fetch_add(batch.row_count, Relaxed);
+        let selected_count = batch.count_selected_rows();
+        let row_count = self.row_count.fetch_add(selected_count, Relaxed);
         if row_count < self.resume_row_count.load(Relaxed) {
             return Ok(None);
         }
-        let (input, lane_table) = (self.schema.prepare_input(batch), &self.lane_tables[lane]);
         let (mut missed_rows, mut removed) = (None, Vec::new());
-        if self.is_shared.load(Relaxed) {
-            lane_table.remove_all_groups(&mut removed);
-        } else {
-            missed_rows = lane_table.update(&input, &mut removed);
+        // Unselected rows may not change a layout, since their values are arbitrary.
+        if (1..=batch.row_count / MAX_UNSELECTED_DIVISOR).contains(&(batch.row_count - selected_count)) {
+            let table =
+                if self.is_shared.load(Relaxed) { &self.shared_table } else { &self.lane_tables[lane] };
+            missed_rows = table.update_if_covered(&DirectInput::new(&self.schema, batch), &mut removed);
         }
         if missed_rows.is_none() {
-            missed_rows = self.shared_table.update(&input, &mut removed);
-            if !self.is_shared.swap(missed_rows.is_some(), Relaxed) && missed_rows.is_some() {
-                self.lane_tables.iter().for_each(|table| table.remove_all_groups(&mut removed));
-            }
+            *batch = std::mem::replace(batch, CodedBatch::new(Vec::new(), 0)).compact();
+            missed_rows = self.update_tables(&DirectInput::new(&self.schema, batch), lane, &mut removed);
         }
         if missed_rows.is_none() {
             self.resume_row_count
@@ -224,6 +186,28 @@ impl DirectTables {
         }
         removed.into_iter().try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))?;
         Ok(missed_rows)
+    }
+
+    /// Returns the rows that found no slot, or `None` if no table suits `input`.
+    fn update_tables(
+        &self,
+        input: &DirectInput,
+        lane: usize,
+        removed: &mut Vec<RemovedGroups>,
+    ) -> Option<Vec<u32>> {
+        let (mut missed_rows, lane_table) = (None, &self.lane_tables[lane]);
+        if self.is_shared.load(Relaxed) {
+            lane_table.remove_all_groups(removed);
+        } else {
+            missed_rows = lane_table.update(input, removed);
+        }
+        if missed_rows.is_none() {
+            missed_rows = self.shared_table.update(input, removed);
+            if !self.is_shared.swap(missed_rows.is_some(), Relaxed) && missed_rows.is_some() {
+                self.lane_tables.iter().for_each(|table| table.remove_all_groups(removed));
+            }
+        }
+        missed_rows
     }
 
     pub fn flush_lane_table(&self, lane: usize, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {

@@ -5,7 +5,8 @@
 use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{prefetch_for_write, vectorize};
 
-use super::states::{CARRY_BITS, SlotFormat, WordMasks, match_word_count};
+use super::states::{CARRY_BITS, MAX_WORD_COUNT, SlotFormat, match_word_count};
+use super::update::{PADDING_ROWS, update_rows};
 
 pub const SEGMENT_BITS: u32 = 8;
 pub const SEGMENT_SLOT_COUNT: usize = 1 << SEGMENT_BITS;
@@ -23,8 +24,8 @@ const CARRY_LIMIT: u16 = 1 << 15;
 const MAX_PENDING_CARRY_COUNT: usize = 128;
 const _: () = assert!(MAX_PENDING_CARRY_COUNT << CARRY_BITS <= CARRY_LIMIT as usize);
 
-/// A row's slot is prefetched this many rows before its update, which covers a busy machine's memory latency.
-const PREFETCH_DISTANCE_ROWS: usize = 256;
+/// The operands of some of a batch's rows are copied in blocks of this size.
+const MAX_GATHERED_WORD_COUNT: usize = 4096;
 /// One in this many rows records the use of its segment.
 const USE_SAMPLING_STRIDE: usize = 16;
 
@@ -34,7 +35,7 @@ pub type Tick = u16;
 #[derive(Default)]
 pub struct Entry {
     /// Empty unless the segment is allocated.
-    slots: Box<[u64]>,
+    slots: Vec<u64>,
     /// A Bloom filter of the slots that rows have needed while the segment was not allocated.
     missed_slots: u32,
     last_use: Tick,
@@ -65,14 +66,26 @@ fn split_segment<'a>(words: &'a mut [u64], format: &SlotFormat) -> (&'a mut [u64
 }
 
 /// Like [`split_segment`], for one slot.
-fn get_slot<'a>(words: &'a mut [u64], slot_number: u32, format: &SlotFormat) -> (&'a mut [u64], &'a mut [u16]) {
+fn get_slot<'a>(
+    words: &'a mut [u64],
+    slot_number: u32,
+    format: &SlotFormat,
+) -> (&'a mut [u64], &'a mut [u16]) {
     let ((slots, carries), index) = (split_segment(words, format), slot_number as usize % SEGMENT_SLOT_COUNT);
     let carry_count = carries.len() / SEGMENT_SLOT_COUNT;
-    (&mut slots[index * format.word_count..][..format.word_count], &mut carries[index * carry_count..][..carry_count])
+    (
+        &mut slots[index * format.word_count..][..format.word_count],
+        &mut carries[index * carry_count..][..carry_count],
+    )
 }
 
 impl PackedGroups {
-    fn move_slot(&mut self, slot_number: u32, (slot, carries): (&mut [u64], &mut [u16]), format: &SlotFormat) {
+    fn move_slot(
+        &mut self,
+        slot_number: u32,
+        (slot, carries): (&mut [u64], &mut [u16]),
+        format: &SlotFormat,
+    ) {
         self.slot_numbers.push(slot_number);
         self.slots.extend(slot.iter_mut().map(std::mem::take));
         self.carries.extend(carries.iter_mut().map(std::mem::take));
@@ -91,7 +104,8 @@ impl PackedGroups {
 
     /// Appends the occupied slots of a segment.
     pub fn append_segment(&mut self, (segment_number, mut words): Segment, format: &SlotFormat) {
-        let ((slots, carries), carry_count) = (split_segment(&mut words, format), format.carried_fields.len());
+        let ((slots, carries), carry_count) =
+            (split_segment(&mut words, format), format.carried_fields.len());
         let (start, mut count) = (self.slot_numbers.len(), self.slot_numbers.len());
         self.slot_numbers.resize(count + SEGMENT_SLOT_COUNT, 0);
         self.slots.resize(self.slots.len() + slots.len(), 0);
@@ -114,7 +128,8 @@ impl PackedGroups {
             self.carries.extend_from_slice(carries);
         } else if !carries.is_empty() {
             for &number in &self.slot_numbers[start..] {
-                self.carries.extend(&carries[number as usize % SEGMENT_SLOT_COUNT * carry_count..][..carry_count]);
+                self.carries
+                    .extend(&carries[number as usize % SEGMENT_SLOT_COUNT * carry_count..][..carry_count]);
             }
         }
         self.carries.resize(count * carry_count, 0);
@@ -122,7 +137,7 @@ impl PackedGroups {
 }
 
 /// A segment's number and slots.
-pub type Segment = (u32, Box<[u64]>);
+pub type Segment = (u32, Vec<u64>);
 
 /// Returns the shard, of `2^shard_bits`, that has a segment. Its index there is `segment_number >> shard_bits`.
 #[inline(always)]
@@ -202,36 +217,62 @@ impl Shard {
         format: &SlotFormat,
         full_groups: &mut PackedGroups,
     ) -> Vec<u32> {
-        let gathered = rows.map(|rows| {
-            match_word_count!(self.word_count, WORD_COUNT => PackedGroups::gather_rows::<WORD_COUNT>(encoded, rows))
-        });
-        let (slot_numbers, operands) = match &gathered {
-            None => (&encoded.slot_numbers[..], &encoded.operands[..]),
-            Some(groups) => (&groups.slot_numbers[..], &groups.slots[..]),
+        let Some(rows) = rows else {
+            return self.add_operands(
+                (&encoded.slot_numbers, &encoded.operands),
+                encoded.tick,
+                format,
+                full_groups,
+            );
         };
-        for &slot_number in slot_numbers.iter().take(PREFETCH_DISTANCE_ROWS) {
-            prefetch_slot(&self.entries, self.get_entry_shift(), slot_number, self.word_count);
+        let mut missed_rows = Vec::new();
+        for rows in rows.chunks(MAX_GATHERED_WORD_COUNT / format.word_count) {
+            let PackedGroups { slot_numbers, slots, .. } = match_word_count!(self.word_count, WORD_COUNT => PackedGroups::gather_rows::<WORD_COUNT>(encoded, rows));
+            let missed_indexes =
+                self.add_operands((&slot_numbers, &slots), encoded.tick, format, full_groups);
+            missed_rows.extend(missed_indexes.into_iter().map(|index| rows[index as usize]));
         }
+        missed_rows
+    }
+
+    /// Like [`Self::update_slots`], for all of these rows.
+    fn add_operands(
+        &mut self,
+        (slot_numbers, operands): (&[u32], &[u64]),
+        tick: Tick,
+        format: &SlotFormat,
+        full_groups: &mut PackedGroups,
+    ) -> Vec<u32> {
         for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
-            self.get_entry(slot_number).last_use = encoded.tick;
+            self.get_entry(slot_number).last_use = tick;
         }
-        let update_rows = match_word_count!(self.word_count, WORD_COUNT => Self::update_rows::<WORD_COUNT> as UpdateRows);
-        let (mut start, mut missed_rows, mut pending) =
-            (0, Vec::with_capacity(slot_numbers.len()), PackedGroups::default());
-        while let Some(row) = update_rows(self, (slot_numbers, operands), start, &format.masks, &mut missed_rows) {
+        let mut dummy_slot = [0; MAX_WORD_COUNT];
+        let dummy_address = dummy_slot.as_mut_ptr();
+        let (addresses, missed_rows) = self.find_addresses(slot_numbers, dummy_address);
+        let (mut start, mut pending, first_full_index) =
+            (0, PackedGroups::default(), full_groups.slot_numbers.len());
+        // SAFETY: each address is that of `dummy_slot`, or of a slot in a segment of `self`, of which the loop
+        // allocates and frees none. No reference to a slot outlives an iteration.
+        while let Some(row) = unsafe { update_rows(&addresses, operands, start, format) } {
+            start = row + 1;
+            if addresses[row] == dummy_address {
+                // SAFETY: the address is that of `dummy_slot`, which has this many words.
+                unsafe { dummy_address.write_bytes(0, MAX_WORD_COUNT) };
+                continue;
+            }
             self.make_room(slot_numbers[row], format, &mut pending, full_groups);
             if pending.slot_numbers.len() == MAX_PENDING_CARRY_COUNT {
                 self.add_carries(&mut pending, format, full_groups);
             }
-            start = row + 1;
         }
         self.add_carries(&mut pending, format, full_groups);
-        for row in &mut missed_rows {
-            let slot_number = slot_numbers[*row as usize];
+        for &slot_number in &full_groups.slot_numbers[first_full_index..] {
+            self.record_overflow(slot_number, format);
+        }
+        for slot_number in missed_rows.iter().map(|&row| slot_numbers[row as usize]) {
             let entry = self.get_entry(slot_number);
             entry.missed_slots |= 1 << ((slot_number as u8).wrapping_mul(157) >> 3);
-            entry.last_use = encoded.tick;
-            *row = rows.map_or(*row, |rows| rows[*row as usize]);
+            entry.last_use = tick;
         }
         missed_rows
     }
@@ -245,54 +286,32 @@ impl Shard {
         &mut self.entries[index as usize]
     }
 
-    /// Aggregates the rows from `start` up to the first that fills its slot, and returns that row.
-    fn update_rows<const WORD_COUNT: usize>(
-        &mut self,
-        (slot_numbers, operands): (&[u32], &[u64]),
-        start: usize,
-        masks: &WordMasks,
-        missed_rows: &mut Vec<u32>,
-    ) -> Option<usize> {
-        let entry_shift = self.get_entry_shift();
-        // The loop makes no call, so its values stay in registers.
+    /// Returns the padded addresses for [`update_rows`], and the rows whose segment is not allocated. Those rows and
+    /// the padding have `dummy_address`.
+    #[inline(never)]
+    fn find_addresses(&mut self, slot_numbers: &[u32], dummy_address: *mut u64) -> (Vec<*mut u64>, Vec<u32>) {
+        let (entry_shift, word_count, entries) =
+            (self.get_entry_shift(), self.word_count, &mut self.entries[..]);
+        let (mut addresses, mut has_misses) = (Vec::with_capacity(slot_numbers.len() + PADDING_ROWS), false);
         vectorize! {
-            let (entries, entry_shift, slot_numbers) = (&mut self.entries[..], entry_shift, slot_numbers);
-            let operands = &operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
-            let [sums, flags, extremes, guards] = [&masks.sums, &masks.flags, &masks.extremes, &masks.guards]
-                .map(|masks| *masks.first_chunk::<WORD_COUNT>().expect("the masks cover the widest slot"));
-            // One word takes scalar instructions, which are worth skipping.
-            let has_flags = flags[0] != 0;
-            for row in start..slot_numbers.len() {
-                if let Some(&later_number) = slot_numbers.get(row + PREFETCH_DISTANCE_ROWS) {
-                    prefetch_slot(entries, entry_shift, later_number, WORD_COUNT);
-                }
-                let (slot_number, operand) = (slot_numbers[row], operands[row]);
+            let (entry_shift, word_count, dummy_address) = (entry_shift, word_count, dummy_address);
+            let mut any_bits = 0;
+            addresses.extend(slot_numbers.iter().map(|&slot_number| {
                 let slots = &mut entries[(slot_number >> entry_shift) as usize].slots;
-                let Some(slots) = slots.get_mut(..WORD_COUNT * SEGMENT_SLOT_COUNT) else {
+                if slots.is_empty() {
                     std::hint::cold_path();
-                    assert!(missed_rows.len() < missed_rows.capacity(), "missed_rows has room for all rows");
-                    missed_rows.push(row as u32);
-                    continue;
-                };
-                let slot = &mut slots.as_chunks_mut::<WORD_COUNT>().0[slot_number as usize % SEGMENT_SLOT_COUNT];
-                let (mut words, mut set_guards) = (*slot, 0);
-                for index in 0..WORD_COUNT {
-                    let (old, operand) = (words[index], operand[index]);
-                    words[index] = if WORD_COUNT == 1 && !has_flags {
-                        old.wrapping_add(operand & sums[index]).max((old & sums[index]).wrapping_add(operand))
-                    } else {
-                        let word = old.wrapping_add(operand & sums[index]) | operand & flags[index];
-                        word.max(word & !extremes[index] | operand & extremes[index])
-                    };
-                    set_guards |= words[index] & guards[index];
+                    any_bits = 1;
+                    return dummy_address;
                 }
-                *slot = words;
-                if set_guards != 0 {
-                    return Some(row);
-                }
-            }
-            None
+                slots.as_mut_ptr().wrapping_add(slot_number as usize % SEGMENT_SLOT_COUNT * word_count)
+            }));
+            has_misses = any_bits != 0;
         }
+        let rows = (0..).zip(&addresses).take_while(|_| has_misses);
+        let missed_rows =
+            rows.filter(|&(_, &address)| address == dummy_address).map(|(row, _)| row).collect();
+        addresses.resize(slot_numbers.len() + PADDING_ROWS, dummy_address);
+        (addresses, missed_rows)
     }
 
     /// Clears the guards of a full slot. Its carried bits go to `pending`, or else its group goes to `full_groups`.
@@ -303,35 +322,43 @@ impl Shard {
         pending: &mut PackedGroups,
         full_groups: &mut PackedGroups,
     ) {
+        let (slot, carries) = get_slot(&mut self.get_entry(slot_number).slots, slot_number, format);
+        if carries.is_empty() {
+            return full_groups.move_slot(slot_number, (slot, carries), format);
+        }
+        prefetch_for_write(carries.as_ptr());
+        pending.slot_numbers.push(slot_number);
+        for (word, carried_bits) in slot.iter_mut().zip(&format.masks.carried) {
+            pending.slots.push(*word);
+            *word &= !carried_bits;
+        }
+    }
+
+    /// Widens the segment of a group that was emitted because it was full, if that has happened often.
+    fn record_overflow(&mut self, slot_number: u32, format: &SlotFormat) {
         let index = slot_number >> self.get_entry_shift();
         let entry = &mut self.entries[index as usize];
-        let (slot, carries) = get_slot(&mut entry.slots, slot_number, format);
-        if !carries.is_empty() {
-            prefetch_for_write(carries.as_ptr());
-            pending.slot_numbers.push(slot_number);
-            for (word, carried_bits) in slot.iter_mut().zip(&format.masks.carried) {
-                pending.slots.push(*word);
-                *word &= !carried_bits;
-            }
-            return;
-        }
-        full_groups.move_slot(slot_number, (slot, carries), format);
         entry.overflow_count = entry.overflow_count.saturating_add(1);
-        let word_count = entry.slots.len() + format.carried_fields.len() * SEGMENT_SLOT_COUNT / 4;
+        let word_count = (8 * format.word_count + 2 * format.carried_fields.len()) * SEGMENT_SLOT_COUNT / 8;
         if entry.overflow_count >= MIN_WIDENING_OVERFLOW_COUNT
             && word_count > entry.slots.len()
             && self.reservation.try_grow(measure_words(word_count) - measure_words(entry.slots.len()))
         {
-            let mut words = vec![0; word_count];
-            words[..entry.slots.len()].copy_from_slice(&entry.slots);
-            entry.slots = words.into();
+            entry.slots.reserve_exact(word_count - entry.slots.len());
+            entry.slots.resize(word_count, 0);
         }
     }
 
     /// Empties `pending`, which has slots of widened segments as they were before their carried bits were cleared.
-    fn add_carries(&mut self, pending: &mut PackedGroups, format: &SlotFormat, full_groups: &mut PackedGroups) {
+    fn add_carries(
+        &mut self,
+        pending: &mut PackedGroups,
+        format: &SlotFormat,
+        full_groups: &mut PackedGroups,
+    ) {
         let mut carry_bits = 0;
-        for (&slot_number, words) in pending.slot_numbers.iter().zip(pending.slots.chunks(format.word_count)) {
+        for (&slot_number, words) in pending.slot_numbers.iter().zip(pending.slots.chunks(format.word_count))
+        {
             let (_, carries) = get_slot(&mut self.get_entry(slot_number).slots, slot_number, format);
             for (carry, &(word, shift)) in carries.iter_mut().zip(&format.carried_fields) {
                 *carry += (words[word] >> shift) as u16 % (1 << CARRY_BITS);
@@ -376,7 +403,7 @@ impl Shard {
         let is_granted =
             self.reservation.try_grow_revoking(indexes.len() * get_segment_bytes(self.word_count));
         for &index in indexes.iter().filter(|_| is_granted) {
-            self.entries[index].slots = vec![0; self.word_count * SEGMENT_SLOT_COUNT].into();
+            self.entries[index].slots = vec![0; self.word_count * SEGMENT_SLOT_COUNT];
         }
         is_granted
     }
@@ -401,22 +428,19 @@ impl Shard {
         if evicted.0.is_empty() { self.evict_segments(max_count, &|_| true) } else { evicted }
     }
 
-    fn evict_segments(&mut self, max_count: usize, is_evicted: &dyn Fn(&Entry) -> bool) -> (Vec<Segment>, Reservation) {
+    fn evict_segments(
+        &mut self,
+        max_count: usize,
+        is_evicted: &dyn Fn(&Entry) -> bool,
+    ) -> (Vec<Segment>, Reservation) {
         let evict = |(number, entry): (u32, &mut Entry)| {
             entry.eviction_count = (entry.eviction_count + 1).min(2);
             (number, std::mem::take(&mut entry.slots))
         };
         let entries = self.list_entries().filter(|(_, entry)| !entry.slots.is_empty() && is_evicted(entry));
         let segments: Vec<_> = entries.take(max_count).map(evict).collect();
-        let reservation = self.reservation.split(segments.iter().map(|(_, words)| measure_words(words.len())).sum());
+        let reservation =
+            self.reservation.split(segments.iter().map(|(_, words)| measure_words(words.len())).sum());
         (segments, reservation)
     }
-}
-
-type UpdateRows = fn(&mut Shard, (&[u32], &[u64]), usize, &WordMasks, &mut Vec<u32>) -> Option<usize>;
-
-#[inline(always)]
-fn prefetch_slot(entries: &[Entry], entry_shift: u32, slot_number: u32, word_count: usize) {
-    let slots = entries[(slot_number >> entry_shift) as usize].slots.as_ptr();
-    prefetch_for_write(slots.wrapping_add(slot_number as usize % SEGMENT_SLOT_COUNT * word_count));
 }

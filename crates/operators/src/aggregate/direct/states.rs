@@ -18,9 +18,10 @@ use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{Column, Integer, ValueRange, match_values, vectorize};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 
+use super::input::DirectInput;
 use super::limbs::{LIMB_BITS, create_limb_extractor, join_limbs, plan_limbs};
 use super::terms::add_terms;
-use super::{DirectInput, DirectSchema, build_integer_array};
+use super::{DirectSchema, build_integer_array};
 
 /// The slot sizes for which the update kernel is compiled.
 const WORD_COUNTS: [usize; 8] = [1, 2, 3, 4, 6, 8, 12, MAX_WORD_COUNT];
@@ -41,6 +42,7 @@ const MAX_FIELD_BITS: u32 = 62;
 const MIN_HEADROOM_BITS: u32 = 8;
 /// The rows whose operands are packed within the first-level cache.
 const BLOCK_ROWS: usize = 512;
+const SINGLE_WORD_BLOCK_ROWS: usize = 2048;
 
 /// Evaluates an expression with `$constant` naming `$word_count`, which is one of [`WORD_COUNTS`].
 macro_rules! match_word_count {
@@ -162,7 +164,8 @@ impl StateLayout {
         }
         let try_plan = |headroom_bits, is_narrow| {
             let (fields, aggregates, format) = Default::default();
-            let layout = Self { fields, aggregates, ranges: ranges.clone(), headroom_bits, is_narrow, format };
+            let layout =
+                Self { fields, aggregates, ranges: ranges.clone(), headroom_bits, is_narrow, format };
             layout.add_aggregates(schema).filter(|layout| layout.covers_arguments(input))
         };
         let wide = try_plan(headroom_bits, false)?;
@@ -278,7 +281,8 @@ impl StateLayout {
 
     /// Positions the fields of one word, and divides its spare bits among them.
     fn assign_bits(&mut self, word: usize) {
-        let (max_widths, masks) = ([false, true].map(|is_additive| self.get_max_width(is_additive)), &mut self.format.masks);
+        let (max_widths, masks) =
+            ([false, true].map(|is_additive| self.get_max_width(is_additive)), &mut self.format.masks);
         let (extremes, others): (Vec<_>, Vec<_>) =
             self.fields.iter_mut().filter(|field| field.word == word).partition(|field| field.is_extreme());
         let fields: Vec<_> = others.into_iter().chain(extremes).collect();
@@ -288,7 +292,7 @@ impl StateLayout {
         for field in fields {
             if !field.is_flag() {
                 let max_width = max_widths[usize::from(field.is_additive())];
-let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
+                let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
                 (field.width, spare_bits, remaining_count) =
                     (field.width + added_bits, spare_bits - added_bits, remaining_count - 1);
             }
@@ -341,21 +345,44 @@ let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
             && self.fields.iter().all(covers_field)
     }
 
-    /// Returns the operands of all rows, which the layout must cover.
+    /// Returns the operands of all rows, which the layout must cover. That of an unselected row is 0.
     pub fn encode_operands(&self, input: &DirectInput) -> Vec<u64> {
-        match_word_count!(self.format.word_count, WORD_COUNT => self.interleave_operands::<WORD_COUNT>(input))
+        let word_count = self.format.word_count;
+        let mut operands = match word_count {
+            1 => self.encode_single_words(input),
+            _ => match_word_count!(word_count, WORD_COUNT => self.interleave_operands::<WORD_COUNT>(input)),
+        };
+        for &row in &input.unselected_rows {
+            operands[row as usize * word_count..][..word_count].fill(0);
+        }
+        operands
+    }
+
+    fn encode_single_words(&self, input: &DirectInput) -> Vec<u64> {
+        let mut operands = Vec::with_capacity(input.row_count);
+        for start in (0..input.row_count).step_by(SINGLE_WORD_BLOCK_ROWS) {
+            self.append_operand_words(
+                input,
+                start..input.row_count.min(start + SINGLE_WORD_BLOCK_ROWS),
+                0,
+                &mut operands,
+            );
+        }
+        operands
     }
 
     fn interleave_operands<const WORD_COUNT: usize>(&self, input: &DirectInput) -> Vec<u64> {
-        let (mut operands, mut columns) =
-            (Vec::with_capacity(input.row_count), [[0; BLOCK_ROWS]; WORD_COUNT]);
+        let (mut operands, mut words) =
+            (Vec::with_capacity(input.row_count), Vec::with_capacity(WORD_COUNT * BLOCK_ROWS));
         for start in (0..input.row_count).step_by(BLOCK_ROWS) {
             let row_count = BLOCK_ROWS.min(input.row_count - start);
-            for (word, column) in columns.iter_mut().enumerate() {
-                self.write_operand_words(input, start..start + row_count, word, &mut column[..row_count]);
+            words.clear();
+            for word in 0..WORD_COUNT {
+                self.append_operand_words(input, start..start + row_count, word, &mut words);
+                words.resize((word + 1) * BLOCK_ROWS, 0);
             }
             vectorize! {
-                let columns = &columns;
+                let columns = &words.as_chunks::<BLOCK_ROWS>().0[..WORD_COUNT];
                 let get_operand = move |row: usize| std::array::from_fn::<_, WORD_COUNT, _>(|word| columns[word][row]);
                 operands.extend((0..row_count.min(BLOCK_ROWS)).map(get_operand));
             }
@@ -363,19 +390,27 @@ let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
         operands.into_flattened()
     }
 
-    /// Writes the word with index `word` of the operand of each of `rows` to `words`.
-    fn write_operand_words(&self, input: &DirectInput, rows: Range<usize>, word: usize, words: &mut [u64]) {
+    /// Appends the word with index `word` of the operand of each of `rows` to `words`.
+    fn append_operand_words(
+        &self,
+        input: &DirectInput,
+        rows: Range<usize>,
+        word: usize,
+        words: &mut Vec<u64>,
+    ) {
         let fields = self.fields.iter().filter(|field| field.word == word);
-        let get_column = |field: &Field| field.argument.map(|argument| &input.arguments[argument].column);
+        let get_argument = |field: &Field| field.argument.map(|argument| &input.arguments[argument]);
         let is_constant = |field: &&Field| {
             matches!(field.kind, FieldKind::Count | FieldKind::Flag)
-                && get_column(field).is_none_or(|column| column.nulls.is_none())
+                && get_argument(field).is_none_or(|argument| argument.column.nulls.is_none())
         };
-        let constant = fields.clone().filter(is_constant).map(|field| 1 << field.shift).sum();
-        vectorize!(words.fill(constant));
+        let (constant, start) =
+            (fields.clone().filter(is_constant).map(|field| 1 << field.shift).sum(), words.len());
+        vectorize!(words.extend(std::iter::repeat_n::<u64>(constant, rows.len())));
+        let words = &mut words[start..];
         for field @ &Field { kind, base, shift, .. } in fields.filter(|field| !is_constant(field)) {
-            let column = get_column(field).expect("a field without an argument is constant");
-            let nulls = column.nulls.as_ref();
+            let argument = get_argument(field).expect("a field without an argument is constant");
+            let (column, nulls) = (&argument.column, argument.column.nulls.as_ref());
             if matches!(kind, FieldKind::Count | FieldKind::Flag) {
                 add_terms(words, (&vec![(); rows.end], nulls), rows.start, 0, move |()| 1 << shift);
                 continue;
@@ -391,10 +426,12 @@ let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
                 }
                 continue;
             }
-            // `base - value` equals `!value - !base`.
-            let inversion = -i64::from(kind == FieldKind::Min);
-            let get_term =
-                move |value: i64| ((value ^ inversion).wrapping_sub(base ^ inversion) as u64) << shift;
+            // The term is `value - base` or its negation, shifted, and so is affine in the column's element.
+            let scale = (if kind == FieldKind::Min { u64::MAX } else { 1 }) << shift;
+            let (element_base, step) = argument.get_base_and_step();
+            let (factor, addend) =
+                (step.wrapping_mul(scale), (element_base.wrapping_sub(base) as u64).wrapping_mul(scale));
+            let get_term = move |element: i64| (element as u64).wrapping_mul(factor).wrapping_add(addend);
             match_values!(&column.values,
                 integers => add_terms(words, (integers, nulls), rows.start, 0, move |value| get_term(value.to_word())),
                 _ => unreachable!("a packed state has no string argument"),
@@ -460,7 +497,9 @@ let added_bits = (spare_bits / remaining_count).min(max_width - field.width);
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        2 * (size_of_val(&self.fields[..]) + size_of_val(&self.aggregates[..]) + size_of_val(&self.format.carried_fields[..]))
+        2 * (size_of_val(&self.fields[..])
+            + size_of_val(&self.aggregates[..])
+            + size_of_val(&self.format.carried_fields[..]))
             + size_of_val(&self.ranges[..])
     }
 }

@@ -9,13 +9,14 @@ use plimsoll_memory::{PoolShare, Reservation};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, get_decoded_width, vectorize};
 use plimsoll_protocol::Result;
 
+use super::DirectSchema;
+use super::input::DirectInput;
 use super::keys::KeyLayout;
 use super::segments::{
     EncodedRows, PackedGroups, SEGMENT_BITS, SEGMENT_SLOT_COUNT, Segment, Shard, Tick, get_segment_bytes,
     get_shard_index,
 };
 use super::states::StateLayout;
-use super::{DirectInput, DirectSchema};
 use crate::aggregate::{get_max_partial_bytes, lock_partitions, spin_until_some};
 
 const TICK_ROWS: usize = 1 << 14;
@@ -27,6 +28,12 @@ const MIN_IDLE_TICKS_AFTER_REFUSAL: usize = 2;
 const MAX_UNSWEPT_BYTES: usize = 64 << 20;
 /// The segments that a table allocates however few groups they have.
 pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
+/// A table whose layout is small allocates one more for every this many rows. Most of its segments will become dense,
+/// and until then their groups would be kept and emitted twice.
+const ROWS_PER_SPARSE_SEGMENT: usize = 16;
+/// All segments of a small layout take at most this, and at most this fraction of the pool.
+const MAX_SMALL_LAYOUT_BYTES: usize = 16 << 20;
+const SMALL_LAYOUT_POOL_DIVISOR: usize = 8;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
 /// A table that fails within its trial is given up if its dictionaries take more than this.
@@ -72,7 +79,8 @@ impl RemovedGroups {
         let (key_types, state_types) = types.split_at(schema.grouping.spec.keys.len());
         let row_bytes = types.iter().map(get_decoded_width).sum::<usize>() + keys.bound_string_bytes();
         // A serialized float sum takes at most twice the bytes of its limbs.
-        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 16 * states.format.word_count)).clamp(1, MAX_BATCH_ROWS);
+        let max_row_count =
+            (MAX_BATCH_BYTES / (row_bytes + 16 * states.format.word_count)).clamp(1, MAX_BATCH_ROWS);
         let mut segments = segments.into_iter();
         loop {
             let mut freed_bytes = 0;
@@ -87,7 +95,11 @@ impl RemovedGroups {
             let mut columns = keys.decode_keys(groups.slot_numbers.drain(..row_count).as_slice(), key_types);
             let slots = groups.slots.drain(..row_count * states.format.word_count);
             let carries = groups.carries.drain(..row_count * states.format.carried_fields.len());
-            columns.extend(states.decode_states((slots.as_slice(), carries.as_slice()), &schema.aggregates, state_types));
+            columns.extend(states.decode_states(
+                (slots.as_slice(), carries.as_slice()),
+                &schema.aggregates,
+                state_types,
+            ));
             emit(Batch::new(columns, row_count))?;
         }
     }
@@ -104,8 +116,10 @@ struct Generation {
 }
 
 impl Generation {
+    /// Returns `None` if the generation must be replaced before it takes `input`.
     fn encode_keys(&self, input: &DirectInput) -> Option<Vec<u32>> {
-        self.layout.states.covers_arguments(input).then(|| self.layout.keys.encode_keys(input))?
+        (!self.is_ineffective() && self.layout.states.covers_arguments(input))
+            .then(|| self.layout.keys.encode_keys(input))?
     }
 
     /// Whether most rows still miss after every dense segment could have been allocated.
@@ -145,9 +159,7 @@ impl DirectTable {
     /// Aggregates `input`, and returns the rows that it has no slot for. Returns `None`, with the table empty and no
     /// row taken, if such input does not suit the table.
     pub fn update(&self, input: &DirectInput, removed: &mut Vec<RemovedGroups>) -> Option<Vec<u32>> {
-        let encode_keys = |generation: &Option<Generation>| {
-            generation.as_ref().filter(|generation| !generation.is_ineffective())?.encode_keys(input)
-        };
+        let encode_keys = |generation: &Option<Generation>| generation.as_ref()?.encode_keys(input);
         let mut guard = self.generation.read();
         let mut slot_numbers = encode_keys(&guard);
         if slot_numbers.is_none() {
@@ -160,13 +172,43 @@ impl DirectTable {
                     Err(LayoutFailure::UnsuitableInput) => return None,
                     Err(LayoutFailure::RefusedMemory) => return Some((0..input.row_count as u32).collect()),
                 };
-                slot_numbers = Some(adapted.encode_keys(input).expect("the layout was made for this input"));
+                slot_numbers =
+                    Some(adapted.layout.keys.encode_keys(input).expect("the layout was made for this input"));
             }
             guard = RwLockWriteGuard::downgrade(generation);
         }
-        let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
+        Some(self.update_generation(guard.as_ref()?, input, slot_numbers?, removed))
+    }
+
+    /// Like [`Self::update`], but returns `None`, and changes nothing, unless the present layout covers `input`.
+    pub fn update_if_covered(
+        &self,
+        input: &DirectInput,
+        removed: &mut Vec<RemovedGroups>,
+    ) -> Option<Vec<u32>> {
+        let guard = self.generation.read();
+        let generation = guard.as_ref()?;
+        let mut slot_numbers = generation.encode_keys(input)?;
+        // An operand of 0 changes no slot. That of a selected row causes no allocation either.
+        let unselected_rows = &input.unselected_rows;
+        let selected_row = (0..).zip(unselected_rows).take_while(|&(row, &other)| row == other).count();
+        unselected_rows.iter().for_each(|&row| slot_numbers[row as usize] = slot_numbers[selected_row]);
+        let mut missed_rows = self.update_generation(generation, input, slot_numbers, removed);
+        missed_rows.retain(|row| unselected_rows.binary_search(row).is_err());
+        Some(missed_rows)
+    }
+
+    /// Returns the rows that found no slot.
+    fn update_generation(
+        &self,
+        generation: &Generation,
+        input: &DirectInput,
+        slot_numbers: Vec<u32>,
+        removed: &mut Vec<RemovedGroups>,
+    ) -> Vec<u32> {
         let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
-        let encoded = EncodedRows { slot_numbers, operands: generation.layout.states.encode_operands(input), tick };
+        let encoded =
+            EncodedRows { slot_numbers, operands: generation.layout.states.encode_operands(input), tick };
         let mut missed_rows = Vec::new();
         let mut update_shard = |shard: &mut Shard, rows: Option<&[u32]>| {
             missed_rows.extend(self.update_shard(generation, shard, &encoded, rows, removed))
@@ -180,7 +222,7 @@ impl DirectTable {
             }
         }
         generation.missed_row_count.fetch_add(missed_rows.len(), Relaxed);
-        Some(missed_rows)
+        missed_rows
     }
 
     fn partition_rows(&self, slot_numbers: &[u32]) -> Partitioning {
@@ -230,7 +272,13 @@ impl DirectTable {
         let layout = &generation.layout;
         let table_bytes = shard.reservation.get_bytes() << shard_bits;
         let segment_count = table_bytes / get_segment_bytes(layout.states.format.word_count);
-        let max_sparse_count = MAX_SPARSE_SEGMENT_COUNT.saturating_sub(segment_count) >> shard_bits;
+        let layout_bytes = layout.keys.segment_count * get_segment_bytes(layout.states.format.word_count);
+        let is_small = layout_bytes
+            <= MAX_SMALL_LAYOUT_BYTES.min(memory.get_pool_capacity_bytes() / SMALL_LAYOUT_POOL_DIVISOR);
+        let earned_count =
+            if is_small { generation.row_count.load(Relaxed) / ROWS_PER_SPARSE_SEGMENT } else { 0 };
+        let max_sparse_count =
+            (MAX_SPARSE_SEGMENT_COUNT + earned_count).saturating_sub(segment_count) >> shard_bits;
         let indexes = shard.select_entries(encoded, missed_rows, max_sparse_count);
         if indexes.is_empty() {
             return false;
@@ -271,9 +319,14 @@ impl DirectTable {
                 .ok_or(LayoutFailure::UnsuitableInput)
         };
         let plan_states = |previous, may_be_narrow: bool| {
-            let may_be_narrow = may_be_narrow && std::env::var_os("XWIDE").is_none();
-            StateLayout::plan(&self.schema, input, previous, headroom_bits, self.config.is_shared && may_be_narrow)
-                .ok_or(LayoutFailure::UnsuitableInput)
+            StateLayout::plan(
+                &self.schema,
+                input,
+                previous,
+                headroom_bits,
+                self.config.is_shared && may_be_narrow,
+            )
+            .ok_or(LayoutFailure::UnsuitableInput)
         };
         let Some(mut previous) = previous else {
             return self.try_create_generation(plan_keys(None)?, plan_states(None, true)?, None);
@@ -326,7 +379,13 @@ impl DirectTable {
             return Err(LayoutFailure::RefusedMemory);
         }
         let create_shard = |index| {
-            Shard::new(index, shard_bits, keys.segment_count, states.format.word_count, reservation.create_sibling())
+            Shard::new(
+                index,
+                shard_bits,
+                keys.segment_count,
+                states.format.word_count,
+                reservation.create_sibling(),
+            )
         };
         let mut shards: Vec<_> = (0..1 << shard_bits).map(create_shard).collect();
         let [row_count, missed_row_count] = original.map_or_else(Default::default, |original| {

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::Revocable;
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, CodedBatch};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::AggregateSpec;
 
 use self::hash_tables::HashTables;
 use super::Grouping;
-use super::direct::DirectTables;
+use super::direct::{DirectTables, measure_read_row_bytes};
 use crate::Context;
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
@@ -66,12 +66,37 @@ impl PartialAggregate {
 impl Operator for PartialAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let (lane, emit) = (output.get_lane(), &mut |batch| output.emit(batch));
-        let tables = self.direct_tables.as_ref().filter(|_| batch.row_count > 0);
-        match tables.map_or(Ok(None), |tables| tables.push(&batch, lane, emit))? {
+        let Some(tables) = self.direct_tables.as_ref().filter(|_| batch.row_count > 0) else {
+            return self.hash_tables.push(&batch, lane, emit);
+        };
+        match tables.push(&mut batch.clone().into(), lane, emit)? {
             None => self.hash_tables.push(&batch, lane, emit),
             Some(missed_rows) if missed_rows.is_empty() => Ok(()),
             Some(missed_rows) => self.hash_tables.push_shared(&batch.take_rows(&missed_rows)?, emit),
         }
+    }
+
+    fn accepts_codes(&self) -> bool {
+        self.direct_tables.is_some()
+    }
+
+    fn push_coded(&self, batch: CodedBatch, output: &mut dyn Output) -> Result<()> {
+        let Some(tables) = &self.direct_tables else {
+            return batch.materialize(&mut |batch| self.push(batch, output));
+        };
+        let (lane, emit) = (output.get_lane(), &mut |batch| output.emit(batch));
+        for mut batch in
+            batch.split_rows(measure_read_row_bytes(&batch)).filter(|batch| batch.count_selected_rows() > 0)
+        {
+            match tables.push(&mut batch, lane, emit)? {
+                None => batch.materialize(&mut |batch| self.hash_tables.push(&batch, lane, emit))?,
+                Some(missed_rows) if missed_rows.is_empty() => {}
+                Some(missed_rows) => batch
+                    .take_rows(&missed_rows)
+                    .materialize(&mut |batch| self.hash_tables.push_shared(&batch, emit))?,
+            }
+        }
+        Ok(())
     }
 
     fn get_extra_scratch_bytes(&self) -> usize {
