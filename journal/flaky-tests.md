@@ -1,6 +1,6 @@
-# Two flaky tests with causes in the product
+# Flaky tests
 
-A submission of this round was refused for a CI failure whose output is not on record, and its commits are lost. These two tests had failed before it, so they were examined first.
+A submission of this round was refused for a CI failure whose output is not on record, and its commits are lost. The first two tests had failed before it, so they were examined first.
 
 ## `test_hard_limit_refuses_sessions_and_keeps_descriptors_for_the_store`
 
@@ -25,3 +25,10 @@ The first attempts to reproduce this failed: 126 runs at the test's cap of 200 M
 
 The remaining case is the known issue `more_writers_than_scratch`. Its likely cause, not confirmed, is that retries take the scratch before the last query gets any.
 Letting fresh uploads wait for delayed ones was not built: it adds 15 s to each attempt.
+
+## Two races in tests
+
+| Test | Race | Change |
+|---|---|---|
+| `test_timeline_is_live_and_its_reasons_stay_text` | It expected `0 of 2 finished`, but one worker can claim every split, and the other then finishes. Seen at a load average of 180 | It expects the counts of all three stages, and either count for that one |
+| `caches_the_build_rows_that_are_probed_together` | Under revocation, lanes' timing decides whether any case has a hit. Seen at 200 | If several lanes have none, one lane must. That had hits in the same 3 of 10 cases in four runs |

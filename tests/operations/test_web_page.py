@@ -149,12 +149,14 @@ def test_timeline_is_live_and_its_reasons_stay_text(page, freight_cluster):
     with freight_cluster.connect() as connection, run_in_background(connection, ENDLESS_SQL) as (query_id, _):
         page.goto(f"{get_url(freight_cluster)}#{query_id}")
         expect(page.locator("#workers td").nth(2)).to_have_text(re.compile(r"^[01]\.\d\d$"))
-        expect(page.locator("#timeline")).to_contain_text("0 of 2 finished")
+        # One worker may claim every split of the endless stage, so that stage's count varies.
+        stage_counts = re.compile(r"2 of 2 finished.*[01] of 2 finished.*0 of 1 finished")
+        expect(page.locator("#timeline")).to_contain_text(stage_counts)
         expect(page.locator("#timeline-caption")).to_contain_text("has not ended")
         bar = page.locator("#timeline .bar-attempt").last
         expect(bar).not_to_have_attribute("title", bar.get_attribute("title"))
     expect(page.locator("#timeline-caption")).not_to_contain_text("has not ended")
-    expect(page.locator("#timeline")).to_contain_text("0 of 2 finished")
+    expect(page.locator("#timeline")).to_contain_text(stage_counts)
     box, track = bar.bounding_box(), bar.locator("..").bounding_box()
     assert 0.66 < (box["x"] + box["width"] - track["x"]) / track["width"] < 1.01
 

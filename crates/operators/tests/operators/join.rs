@@ -237,15 +237,25 @@ impl Case {
     /// Joins with every build partition cold. Returns whether some probe row hit a cache.
     fn check_caching(&self, join_type: JoinType, mode: Mode, seed: u64) -> bool {
         // The lanes end after each call.
-        [usize::MAX, 4]
-            .map(|batch_count| self.check_probe_calls(join_type, mode, seed, batch_count))
-            .contains(&true)
+        let check_calls =
+            |harness, batch_count| self.check_probe_calls(join_type, harness, seed, batch_count);
+        let create_harness = || Harness::new(mode, 512 << 10, seed);
+        let has_hits = [usize::MAX, 4].map(|batch_count| check_calls(create_harness(), batch_count));
+        // With several lanes, their timing decides what is revoked, and so whether any row hits.
+        has_hits.contains(&true)
+            || mode == Mode::Revoked && check_calls(create_harness().with_one_lane(), usize::MAX)
     }
 
     /// Like [`Self::check_caching`], with `batch_count` probe batches in each call.
-    fn check_probe_calls(&self, join_type: JoinType, mode: Mode, seed: u64, batch_count: usize) -> bool {
+    fn check_probe_calls(
+        &self,
+        join_type: JoinType,
+        harness: Harness,
+        seed: u64,
+        batch_count: usize,
+    ) -> bool {
         let spec = JoinSpec { build_position_column: Some(self.types.len()), ..self.build_spec(join_type) };
-        let (harness, random) = (Harness::new(mode, 512 << 10, seed), &mut StdRng::seed_from_u64(seed));
+        let (mode, random) = (harness.mode, &mut StdRng::seed_from_u64(seed));
         let build_types = [&self.types[..], &[DataType::Int32]].concat();
         let add_position = |(row, index): (&Row, i128)| {
             [&row[..], &[Scalar::Integer(index / [150, 750][seed as usize / 2 % 2] - 3)]].concat()
