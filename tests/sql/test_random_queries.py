@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from harness.cluster import Cluster, ClusterConfig
 from harness.postgres import PG_CTL_PATH, run_postgres
 from harness.programs import require_program
@@ -29,9 +31,10 @@ def test_random_queries_equal_duckdb_under_forced_spilling(tmp_path):
     )
 
 
-def test_random_queries_equal_duckdb_over_the_partition_cache(tmp_path):
+@pytest.mark.parametrize("arguments", [[], ["--no-coded-batches"]], ids=["coded", "plain"])
+def test_random_queries_equal_duckdb_over_the_partition_cache(tmp_path, arguments):
     write_tables(tmp_path / "tables", seed=0)
-    config = ClusterConfig(tmp_path / "tables", 3, worker_arguments=["--refusal-probability=0.3"])
+    config = ClusterConfig(tmp_path / "tables", 3, worker_arguments=["--refusal-probability=0.3", *arguments])
     with Cluster(config, tmp_path / "state") as cluster:
         report = compare_queries(
             cluster, connect_duckdb(tmp_path / "tables"), range(QUERY_COUNT), 4, ["force"]

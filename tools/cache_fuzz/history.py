@@ -123,6 +123,7 @@ def check_history(directory: Path, seed: int, step_count: int, can_mount: bool) 
     arguments = [
         f"--partition-cache-size={CACHE_SIZES[seed % len(CACHE_SIZES)]}",
         f"--refusal-probability={REFUSAL_PROBABILITIES[seed % len(REFUSAL_PROBABILITIES)]}",
+        *["--no-coded-batches"] * (seed % 5 == 4),
     ]
     config = ClusterConfig(tables.directory, worker_count=3, worker_arguments=arguments)
     with Cluster(config, directory, coordinator_count=2) as cluster:

@@ -89,12 +89,18 @@ def draw_cluster_config(random: Random, tables: Path) -> ClusterConfig:
     minimum_bytes = find_minimum_cap_bytes(thread_count)
     cap_bytes = random.choice([0, 0, 150, 200, 200, 268, 500, 1000, 2000]) * 10**6
     refusal_probability = random.choice([None, None, None, 0.05, 0.5])
+    # Drawing this would change the plans of every seed.
+    coding_arguments = ["--no-coded-batches"] * (thread_count == 3)
     return ClusterConfig(
         data=tables,
         worker_count=random.choice([1, 1, 2, 3]),
         thread_count=thread_count,
         memory_cap_bytes=max(minimum_bytes, cap_bytes),
-        worker_arguments=[AUDIT_ARGUMENT, *format_options(refusal_probability=refusal_probability)],
+        worker_arguments=[
+            AUDIT_ARGUMENT,
+            *coding_arguments,
+            *format_options(refusal_probability=refusal_probability),
+        ],
     )
 
 

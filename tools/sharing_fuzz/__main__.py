@@ -29,6 +29,7 @@ def main() -> int:
         default=["off", "force"],
         help="used in turn",
     )
+    parser.add_argument("--no-coded-batches", action="store_true", help="pass this option to the workers")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         seeds = range(options.seed, options.seed + options.groups)
@@ -38,6 +39,7 @@ def main() -> int:
             options.workers,
             options.refusal_probability,
             options.partition_cache,
+            not options.no_coded_batches,
         )
     print(*report.differences, sep="\n\n")
     print("Shared:", ", ".join(f"{label} {count}" for label, count in sorted(report.shared_counts.items())))

@@ -218,6 +218,7 @@ def compare_groups(
     worker_count: int,
     refusal_probability: float,
     cache_modes: Sequence[str] = ("off",),
+    uses_codes: bool = True,
 ) -> Report:
     """Run one group for each of `seeds` on a new cluster in `directory`, with `cache_modes` in turn."""
     write_tables(directory / "tables", 0)
@@ -225,7 +226,10 @@ def compare_groups(
         data=directory / "tables",
         worker_count=worker_count,
         coordinator_arguments=["--result-quota=500KB"],
-        worker_arguments=[f"--refusal-probability={refusal_probability}"],
+        worker_arguments=[
+            f"--refusal-probability={refusal_probability}",
+            *["--no-coded-batches"] * (not uses_codes),
+        ],
     )
     with Cluster(config, directory / "state") as cluster:
         reference = connect_duckdb(directory / "tables")

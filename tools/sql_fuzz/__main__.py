@@ -31,6 +31,7 @@ def parse_options() -> argparse.Namespace:
         default=["off", "force"],
         help="used in turn",
     )
+    parser.add_argument("--no-coded-batches", action="store_true", help="pass this option to the workers")
     return parser.parse_args()
 
 
@@ -40,6 +41,7 @@ def main() -> int:
         tables = Path(directory, "tables")
         write_tables(tables, options.data_seed)
         worker_arguments = [f"--refusal-probability={options.refusal_probability}"]
+        worker_arguments += ["--no-coded-batches"] * options.no_coded_batches
         config = ClusterConfig(data=tables, worker_count=options.workers, worker_arguments=worker_arguments)
         with Cluster(config, Path(directory, "state")) as cluster:
             seeds = range(options.seed, options.seed + options.queries)

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache_error;
 
 /// Raise it whenever the layout, a coding, the page format or the order of rows changes. Other files are deleted.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// The alignment of addresses, offsets and lengths that direct I/O requires.
 pub const ALIGNMENT: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;

@@ -150,7 +150,7 @@ impl Conditional {
     }
 }
 
-fn list_columns(expr: &Expr) -> Vec<usize> {
+pub(crate) fn list_columns(expr: &Expr) -> Vec<usize> {
     let mut columns = Vec::new();
     expr.visit_columns(&mut |index| columns.push(index));
     columns.sort_unstable();

@@ -3,10 +3,12 @@
 //! - [`Binder`] types a call and inserts its implicit casts. The planner uses it.
 //! - [`CompiledExpr`] and [`Projection`] evaluate typed expressions on batches. Workers and constant folding
 //!   share them, so both give the same values, errors and size limits.
+//! - [`CodedPredicate`] and [`CodedProjection`] apply them to batches of narrow codes.
 //! - [`ExactSum`] adds floats without rounding.
 
 mod bind;
 mod binding;
+mod coded;
 mod conditional;
 mod element;
 mod evaluator;
@@ -29,6 +31,7 @@ mod types;
 mod values;
 
 pub use bind::{Binder, DateInput, LiteralSource, build_equality_key, list_function_names};
+pub use coded::{CodedPredicate, CodedProjection, computes_strings, has_coded_form};
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT, is_negative_zero};
 pub use functions::clear_pattern_cache;
 pub use kernels::bits::{pack_bits, retain_rows};

@@ -6,7 +6,7 @@ use arrow::array::{AsArray, BooleanArray, Int32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use plimsoll_expr::Projection;
-use plimsoll_page::{Batch, get_destination, hash_rows, mix, vectorize};
+use plimsoll_page::{Batch, CodedBatch, get_destination, hash_rows, mix, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
 use plimsoll_protocol::cache::plan::{BucketAssignment, CacheKey};
@@ -45,8 +45,12 @@ impl KeyHasher {
     }
 
     /// Returns which rows have one of the ascending `hashes`.
-    pub fn select_rows(&self, batch: &Batch, hashes: &[u64]) -> Result<BooleanBuffer> {
-        Ok(select_listed_hashes(&self.hash_keys(batch)?, hashes))
+    pub fn select_rows(&self, batch: &CodedBatch, hashes: &[u64]) -> Result<BooleanBuffer> {
+        let mut row_hashes = Vec::with_capacity(batch.row_count);
+        // No key expression can fail, so the unselected rows may be hashed too.
+        let rows = CodedBatch { selection: None, ..batch.clone() };
+        rows.materialize(&mut |rows| self.hash_keys(&rows).map(|hashes| row_hashes.extend(hashes)))?;
+        Ok(select_listed_hashes(&row_hashes, hashes))
     }
 }
 

@@ -6,25 +6,40 @@
 //! for a task with more scratch.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 pub use plimsoll_expr::clear_pattern_cache;
-use plimsoll_expr::{BATCH_BUDGET_BYTES, CompiledExpr, Projection};
+use plimsoll_expr::{
+    BATCH_BUDGET_BYTES, CodedPredicate, CodedProjection, CompiledExpr, Projection, computes_strings,
+    has_coded_form,
+};
 use plimsoll_memory::Usage;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, OVERSIZE_ROW_COPIES, Strings};
-use plimsoll_protocol::expr::Expr;
+use plimsoll_page::{Batch, CodedBatch, MAX_BATCH_BYTES, MAX_INLINE_LENGTH, OVERSIZE_ROW_COPIES, Strings};
+use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use crate::Context;
 use crate::deferred_rows::DeferredRows;
 use crate::pipeline::{Operator, Output, Source};
 
+/// It is compiled for the first coded batch, which most queries never have.
+type LazyCodedForm<T> = LazyLock<Result<T>, Box<dyn FnOnce() -> Result<T> + Send>>;
+
 enum Expressions {
     /// With the input columns to emit.
-    Predicate(CompiledExpr, Vec<usize>),
-    Projection(Projection),
+    Predicate(CompiledExpr, Option<LazyCodedForm<CodedPredicate>>, Vec<usize>),
+    Projection(Projection, Option<LazyCodedForm<CodedProjection>>),
+}
+
+fn prepare_coded_form<T: 'static>(
+    exprs: &[Expr],
+    input_types: &[DataType],
+    compile: fn(&[Expr], &[DataType]) -> Result<T>,
+) -> Option<LazyCodedForm<T>> {
+    let (exprs, input_types) = has_coded_form(exprs).then(|| (exprs.to_vec(), input_types.to_vec()))?;
+    Some(LazyLock::new(Box::new(move || compile(&exprs, &input_types))))
 }
 
 /// What a single row may need beyond the scratch for an ordinary batch.
@@ -79,8 +94,11 @@ impl Evaluation {
         input_types: &[DataType],
         output_columns: Vec<usize>,
     ) -> Result<Self> {
+        let coded = prepare_coded_form(std::slice::from_ref(predicate), input_types, |exprs, input_types| {
+            CodedPredicate::compile(&exprs[0], input_types)
+        });
         let expressions =
-            Expressions::Predicate(CompiledExpr::compile(predicate, input_types)?, output_columns);
+            Expressions::Predicate(CompiledExpr::compile(predicate, input_types)?, coded, output_columns);
         Ok(Self::new(context, expressions, computes_strings(predicate), input_types))
     }
 
@@ -89,7 +107,15 @@ impl Evaluation {
         exprs: &[Expr],
         input_types: &[DataType],
     ) -> Result<Self> {
-        let expressions = Expressions::Projection(Projection::compile(exprs, input_types)?);
+        // Only a row with a long literal, or with one string twice, can be larger than its task has scratch for.
+        let is_string = |expr: &Expr| Strings::is_string_type(&expr.get_type(input_types));
+        let may_grow = |(index, expr): (usize, &Expr)| match expr {
+            Expr::Literal(Scalar::Text(text), _) => text.len() > MAX_INLINE_LENGTH,
+            _ => is_string(expr) && (!matches!(expr, Expr::Column(_)) || exprs[..index].contains(expr)),
+        };
+        let coded = prepare_coded_form(exprs, input_types, CodedProjection::compile)
+            .filter(|_| !exprs.iter().enumerate().any(may_grow));
+        let expressions = Expressions::Projection(Projection::compile(exprs, input_types)?, coded);
         Ok(Self::new(context, expressions, exprs.iter().any(computes_strings), input_types))
     }
 
@@ -137,10 +163,10 @@ impl Evaluation {
         };
         let require_text = &mut |text_bytes| require(RowScratch { text_bytes, ..RowScratch::default() });
         let result = match &self.expressions {
-            Expressions::Predicate(predicate, columns) => predicate
+            Expressions::Predicate(predicate, _, columns) => predicate
                 .evaluate_predicate_in_scratch(batch, require_text)
                 .and_then(|mask| output.emit(batch.select_columns(columns).filter_rows(&mask)?)),
-            Expressions::Projection(projection) => {
+            Expressions::Projection(projection, _) => {
                 projection.evaluate_in_scratch(batch, require_text, &mut |rows| {
                     if rows.row_count == 1
                         && let row_bytes = rows.get_decoded_bytes()
@@ -162,11 +188,6 @@ impl Evaluation {
     }
 }
 
-fn computes_strings(expr: &Expr) -> bool {
-    matches!(expr, Expr::Call { arguments, data_type, .. }
-        if Strings::is_string_type(data_type) || arguments.iter().any(computes_strings))
-}
-
 impl Operator for Evaluation {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         // No other lane takes this lock.
@@ -178,6 +199,28 @@ impl Operator for Evaluation {
         lane.deferred
             .insert(DeferredRows::new(&self.context, &self.input_types))
             .append_batch(&batch.slice(row..batch.row_count))
+    }
+
+    fn accepts_codes(&self) -> bool {
+        matches!(
+            self.expressions,
+            Expressions::Predicate(_, Some(_), _) | Expressions::Projection(_, Some(_))
+        )
+    }
+
+    fn push_coded(&self, batch: CodedBatch, output: &mut dyn Output) -> Result<()> {
+        let is_deferring = self.lanes[output.get_lane()].lock().deferred.is_some();
+        match &self.expressions {
+            Expressions::Predicate(_, Some(predicate), columns) if !is_deferring => {
+                let rows = predicate.as_ref().map_err(Clone::clone)?.select_rows(&batch)?;
+                output.emit_coded(batch.select_columns(columns).retain_rows(&rows))
+            }
+            Expressions::Projection(_, Some(projection)) if !is_deferring => projection
+                .as_ref()
+                .map_err(Clone::clone)?
+                .evaluate(batch, &mut |rows| output.emit_coded(rows)),
+            _ => batch.materialize(&mut |batch| self.push(batch, output)),
+        }
     }
 
     /// The row that grows most need not be the largest input row.

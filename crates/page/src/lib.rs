@@ -27,7 +27,8 @@ pub use batch::{
     get_decoded_width,
 };
 pub use coded::{
-    CodedBatch, CodedColumn, Codes, Mapping, expand_bits, gather_bits, gather_codes, select_code_range,
+    CodedBatch, CodedColumn, Codes, DistinctRows, Mapping, expand_bits, gather_bits, gather_codes,
+    select_code_range, set_code_bits,
 };
 pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,

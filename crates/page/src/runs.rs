@@ -85,7 +85,7 @@ pub fn list_set_bits(bits: &BooleanBuffer) -> Vec<u32> {
     indexes
 }
 
-/// Returns the index of each row's run. `run_starts` must have no offset.
+/// Returns the index of each row's run, or `u32::MAX` before the first run.
 pub fn list_run_indexes(run_starts: &BooleanBuffer) -> UInt32Array {
     /// By byte, the count of its set bits up to and including each bit.
     static PREFIX_COUNTS: [[u32; 8]; 256] = {
@@ -96,10 +96,10 @@ pub fn list_run_indexes(run_starts: &BooleanBuffer) -> UInt32Array {
         }
         counts
     };
-    let mut groups = Vec::new();
+    let (mut groups, bytes) = (Vec::new(), run_starts.sliced());
     vectorize! {
         let mut last_index = u32::MAX;
-        groups.extend(run_starts.values().iter().map(move |&byte| {
+        groups.extend(bytes.iter().map(move |&byte| {
             let mut group = PREFIX_COUNTS[usize::from(byte)];
             for count in &mut group {
                 *count = last_index.wrapping_add(*count);

@@ -57,6 +57,7 @@ impl LocalExecutor {
             before_io: || (),
         })?;
         let executor = Executor::new(ExecutorConfig {
+            uses_codes: true,
             thread_count: LOCAL_SHAPE.thread_count as usize,
             scratch_bytes: SCRATCH_BYTES,
             pool: pool.clone(),

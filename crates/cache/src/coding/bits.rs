@@ -159,23 +159,47 @@ pub fn encode_row_set(rows: &BooleanBuffer, output: &mut Vec<u8>) {
     }
 }
 
-/// An empty set has length 0.
-pub fn decode_row_set(input: &mut &[u8], row_count: usize) -> Option<BooleanBuffer> {
-    let count = usize::from(u16::from_le_bytes(read_array(input)?));
-    if count == 0 {
-        return Some(BooleanBuffer::new_unset(0));
+/// A decoded set, in the form in which it was stored.
+pub enum RowSet {
+    Bitmap(BooleanBuffer),
+    /// Ascending, and below the row count.
+    List(Vec<u32>),
+}
+
+impl RowSet {
+    pub fn decode(input: &mut &[u8], row_count: usize) -> Option<Self> {
+        let count = usize::from(u16::from_le_bytes(read_array(input)?));
+        if count > row_count / BITMAP_DIVISOR {
+            let bytes = input.split_off(..row_count.div_ceil(8))?.to_vec();
+            return Some(Self::Bitmap(BooleanBuffer::new(Buffer::from_vec(bytes), 0, row_count)));
+        }
+        let mut rows = if count == 0 { Vec::new() } else { unpack_codes::<u32>(input, count)? };
+        let end = rows.iter_mut().fold(0, |next_row, gap| {
+            let row = next_row + *gap as usize;
+            *gap = row as u32;
+            row + 1
+        });
+        (end <= row_count).then_some(Self::List(rows))
     }
-    let (mut bytes, mut next_row) = (vec![0u8; row_count.div_ceil(8)], 0);
-    if count > row_count / BITMAP_DIVISOR {
-        bytes.copy_from_slice(input.split_off(..row_count.div_ceil(8))?);
-    } else {
-        for gap in unpack_codes::<u32>(input, count)? {
-            let row = next_row + gap as usize;
-            *bytes.get_mut(row / 8)? |= 1 << (row % 8);
-            next_row = row + 1;
+
+    pub fn into_list(self) -> Vec<u32> {
+        match self {
+            Self::Bitmap(bits) => list_set_bits(&bits),
+            Self::List(rows) => rows,
         }
     }
-    Some(BooleanBuffer::new(Buffer::from_vec(bytes), 0, row_count))
+
+    /// Returns `None` for an empty set.
+    pub fn into_bitmap(self, row_count: usize) -> Option<BooleanBuffer> {
+        match self {
+            Self::Bitmap(bits) => Some(bits),
+            Self::List(rows) => (!rows.is_empty()).then(|| {
+                let mut bytes = vec![0u8; row_count.div_ceil(8)];
+                rows.iter().for_each(|&row| bytes[row as usize / 8] |= 1 << (row % 8));
+                BooleanBuffer::new(Buffer::from_vec(bytes), 0, row_count)
+            }),
+        }
+    }
 }
 
 pub fn read_array<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {

@@ -1,34 +1,36 @@
 //! The coding of 64-bit integers.
 //!
 //! ```text
-//! integers = transform:u8 span_width:u8 base:u64 divisor:u64 codes(low bits) row_set(outliers) codes(their high bits)
+//! integers = transform:u8 span:u64 base:u64 divisor:u64 codes(low bits) row_set(outliers) codes(their high bits)
 //! ```
 //!
-//! The codes have lanes of 32 bits if `span_width` allows.
+//! `span` is the greatest quotient. The codes have lanes of 32 bits if it allows.
 
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{
-    ExactDivider, Integer, Values, collect_bits, extend_from_words, find_divisor, list_set_bits,
-    match_physical_type, mix, remix, undo_remix, unmix, vectorize,
+    CodedColumn, Codes, Column, ExactDivider, Integer, Mapping, collect_bits, extend_from_words,
+    find_divisor, list_set_bits, match_physical_type, mix, remix, undo_remix, unmix, vectorize,
 };
 
 use super::bits::{
-    Code, compute_max_width, decode_row_set, encode_row_set, estimate_row_set_bits, get_bit_width,
-    pack_codes, read_array, unpack_codes,
+    Code, RowSet, compute_max_width, encode_row_set, estimate_row_set_bits, get_bit_width, pack_codes,
+    read_array, unpack_codes,
 };
 
 /// A code is the value's *quotient*: its offset from the minimum, divided by the divisor.
 const QUOTIENT_TAG: u8 = 0;
-/// A code is the difference from the previous quotient, modulo `2^span_width`.
+/// A code is the difference from the previous quotient, modulo the least power of two above `span`.
 const DELTA_TAG: u8 = 1;
 /// A code is the difference from the previous value's remixed hash, by which the rows of an integer key are ordered.
 const HASH_DELTA_TAG: u8 = 2;
 
 const SAMPLE_ROW_COUNT: usize = 128;
-/// What decoding the sample's rows with differences, or with outliers, must save.
+/// What decoding the sample's rows with differences must save.
 const DELTA_COST_BITS: usize = SAMPLE_ROW_COUNT;
-const OUTLIER_COST_BITS: usize = SAMPLE_ROW_COUNT / 2;
+/// Decoding one outlier takes as much CPU time as reading this many bits from disk.
+const OUTLIER_COST_BITS: usize = 16;
 
 /// Returns the bits of a sample of the codes at the best width of their low part, and that width.
 #[inline(always)]
@@ -46,9 +48,9 @@ fn minimize_bits(counts: &[usize; 65]) -> (usize, u32) {
     let (mut best, mut outlier_count) = ((max_width * SAMPLE_ROW_COUNT, max_width as u32), 0);
     for width in (0..max_width).rev() {
         outlier_count += counts[width + 1];
-        let outlier_bits =
-            outlier_count * (max_width - width) + estimate_row_set_bits(outlier_count, SAMPLE_ROW_COUNT);
-        best = best.min((width * SAMPLE_ROW_COUNT + outlier_bits + OUTLIER_COST_BITS, width as u32));
+        let outlier_bits = outlier_count * (max_width - width + OUTLIER_COST_BITS)
+            + estimate_row_set_bits(outlier_count, SAMPLE_ROW_COUNT);
+        best = best.min((width * SAMPLE_ROW_COUNT + outlier_bits, width as u32));
     }
     best
 }
@@ -76,12 +78,15 @@ pub fn encode_integers(words: &[i64], min: i64, max: i64, output: &mut Vec<u8>) 
             ));
     }
     // The first hash would be an outlier of 64 bits, which widens all the others.
-    let (base, span_width) =
-        if transform == HASH_DELTA_TAG { (get_hash(words[0]), u64::BITS) } else { (min as u64, span_width) };
-    output.extend_from_slice(&[transform, span_width as u8]);
-    output.extend_from_slice([base, divisor].map(u64::to_le_bytes).as_flattened());
+    let (base, span) = if transform == HASH_DELTA_TAG {
+        (get_hash(words[0]), u64::MAX)
+    } else {
+        (min as u64, span / divisor)
+    };
+    output.push(transform);
+    output.extend_from_slice([span, base, divisor].map(u64::to_le_bytes).as_flattened());
     let (first_code, get_code) = (get_quotient(words[0]), move |(_, &word)| get_quotient(word));
-    match (transform, span_width <= u32::BITS) {
+    match (transform, span <= u32::MAX.into()) {
         (QUOTIENT_TAG, true) => {
             pack_with_outliers::<u32>(&list_codes(words, first_code, get_code), width, output)
         }
@@ -122,43 +127,71 @@ fn pack_with_outliers<C: Code>(codes: &[C], width: u32, output: &mut Vec<u8>) {
     pack_codes(&high_parts, compute_max_width(&high_parts), output);
 }
 
-pub fn decode_integers(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<Values> {
-    let decode =
-        if u32::from(*input.get(1)?) <= u32::BITS { decode_codes::<u32> } else { decode_codes::<u64> };
-    decode(input, data_type, row_count)
-}
-
-fn decode_codes<C: Code>(input: &mut &[u8], data_type: &DataType, row_count: usize) -> Option<Values> {
-    let [transform, span_width] = read_array(input)?;
-    let (base, divisor) = (u64::from_le_bytes(read_array(input)?), u64::from_le_bytes(read_array(input)?));
-    let width = u32::from(*input.first()?);
-    let mut codes = unpack_codes::<C>(input, row_count)?;
-    let outliers = list_set_bits(&decode_row_set(input, row_count)?);
-    let (high_parts, codes) = (unpack_codes::<C>(input, outliers.len())?, &mut codes[..]);
-    for (&row, &high_part) in outliers.iter().zip(&high_parts) {
-        codes[row as usize] = codes[row as usize] | high_part << width;
+pub fn decode_integers(
+    input: &mut &[u8],
+    data_type: &DataType,
+    row_count: usize,
+    nulls: Option<NullBuffer>,
+) -> Option<CodedColumn> {
+    let [transform] = read_array(input)?;
+    let mut read_word = || read_array(input).map(u64::from_le_bytes);
+    let (span, mut base, mut step) = (read_word()?, read_word()?, read_word()?);
+    let codes = match u32::try_from(span) {
+        Ok(max_code) if Mapping::is_linear_type(data_type) => {
+            let codes = decode_codes::<u32>(input, transform, span, row_count)?.into();
+            let mapping = Mapping::Linear { base: base as i64, step, data_type: data_type.clone() };
+            return Some(CodedColumn::Codes(Codes { codes, max_code, nulls, mapping }));
+        }
+        Ok(_) => decode_codes::<u32>(input, transform, span, row_count)?.into_iter().map(u64::from).collect(),
+        Err(_) => decode_codes::<u64>(input, transform, span, row_count)?,
+    };
+    let mut codes: Vec<u64> = codes;
+    if transform == HASH_DELTA_TAG {
+        vectorize!(
+            codes.iter_mut().for_each(move |code| *code = unmix(undo_remix(base.wrapping_add(*code))))
+        );
+        (base, step) = (0, 1);
     }
-    if transform != QUOTIENT_TAG {
-        codes.iter_mut().fold(0, |sum: u64, code| {
-            let sum = sum.wrapping_add((*code).into());
-            *code = C::truncate_word(sum);
-            sum
-        });
-    }
-    let (mut offset, mut factor, mask) = (base, divisor, C::truncate_word(get_bit_mask(span_width.into())));
-    if transform == HASH_DELTA_TAG && C::BITS == u64::BITS {
-        let get_word = move |code: C| C::truncate_word(unmix(undo_remix(base.wrapping_add(code.into()))));
-        vectorize!(codes.iter_mut().for_each(move |code| *code = get_word(*code)));
-        (offset, factor) = (0, 1);
-    }
-    let words =
-        codes.iter().map(move |&code| factor.wrapping_mul((code & mask).into()).wrapping_add(offset) as i64);
-    match_physical_type!(data_type,
+    let words = codes.iter().map(move |&code| step.wrapping_mul(code).wrapping_add(base) as i64);
+    let values = match_physical_type!(data_type,
         Native => {
             let mut values = Vec::<Native>::new();
             extend_from_words(&mut values, words);
-            Some(Native::wrap_values(values))
+            Native::wrap_values(values)
         },
-        _ => None,
-    )
+        _ => return None,
+    );
+    Some(CodedColumn::Array(Column { values, nulls }.into_array(data_type)))
+}
+
+/// Returns the quotients, or else the offsets of the remixed hashes.
+fn decode_codes<C: Code>(input: &mut &[u8], transform: u8, span: u64, row_count: usize) -> Option<Vec<C>> {
+    let width = u32::from(*input.first()?);
+    let mut codes = unpack_codes::<C>(input, row_count)?;
+    let outliers = RowSet::decode(input, row_count)?.into_list();
+    add_high_parts(&mut codes, &outliers, &unpack_codes(input, outliers.len())?, width);
+    if transform != QUOTIENT_TAG {
+        compute_prefix_sums(&mut codes, get_bit_mask(get_bit_width(span)));
+    }
+    Some(codes)
+}
+
+#[inline(never)]
+fn add_high_parts<C: Code>(codes: &mut [C], rows: &[u32], high_parts: &[C], width: u32) {
+    for (&row, &high_part) in rows.iter().zip(high_parts) {
+        codes[row as usize] = codes[row as usize] | high_part << width;
+    }
+}
+
+/// Replaces each code with the bits of `mask` in the wrapping sum of all up to it.
+#[inline(never)]
+fn compute_prefix_sums<C: Code>(codes: &mut [C], mask: u64) {
+    let add_code = |sum: u64, code: &mut C| {
+        let sum = sum.wrapping_add((*code).into());
+        *code = C::truncate_word(sum & mask);
+        sum
+    };
+    let (groups, tail) = codes.as_chunks_mut::<16>();
+    let sum = groups.iter_mut().fold(0, |sum, group| group.iter_mut().fold(sum, add_code));
+    tail.iter_mut().fold(sum, add_code);
 }

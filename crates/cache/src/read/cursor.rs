@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Int32Type};
 use plimsoll_memory::Reservation;
-use plimsoll_page::Batch;
+use plimsoll_page::{CodedBatch, CodedColumn, MAX_BATCH_BYTES, get_decoded_width};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::BucketSet;
 
@@ -139,11 +139,11 @@ impl Cursor {
     }
 
     /// Returns the next rows, which are not empty.
-    pub fn read_batch(&mut self, reader: &CacheReader) -> Result<Option<Batch>> {
+    pub fn read_batch(&mut self, reader: &CacheReader) -> Result<Option<CodedBatch>> {
         self.read_block(reader).inspect_err(|error| reader.cache.record_read_error(&self.holding, error))
     }
 
-    fn read_block(&mut self, reader: &CacheReader) -> Result<Option<Batch>> {
+    fn read_block(&mut self, reader: &CacheReader) -> Result<Option<CodedBatch>> {
         loop {
             while let Some(block) = self.current.as_mut().and_then(|read| read.blocks.next()) {
                 if let Some(batch) =
@@ -164,7 +164,7 @@ impl Cursor {
         }
     }
 
-    fn decode_block(&self, block: usize, types: &[DataType]) -> Result<Option<Batch>> {
+    fn decode_block(&self, block: usize, types: &[DataType]) -> Result<Option<CodedBatch>> {
         let read = self.current.as_ref().expect("the block's stripe has been read");
         let stripe = &self.index.stripes[read.stripe];
         let (sections, row_count) =
@@ -177,13 +177,19 @@ impl Cursor {
                 .holding
                 .file
                 .get_record(&read.bytes, &stripe.locate_chunks(column, &(block..block + 1)))?;
-            decode_chunk(chunk, index.map_or(&DataType::Int32, |index| &types[index]), row_count)
+            let data_type = index.map_or(&DataType::Int32, |index| &types[index]);
+            let column = decode_chunk(chunk, data_type, row_count)?;
+            // The scratch is for the decoded size of a block, which the codes of many narrow columns would exceed.
+            let is_too_wide = get_decoded_width(data_type) < size_of::<u32>()
+                && size_of::<u32>() * row_count * types.len() > MAX_BATCH_BYTES;
+            Ok(if is_too_wide { CodedColumn::Array(column.to_array()) } else { column })
         };
-        let batch = Batch::new(self.columns.iter().map(decode_column).collect::<Result<_>>()?, row_count);
+        let batch =
+            CodedBatch::new(self.columns.iter().map(decode_column).collect::<Result<_>>()?, row_count);
         if !self.has_other_rows(&stripe.blocks[block]) {
             return Ok(Some(batch));
         }
-        let numbers = decode_column(&(self.get_section_column(), None))?;
+        let numbers = decode_column(&(self.get_section_column(), None))?.to_array();
         let (numbers, mut mask) = (numbers.as_primitive::<Int32Type>().values(), vec![false; row_count]);
         let find_row = |number: u16| {
             numbers.partition_point(|&other| other < number.clamp(sections.start, sections.end).into())
@@ -192,8 +198,6 @@ impl Cursor {
             .get_runs()
             .iter()
             .for_each(|run| mask[find_row(run.start)..find_row(run.end)].fill(true));
-        batch
-            .filter_rows(&BooleanArray::new(BooleanBuffer::collect_bool(row_count, |row| mask[row]), None))
-            .map(Some)
+        Ok(Some(batch.retain_rows(&BooleanBuffer::collect_bool(row_count, |row| mask[row])).compact()))
     }
 }

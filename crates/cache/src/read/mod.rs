@@ -16,7 +16,7 @@ use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::SOURCE_SCRATCH_BYTES;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{MAX_BATCH_BYTES, OVERSIZE_ROW_COPIES, ValueRange};
+use plimsoll_page::{MAX_BATCH_BYTES, Mapping, OVERSIZE_ROW_COPIES, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::{BucketSet, HoldingId};
 use plimsoll_protocol::cache::plan::CacheCoverage;
@@ -185,14 +185,10 @@ impl Revocable for CacheReader {
 }
 
 fn list_bounds(cover: &Cover, types: &[DataType]) -> Vec<Option<ValueRange>> {
-    use DataType::{Date32, Decimal128, Time64, Timestamp};
-
     let mut bounds = vec![None; types.len()];
     for Projection { holding, columns } in &cover.projections {
         for &(column, index) in columns.iter() {
-            if types[index].is_signed_integer()
-                || matches!(types[index], Date32 | Decimal128(..) | Time64(_) | Timestamp(..))
-            {
+            if Mapping::is_linear_type(&types[index]) {
                 bounds[index] = Some(holding.header.summaries[column].get_range());
             }
         }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int32Type;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_operators::pipeline::{Output, Source, Step};
-use plimsoll_page::Batch;
+use plimsoll_page::{CodedBatch, CodedColumn};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::BucketSet;
 
@@ -140,7 +140,7 @@ impl RangeReader {
 
     fn run_step(&self, mut step: PlannedStep, output: &mut dyn Output) -> Result<()> {
         let cover = &self.reader.covers[step.start.cover];
-        let mut batches: Vec<Option<Batch>> = vec![None; step.cursors.len()];
+        let mut batches: Vec<Option<CodedBatch>> = vec![None; step.cursors.len()];
         loop {
             for (cursor, batch) in
                 step.cursors.iter_mut().zip(&mut batches).filter(|(_, batch)| batch.is_none())
@@ -162,18 +162,22 @@ impl RangeReader {
             }
             self.reader.stored_row_count.fetch_add(row_count as u64, Relaxed);
             let files = columns.pop().flatten();
-            let mut batch = Batch::new(columns.into_iter().flatten().collect(), row_count);
+            let mut batch = CodedBatch::new(columns.into_iter().flatten().collect(), row_count);
             if let Some((files, words)) = files.zip(self.get_excluded_files(cover)) {
+                let files = files.to_array();
                 let files = files.as_primitive::<Int32Type>().values();
                 let is_included =
                     |file: usize| words.get(file / 64).is_none_or(|word| word >> (file % 64) & 1 == 0);
                 let mask = BooleanBuffer::collect_bool(row_count, |row| is_included(files[row] as usize));
-                batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
+                batch = batch.retain_rows(&mask);
             }
-            if cover.is_pruned || batch.row_count == 0 {
+            if cover.is_pruned || batch.count_selected_rows() == 0 {
                 output.yield_cpu()?;
             } else {
-                batch.split_to_limits().into_iter().try_for_each(|batch| output.emit(batch))?;
+                let row_bytes = batch.columns.iter().map(CodedColumn::get_row_bytes).sum();
+                let slices = Vec::from_iter(batch.split_rows(row_bytes));
+                drop(batch);
+                slices.into_iter().try_for_each(|batch| output.emit_coded(batch))?;
             }
         }
     }

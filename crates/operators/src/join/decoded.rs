@@ -31,7 +31,7 @@ pub struct DecodedBatches {
 pub struct DecodedInput {
     /// `None` once rows go to the pages. It is locked while they move there, so no other append is concurrent with that.
     pub state: Mutex<Option<DecodedBatches>>,
-    max_bytes: usize,
+    pub max_bytes: usize,
     reserved_bytes: AtomicUsize,
     /// Of all batches that were ever kept.
     row_count: AtomicUsize,

@@ -51,6 +51,49 @@ fn narrow_mask(mask: &BooleanBuffer, selection: &BooleanBuffer) -> BooleanBuffer
     bits.finish()
 }
 
+/// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
+/// If that is refused, the query is retried with the scratch, unless it has asked for that and no other query is
+/// the cause.
+pub fn evaluate_condition(
+    condition: &Condition,
+    context: &Context,
+    pairs: &Batch,
+    output: &dyn Output,
+) -> Result<BooleanArray> {
+    let mut reservation = None;
+    condition.predicate.evaluate_predicate_in_scratch(pairs, &mut |bytes| {
+        let Context { memory, condition_scratch_bytes, .. } = context;
+        let reservation = reservation.get_or_insert_with(|| memory.create_reservation(Usage::Stream));
+        let missing_bytes = bytes.saturating_sub(output.get_condition_scratch_bytes());
+        if !reservation.try_resize(missing_bytes)
+            && !reservation.try_grow_guaranteed(missing_bytes - reservation.get_bytes())
+        {
+            let was_requested = bytes <= *condition_scratch_bytes;
+            let is_contended =
+                was_requested && memory.would_fit_alone(missing_bytes - reservation.get_bytes());
+            if was_requested && !is_contended {
+                let available_bytes = bytes - missing_bytes;
+                bail!(
+                    OutOfMemory,
+                    "a join condition needs {bytes} bytes to process, but the worker has {available_bytes}"
+                );
+            }
+            let demand = ScratchDemand {
+                condition_bytes: bytes as u64,
+                is_contended,
+                is_contended_by_itself: is_contended && memory.is_awaiting_scratch(),
+                ..Default::default()
+            };
+            memory.record_refused_scratch(demand);
+            bail!(
+                OutOfMemory,
+                "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"
+            );
+        }
+        Ok(())
+    })
+}
+
 /// The state of matching one streamed batch.
 struct Probe<'a, 'b> {
     matcher: &'b Matcher<'a>,
@@ -183,7 +226,7 @@ impl<'a> Matcher<'a> {
         {
             let pairs = self.gather_unique_pairs(&mut condition.inputs.iter(), rows, &mask, &words)?;
             if pairs.row_count > 0
-                && let is_met = self.evaluate_condition(condition, &pairs, output)?
+                && let is_met = evaluate_condition(condition, self.context, &pairs, output)?
                 && let rejected_count @ 1.. = pairs.row_count - is_met.true_count()
             {
                 self.context.counters.pair_count.fetch_add(rejected_count as u64, Relaxed);
@@ -246,48 +289,6 @@ impl<'a> Matcher<'a> {
             *column = Arc::new(Int8Array::from(flags));
         }
         batch
-    }
-
-    /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
-    /// If that is refused, the query is retried with the scratch, unless it has asked for that and no other query is
-    /// the cause.
-    fn evaluate_condition(
-        &self,
-        condition: &Condition,
-        pairs: &Batch,
-        output: &dyn Output,
-    ) -> Result<BooleanArray> {
-        let mut reservation = None;
-        condition.predicate.evaluate_predicate_in_scratch(pairs, &mut |bytes| {
-            let Context { memory, condition_scratch_bytes, .. } = self.context;
-            let reservation = reservation.get_or_insert_with(|| memory.create_reservation(Usage::Stream));
-            let missing_bytes = bytes.saturating_sub(output.get_condition_scratch_bytes());
-            if !reservation.try_resize(missing_bytes)
-                && !reservation.try_grow_guaranteed(missing_bytes - reservation.get_bytes())
-            {
-                let was_requested = bytes <= *condition_scratch_bytes;
-                let is_contended = was_requested && memory.would_fit_alone(missing_bytes - reservation.get_bytes());
-                if was_requested && !is_contended {
-                    let available_bytes = bytes - missing_bytes;
-                    bail!(
-                        OutOfMemory,
-                        "a join condition needs {bytes} bytes to process, but the worker has {available_bytes}"
-                    );
-                }
-                let demand = ScratchDemand {
-                    condition_bytes: bytes as u64,
-                    is_contended,
-                    is_contended_by_itself: is_contended && memory.is_awaiting_scratch(),
-                    ..Default::default()
-                };
-                memory.record_refused_scratch(demand);
-                bail!(
-                    OutOfMemory,
-                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"
-                );
-            }
-            Ok(())
-        })
     }
 
     fn is_hashed_side_tracked(&self) -> bool {
@@ -459,7 +460,7 @@ impl<'a> Probe<'a, '_> {
             return self.accept_pairs(probe_rows, rows);
         };
         let pairs = self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?;
-        let mask = self.matcher.evaluate_condition(condition, &pairs, self.output)?;
+        let mask = evaluate_condition(condition, self.matcher.context, &pairs, self.output)?;
         drop(pairs);
         if mask.true_count() == rows.len() {
             return self.accept_pairs(probe_rows, rows);

@@ -8,7 +8,8 @@
 //!
 //! The worker runs pipelines in turn: into [`HashJoin`], out of [`TablePhase`], through [`ProbePhase`], and out
 //! of each of [`list_final_sources`], which join the cold partitions in [`rounds`] or as [`pairs`]. If much of
-//! the build input is cold, a [`cache`] may take the place of the tables.
+//! the build input is cold, a [`cache`] may take the place of the tables. An [`indexed`] join goes first if the
+//! input is coded.
 //!
 //! A side whose own rows are emitted (outer, semi, anti, mark) is *tracked*. Its stored rows carry a last
 //! column that tells whether they have matched so far. Match state therefore survives eviction,
@@ -19,6 +20,7 @@ mod decoded;
 mod dictionary;
 mod divisors;
 mod hot_rows;
+mod indexed;
 mod layout;
 mod lookup;
 mod matcher;
@@ -34,11 +36,13 @@ mod strings;
 mod table;
 mod table_builder;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 pub use cache::CachingProbe;
 pub use hot_rows::HotBuildRows;
+pub use indexed::{IndexedJoin, IndexedProbe};
 use plimsoll_page::{Batch, Partitioning, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::JoinSpec;
@@ -70,6 +74,8 @@ pub struct HashJoin {
     divisors: DivisorCollector,
     /// `None` unless the join can use a [`cache`].
     sampler: Option<BuildSampler>,
+    /// Whether build rows may have matched in an [`indexed`] join.
+    has_earlier_matches: AtomicBool,
 }
 
 impl HashJoin {
@@ -90,6 +96,7 @@ impl HashJoin {
             dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
             divisors: DivisorCollector::new(&plan.sides[BUILD].types),
             sampler,
+            has_earlier_matches: false.into(),
             plan,
             radix: OnceLock::new(),
             planned_radix: radix,
@@ -107,6 +114,17 @@ impl HashJoin {
     /// The build input must have ended.
     fn get_radix(&self) -> Radix {
         *self.radix.get_or_init(|| Radix::SINGLE_PARTITION)
+    }
+
+    /// `batch` has the match column of a tracked side.
+    fn add_stored_rows(&self, batch: Batch, may_stay_decoded: bool) -> Result<()> {
+        self.plan.shared.iter().for_each(|shared| shared.count_input_rows(batch.row_count));
+        self.dictionaries.add_batch(&batch)?;
+        self.divisors.add_batch(&batch);
+        if !may_stay_decoded {
+            self.pack_decoded(&mut self.decoded.state.lock())?;
+        }
+        if self.try_keep_decoded(&batch)? { Ok(()) } else { self.append_build_rows(batch) }
     }
 
     fn append_build_rows(&self, batch: Batch) -> Result<()> {
@@ -170,11 +188,6 @@ impl HashJoin {
 
 impl Operator for HashJoin {
     fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
-        let side = &self.plan.sides[BUILD];
-        let batch = side.add_match_column(batch);
-        self.plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
-        self.dictionaries.add_batch(&batch)?;
-        self.divisors.add_batch(&batch);
-        if self.try_keep_decoded(&batch)? { Ok(()) } else { self.append_build_rows(batch) }
+        self.add_stored_rows(self.plan.sides[BUILD].add_match_column(batch), true)
     }
 }

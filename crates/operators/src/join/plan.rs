@@ -78,7 +78,12 @@ impl Side {
 
     /// Returns which rows have a key that can match, unless all do.
     pub fn get_key_validity(&self, batch: &Batch) -> Option<NullBuffer> {
-        let nulls = self.strict_keys.iter().map(|&column| batch.columns[column].logical_nulls());
+        self.combine_key_nulls(|column| batch.columns[column].logical_nulls())
+    }
+
+    /// Like [`Self::get_key_validity`], given the NULLs of each column.
+    pub fn combine_key_nulls(&self, get_nulls: impl Fn(usize) -> Option<NullBuffer>) -> Option<NullBuffer> {
+        let nulls = self.strict_keys.iter().map(|&column| get_nulls(column));
         nulls
             .fold(None, |all, nulls| NullBuffer::union(all.as_ref(), nulls.as_ref()))
             .filter(|nulls| nulls.null_count() > 0)

@@ -368,7 +368,7 @@ impl Operator for ProbePhase {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
-        plan.shared.iter().for_each(|shared| shared.count_input_rows(&batch));
+        plan.shared.iter().for_each(|shared| shared.count_input_rows(batch.row_count));
         let resident = self.list_tables();
         let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
         let tables: Vec<_> = resident
@@ -425,7 +425,8 @@ impl Source for ProbePhase {
                 .map(|()| Step::Finished);
         };
         if side.is_tracked() {
-            let select = |is_matched| self.is_reloaded || plan.is_row_emitted(BUILD, is_matched);
+            let has_earlier_matches = self.is_reloaded || self.join.has_earlier_matches.load(Relaxed);
+            let select = |is_matched| has_earlier_matches || plan.is_row_emitted(BUILD, is_matched);
             resident.table.scan(&self.layout, side, select, emit)?;
         }
         Ok(Step::Continue)

@@ -36,8 +36,8 @@ impl SharedJoin {
         Self { spec, input_row_count: 0.into() }
     }
 
-    pub fn count_input_rows(&self, batch: &Batch) {
-        self.input_row_count.fetch_add(batch.row_count as u64, Relaxed);
+    pub fn count_input_rows(&self, row_count: usize) {
+        self.input_row_count.fetch_add(row_count as u64, Relaxed);
     }
 
     /// A member may also exclude a key through another join, which no mask shows. After this error, each runs alone.

@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_operators::join::{
-    CachingProbe, HashJoin, HotBuildRows, JoinPlan, TablePhase, list_final_sources,
+    CachingProbe, HashJoin, HotBuildRows, IndexedJoin, JoinPlan, TablePhase, list_final_sources,
 };
 use plimsoll_operators::pipeline::{Operator, Output};
-use plimsoll_page::{Batch, hash_rows, unmix};
+use plimsoll_page::{Batch, CodedBatch, CodedColumn, hash_rows, unmix};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
@@ -774,4 +775,139 @@ fn joins_rows_larger_than_a_batch() {
         }
         case.check(JOIN_TYPES[3], mode, seed);
     }
+}
+
+/// Pushes each batch as codes, among unselected copies of its rows.
+struct Coder<'a>(&'a dyn Operator);
+
+impl Operator for Coder<'_> {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        if batch.row_count == 0 {
+            return Ok(());
+        }
+        let stride = [0, 1, 9][batch.row_count % 3];
+        let count_copies = |row: usize| 1 + usize::from(stride > 0 && row.is_multiple_of(stride));
+        let copies = (0..batch.row_count)
+            .flat_map(|row| (0..count_copies(row)).map(move |copy| (row as u32, copy == 0)));
+        let (rows, selection): (Vec<_>, Vec<_>) = copies.unzip();
+        let columns = batch
+            .columns
+            .into_iter()
+            .map(|array| CodedColumn::encode_array(array).look_up_rows(&rows.clone().into()));
+        let batch =
+            CodedBatch::new(columns.collect(), rows.len()).retain_rows(&BooleanBuffer::from(selection));
+        let slices =
+            Vec::from_iter(batch.split_rows(plimsoll_page::MAX_BATCH_BYTES / plimsoll_page::MAX_BATCH_ROWS));
+        let mut slices = slices.into_iter().filter(|rows| rows.count_selected_rows() > 0);
+        slices.try_for_each(|rows| self.0.push_coded(rows, output))
+    }
+}
+
+/// Which join has met the probe rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum ProbedJoin {
+    Indexed,
+    Hybrid,
+    Both,
+}
+
+impl Case {
+    fn check_indexed(&self, join_type: JoinType, harness: Harness, seed: u64) -> ProbedJoin {
+        let (spec, random) = (self.build_spec(join_type), &mut StdRng::seed_from_u64(seed));
+        let (mut batches, mut probed_join) = (Vec::new(), ProbedJoin::Hybrid);
+        {
+            let join = create_join(&harness, &spec, &self.types, &self.types);
+            let indexed_join = IndexedJoin::new(&join);
+            let mut probe_batches = Some(build_batches(random, &self.types, &self.probe));
+            let build_batches = build_batches(random, &self.types, &self.build);
+            // With few yields, the first revocation comes during the probe.
+            let build_batches = if harness.mode == Mode::Revoked && seed % 4 < 3 {
+                vec![Batch::concatenate(&build_batches).unwrap()]
+            } else {
+                build_batches
+            };
+            harness.push_batches(&Coder(&*indexed_join), &build_batches).unwrap();
+            harness.drain_source(&*indexed_join).unwrap();
+            if let Some(probe) = indexed_join.try_start_probe() {
+                batches = harness.push_batches(&Coder(&*probe), &probe_batches.unwrap()).unwrap();
+                batches.extend(harness.drain_source(&*probe).unwrap());
+                probe_batches = probe.find_remaining_rows().map(|rows| harness.drain_source(&*rows).unwrap());
+                probed_join = if probe_batches.is_some() { ProbedJoin::Both } else { ProbedJoin::Indexed };
+            }
+            if let Some(probe_batches) = probe_batches.filter(|_| !join.is_output_empty()) {
+                let table_phase = TablePhase::new(join);
+                harness.drain_source(&*table_phase).unwrap();
+                batches.extend(harness.push_batches(&*table_phase.probe_phase, &probe_batches).unwrap());
+                for source in list_final_sources(table_phase.probe_phase.clone()) {
+                    batches.extend(harness.drain_source(&*source).unwrap());
+                }
+            }
+        }
+        let description = format!("seed {seed}, {:?}, {:?}, {spec:?}", harness.mode, self.types);
+        assert_same_rows(&list_rows(&batches), &self.compute_reference(&spec), &description);
+        harness.finish();
+        probed_join
+    }
+
+    /// Draws build rows without NULL keys, of which at most `max_count` share a key.
+    fn draw_for_index(random: &mut StdRng, key_types: &[DataType], max_count: usize) -> Self {
+        let distinct_count = *[40, 1500].choose(random).unwrap();
+        let mut case = Self::draw(random, key_types, [6000, 1500], distinct_count);
+        let mut counts = HashMap::<Row, usize>::new();
+        case.build.retain(|row| {
+            let count = counts.entry(row[FIRST_KEY..].iter().map(normalize_value).collect()).or_default();
+            *count += 1;
+            *count <= max_count && !row[FIRST_KEY..].contains(&Scalar::Null)
+        });
+        if random.random() {
+            case.probe.sort_by_cached_key(|row| format!("{:?}", &row[FIRST_KEY..]));
+        }
+        case
+    }
+}
+
+#[test]
+fn indexed_join_takes_every_type_and_key() {
+    for_each_join_type(20_000, |random, join_type, has_residual, seed| {
+        let key_types = TYPES.iter().map(|data_type| vec![data_type.clone()]);
+        for key_types in key_types.chain([vec![DataType::Utf8View, DataType::Int32]]) {
+            let max_count = *[1, 4].choose(random).unwrap();
+            let mut case = Case { has_residual, ..Case::draw_for_index(random, &key_types, max_count) };
+            case.nulls_match = random.random_bool(0.3);
+            // The hybrid join stores the unmatched rows whose key matches nothing.
+            if case.nulls_match || !matches!(join_type.2, RowOutput::Unmatched | RowOutput::Marked) {
+                case.build.push([&case.build[0][..FIRST_KEY], &vec![Scalar::Null; key_types.len()]].concat());
+            }
+            let probed_join = case.check_indexed(join_type, Harness::new(Mode::LargePool, 0, seed), seed);
+            assert_eq!(probed_join, ProbedJoin::Indexed, "{key_types:?}");
+        }
+    });
+}
+
+#[test]
+fn indexed_join_leaves_frequent_keys_to_the_hybrid_join() {
+    for_each_join_type(21_000, |random, join_type, has_residual, seed| {
+        let mut case = Case { has_residual, ..Case::draw_for_index(random, &[DataType::Int64], 1) };
+        case.build.extend(vec![case.build[0].clone(); 32]);
+        let harness = Harness::new(Mode::LargePool, 0, seed).with_one_lane();
+        assert_eq!(case.check_indexed(join_type, harness, seed), ProbedJoin::Hybrid);
+    });
+}
+
+#[test]
+fn indexed_join_moves_its_rows_and_matches_in_every_mode() {
+    let probed_joins = parking_lot::Mutex::new(HashSet::new());
+    for (mode, base_seed) in MODES.into_iter().zip((22_000..).step_by(100)) {
+        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
+            for key_type in [DataType::Int64, DataType::Utf8View] {
+                let case = Case { has_residual, ..Case::draw_for_index(random, &[key_type], 3) };
+                case.check_indexed(join_type, Harness::new(mode, 128 << 10, seed), seed);
+                // One lane makes the moment of each revocation repeatable.
+                let probed_join =
+                    case.check_indexed(join_type, Harness::new(mode, 128 << 10, seed).with_one_lane(), seed);
+                probed_joins.lock().insert((join_type.2 == RowOutput::Matched, probed_join));
+            }
+        });
+    }
+    assert_eq!(probed_joins.lock().len(), 6, "{:?}", probed_joins.lock());
 }

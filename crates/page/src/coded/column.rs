@@ -164,6 +164,10 @@ impl CodedColumn {
         })
     }
 
+    pub fn as_codes(&self) -> Option<&Codes> {
+        if let Self::Codes(codes) = self { Some(codes) } else { None }
+    }
+
     pub fn get_type(&self) -> &DataType {
         match self {
             Self::Array(array) | Self::Codes(Codes { mapping: Mapping::Dictionary(array), .. }) => {

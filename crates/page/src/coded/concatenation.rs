@@ -1,8 +1,10 @@
-//! Concatenates columns of different mappings.
+//! Combines columns of different mappings.
 
 use arrow::array::{ArrayRef, NullBufferBuilder};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::concat;
 
+use super::kernels::blend_codes;
 use super::{CodedColumn, Codes, Mapping, gather_codes};
 use crate::{Strings, vectorize};
 
@@ -16,10 +18,8 @@ fn concatenate_arrays(arrays: &[ArrayRef]) -> ArrayRef {
 
 impl CodedColumn {
     /// Concatenates one or more columns of one type. The result has codes if one narrow mapping covers them all.
-    pub fn concatenate(columns: &[Self]) -> Self {
-        let list_codes =
-            columns.iter().map(|column| if let Self::Codes(codes) = column { Some(codes) } else { None });
-        if let Some(parts) = list_codes.collect::<Option<Vec<_>>>()
+    pub fn concatenate(columns: &[&Self]) -> Self {
+        if let Some(parts) = columns.iter().map(|column| column.as_codes()).collect::<Option<Vec<_>>>()
             && let Some(mut codes) = concatenate_linear(&parts).or_else(|| concatenate_dictionaries(&parts))
         {
             let mut nulls = NullBufferBuilder::new(codes.codes.len());
@@ -32,8 +32,18 @@ impl CodedColumn {
             codes.nulls = nulls.finish();
             return Self::Codes(codes);
         }
-        let array = concatenate_arrays(&Vec::from_iter(columns.iter().map(Self::to_array)));
+        let array = concatenate_arrays(&Vec::from_iter(columns.iter().map(|column| column.to_array())));
         Self::encode_array(array)
+    }
+
+    /// Takes the set bits of `mask` from `if_set` and the other rows from `if_unset`, if one narrow mapping covers both.
+    pub fn try_merge(mask: &BooleanBuffer, if_set: &Self, if_unset: &Self) -> Option<Self> {
+        let parts = [if_set.as_codes()?, if_unset.as_codes()?];
+        let both = concatenate_linear(&parts)?;
+        let [set_validity, unset_validity] = [(parts[0], mask.clone()), (parts[1], !mask)]
+            .map(|(part, rows)| part.nulls.as_ref().map_or(rows.clone(), |nulls| &rows & nulls.inner()));
+        let codes = blend_codes(mask, &both.codes[..mask.len()], &both.codes[mask.len()..]);
+        Some(Self::Codes(both.replace_codes(codes, Some(NullBuffer::new(&set_validity | &unset_validity)))))
     }
 }
 

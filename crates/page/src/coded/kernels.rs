@@ -3,6 +3,7 @@
 //! An index beyond its table gives an arbitrary entry, so no kernel's memory safety depends on a code.
 
 use std::cell::OnceCell;
+use std::hint::select_unpredictable;
 
 use arrow::buffer::BooleanBuffer;
 
@@ -116,6 +117,41 @@ fn select_code_range_with(
         words.push(codes.iter().rfold(0, add_bit).to_le());
     }
     BooleanBuffer::new(words.into(), 0, codes.len())
+}
+
+/// Returns the bits in words of 32, one for each 32 codes.
+fn list_half_words(bits: &BooleanBuffer) -> Vec<u32> {
+    bits.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]).collect()
+}
+
+/// Sets `bits` in the codes of the set bits of `rows`.
+pub fn set_code_bits(codes: &mut [u32], rows: &BooleanBuffer, bits: u32) {
+    let (words, (groups, tail)) = (list_half_words(rows), codes.as_chunks_mut::<32>());
+    vectorize!(for (group, &word) in groups.iter_mut().zip(&words) {
+        for (lane, code) in group.iter_mut().enumerate() {
+            *code |= select_unpredictable(word & 1 << lane != 0, bits, 0);
+        }
+    });
+    for (lane, code) in tail.iter_mut().enumerate() {
+        *code |= bits * (words[groups.len()] >> lane & 1);
+    }
+}
+
+/// Takes the set bits of `mask` from `if_set`, and the other rows from `if_unset`.
+pub(super) fn blend_codes(mask: &BooleanBuffer, if_set: &[u32], if_unset: &[u32]) -> Vec<u32> {
+    let (words, mut codes) = (list_half_words(mask), if_unset.to_vec());
+    let (groups, tail) = codes.as_chunks_mut::<32>();
+    vectorize!(
+        for ((group, others), &word) in groups.iter_mut().zip(if_set.as_chunks::<32>().0).zip(&words) {
+            for lane in 0..32 {
+                group[lane] = select_unpredictable(word & 1 << lane != 0, others[lane], group[lane]);
+            }
+        }
+    );
+    for (code, row) in tail.iter_mut().zip(32 * groups.len()..).filter(|(_, row)| mask.value(*row)) {
+        *code = if_set[row];
+    }
+    codes
 }
 
 /// Keeps the set bits of `rows` that `bits`, which has one bit for each, selects.

@@ -4,6 +4,7 @@
 
 mod column;
 mod concatenation;
+mod distinct;
 mod kernels;
 
 use std::ops::Range;
@@ -12,7 +13,8 @@ use arrow::buffer::BooleanBuffer;
 use plimsoll_protocol::Result;
 
 pub use self::column::{CodedColumn, Codes, Mapping};
-pub use self::kernels::{expand_bits, gather_bits, gather_codes, select_code_range};
+pub use self::distinct::DistinctRows;
+pub use self::kernels::{expand_bits, gather_bits, gather_codes, select_code_range, set_code_bits};
 use crate::{Batch, MAX_BATCH_BYTES, Strings, get_decoded_width};
 
 /// Removing the unselected rows costs less than passing over them, if fewer than this fraction are selected.
@@ -104,13 +106,48 @@ impl CodedBatch {
         if self.count_selected_rows() < self.row_count / SPARSE_DIVISOR { self.compact() } else { self }
     }
 
+    /// Replaces each column whose dictionary outnumbers its rows by an array, and copies sparse buffers of strings.
+    pub fn release_unused_entries(mut self) -> Self {
+        for column in &mut self.columns {
+            if column.get_stored_array().is_some_and(|array| array.len() >= self.row_count) {
+                let array = column.to_array();
+                // Repeated strings would each be copied.
+                let is_small = |strings: Strings| strings.get_total_length() <= MAX_BATCH_BYTES;
+                let copy = Strings::try_from_array(&array)
+                    .is_some_and(is_small)
+                    .then(|| Strings::compact_array(&array));
+                *column = CodedColumn::Array(copy.flatten().unwrap_or(array));
+            }
+        }
+        self
+    }
+
+    /// Like [`Batch::measure_heap_bytes`], without the selection.
+    pub fn measure_heap_bytes(&self, get_allocation_bytes: fn(usize) -> usize) -> usize {
+        self.columns.iter().map(|column| column.measure_heap_bytes(get_allocation_bytes)).sum()
+    }
+
+    /// Returns an upper bound on the decoded bytes of one row. It passes over all entries of strings.
+    pub fn bound_row_bytes(&self) -> usize {
+        let strings =
+            self.columns.iter().filter_map(|column| Strings::try_from_array(column.get_stored_array()?));
+        let widths = self.columns.iter().map(|column| get_decoded_width(column.get_type()));
+        widths.chain(strings.map(|strings| strings.get_max_length())).sum()
+    }
+
+    /// Returns the selected rows, however large they are.
+    pub fn into_batch(self) -> Batch {
+        let rows = self.compact();
+        Batch::new(rows.columns.iter().map(CodedColumn::to_array).collect(), rows.row_count)
+    }
+
     /// Emits the selected rows in order, as non-empty batches within the limits of [`Batch::split_to_limits`].
     pub fn materialize(self, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
         let batch = self.compact();
         let types = || batch.columns.iter().map(CodedColumn::get_type);
         let has_strings = types().any(Strings::is_string_type);
         for rows in batch.split_rows(types().map(get_decoded_width).sum()) {
-            let rows = Batch::new(rows.columns.iter().map(CodedColumn::to_array).collect(), rows.row_count);
+            let rows = rows.into_batch();
             if has_strings {
                 // The strings of a join's build side are in buffers that are far larger than a batch.
                 rows.split_to_limits().into_iter().try_for_each(|rows| emit(rows.compact()))?;

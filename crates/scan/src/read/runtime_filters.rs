@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, BooleanArray};
+use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
-use plimsoll_page::Batch;
+use plimsoll_page::{CodedBatch, DistinctRows};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{ColumnSource, RowGroup};
@@ -33,7 +33,7 @@ struct KeyFilter {
 }
 
 impl KeyFilter {
-    /// Returns which of `row_count` rows pass, or `None` for all.
+    /// Returns which of the keys pass, or `None` for all. They stand for `row_count` rows.
     fn test_rows(
         &self,
         row_count: usize,
@@ -45,7 +45,9 @@ impl KeyFilter {
         {
             return Ok(None);
         }
-        let passed = (self.test_keys)(&read_keys()?, row_count);
+        let keys = read_keys()?;
+        let row_count = keys.first().map_or(row_count, |key| key.len());
+        let passed = (self.test_keys)(&keys, row_count);
         let passed_count = passed.as_ref().map_or(row_count, BooleanBuffer::count_set_bits);
         self.passed_percent.store(100 * passed_count / (row_count + 1), Relaxed);
         Ok(passed)
@@ -80,14 +82,19 @@ impl RuntimeFilters {
     }
 
     /// Applies the key filters to decoded rows. `scan_columns` has the scan's index of each column of `batch`.
-    pub fn filter_batch(&self, mut batch: Batch, scan_columns: &[usize]) -> Result<Batch> {
+    pub fn filter_batch(&self, mut batch: CodedBatch, scan_columns: &[usize]) -> Result<CodedBatch> {
         for filter in self.sort_key_filters() {
+            batch = batch.compact_if_sparse();
             let get_column = |index| scan_columns.iter().position(|column| column == index);
             let columns =
                 filter.columns.iter().map(|index| get_column(index).expect("the scan emits the keys"));
-            let read_keys = || Ok(columns.map(|column| batch.columns[column].clone()).collect());
-            if let Some(passed) = filter.test_rows(batch.row_count, read_keys)? {
-                batch = batch.filter_rows(&BooleanArray::new(passed, None))?;
+            let mut keys = None;
+            let read_keys = || {
+                let keys = keys.insert(DistinctRows::new(&batch.select_columns(&Vec::from_iter(columns))));
+                Ok(keys.entries.clone().into_batch().columns)
+            };
+            if let Some((passed, keys)) = filter.test_rows(batch.row_count, read_keys)?.zip(keys) {
+                batch = batch.retain_rows(&keys.repeat_bits(passed));
             }
         }
         Ok(batch)

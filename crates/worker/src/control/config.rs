@@ -86,6 +86,12 @@ pub struct WorkerConfig {
     #[arg(long, hide = true)]
     pub minimum_credit: bool,
 
+    /// Widen cached rows to Arrow batches as they are read. It only slows queries down, so it is for tests
+    // Off by default, because codes make warm queries faster. The fuzzers run with and without it, to show that no result
+    // depends on the coding: see journal/coded-batches.md.
+    #[arg(long, hide = true)]
+    pub no_coded_batches: bool,
+
     /// Report this CPU speed instead of the measured speeds. It only changes the worker's weight, so it is for tests
     #[arg(long, hide = true, value_name = "RATE")]
     pub reported_speed: Option<f64>,

@@ -145,6 +145,7 @@ impl Worker {
                 boundary.check_option(option, &directory.to_string_lossy(), &[Overlap::Reserved]).await?;
             }
             let executor = Executor::new(ExecutorConfig {
+                uses_codes: !self.config.no_coded_batches,
                 thread_count: self.config.get_thread_count(),
                 scratch_bytes: self.budget.scratch_bytes,
                 pool: self.pool.clone(),

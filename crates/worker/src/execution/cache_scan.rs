@@ -4,7 +4,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use arrow::array::BooleanArray;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_cache::{CacheReader, RangeReader, ReadSpec, Section};
@@ -12,7 +11,7 @@ use plimsoll_operators::Context;
 use plimsoll_operators::buckets::{KeyHasher, get_bucket};
 use plimsoll_operators::evaluation::Evaluation;
 use plimsoll_operators::pipeline::{Operator, Output, Source, Step};
-use plimsoll_page::{Batch, ValueRange};
+use plimsoll_page::{Batch, CodedBatch, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::cache::plan::{CacheRead, CachedInput, CachedRows};
@@ -172,7 +171,15 @@ struct KeyFilter {
 
 impl Operator for KeyFilter {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        output.emit(self.filters.filter_batch(batch, &self.scan_columns)?)
+        output.emit(self.filters.filter_batch(batch.into(), &self.scan_columns)?.into_batch())
+    }
+
+    fn accepts_codes(&self) -> bool {
+        true
+    }
+
+    fn push_coded(&self, batch: CodedBatch, output: &mut dyn Output) -> Result<()> {
+        output.emit_coded(self.filters.filter_batch(batch, &self.scan_columns)?)
     }
 }
 
@@ -215,15 +222,22 @@ struct RowSelector<'a> {
 }
 
 impl Output for RowSelector<'_> {
-    fn emit(&mut self, mut batch: Batch) -> Result<()> {
+    fn emit(&mut self, batch: Batch) -> Result<()> {
+        self.emit_coded(batch.into())
+    }
+
+    fn emit_coded(&mut self, mut batch: CodedBatch) -> Result<()> {
         let (plan, read) = (&self.scan.execution.spec.plan, self.scan.read);
         if self.is_mixed {
             let is_hot = self.scan.hasher.select_rows(&batch, &plan.cached_inputs[read.input].hot_hashes)?;
-            let mask = if read.rows == CachedRows::Hot { is_hot } else { !&is_hot };
-            batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
+            batch = batch.retain_rows(&if read.rows == CachedRows::Hot { is_hot } else { !&is_hot });
         }
         let spec = &plan.scans[read.scan];
-        self.output.emit(if spec.filter.is_some() { batch } else { batch.select_columns(&spec.output) })
+        let batch = if spec.filter.is_some() { batch } else { batch.select_columns(&spec.output) };
+        if self.scan.execution.config.uses_codes {
+            return self.output.emit_coded(batch);
+        }
+        batch.materialize(&mut |batch| self.output.emit(batch))
     }
 
     fn yield_cpu(&mut self) -> Result<()> {

@@ -60,6 +60,8 @@ pub struct ExecutorConfig {
     pub pool: Arc<MemoryPool>,
     pub spill_directory: Arc<SpillDirectory>,
     pub partition_cache: Arc<PartitionCache>,
+    /// Whether rows from the partition cache stay in coded batches.
+    pub uses_codes: bool,
     /// Without one, plans must have no exchanges.
     pub transport: Option<Arc<Transport>>,
     pub storage: TableStorage,

@@ -12,7 +12,7 @@ use plimsoll_operators::masks::MaskedBatch;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, OVERSIZE_ROW_COPIES};
+use plimsoll_page::{Batch, CodedBatch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES};
 use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
@@ -27,6 +27,8 @@ const CREDIT_TIMEOUT: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The heap rounds an array up to whole pages, but by less than its size.
 const MAX_ARRAY_ROUNDING_BYTES: usize = 4 << 10;
+/// A coded batch with fewer selected rows is materialized, if it can then be combined with others.
+const MIN_CODED_ROW_COUNT: usize = MAX_BATCH_ROWS / 16;
 
 pub fn build_closed_error() -> Error {
     error!(OutputClosed, "the pipeline needs no more rows")
@@ -40,6 +42,11 @@ pub fn has_failed<T>(result: &Result<T>) -> bool {
 /// Treats the end of a pipeline whose rows are no longer needed as a success.
 pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
     result.or_else(|error| if error.kind == ErrorKind::OutputClosed { Ok(()) } else { Err(error) })
+}
+
+enum Rows {
+    Plain(Batch),
+    Coded(CodedBatch),
 }
 
 #[derive(Clone)]
@@ -121,6 +128,12 @@ impl Pipeline {
             output_types: [&[output_types.into()], &self.output_types[..]].concat(),
             outbox: self.outbox.clone(),
         }
+    }
+
+    /// For a source that is part of the first operator's plan node.
+    pub fn exclude_input_from_counts(mut self) -> Self {
+        self.nodes[0].is_input_counted = false;
+        self
     }
 
     /// Returns the operators' scratch for source rows of up to `source_row_bytes`.
@@ -233,7 +246,7 @@ impl Pipeline {
                     &self.nodes[index + 1..],
                     &mut coalescers[index + 1..],
                     &mut state,
-                    batch,
+                    Rows::Plain(batch),
                 );
                 result = pushed.and(result);
             }
@@ -321,12 +334,16 @@ struct ChainOutput<'a, 'task> {
 }
 
 /// Fails only if the task is cancelled, or once no branch needs further rows.
-fn push_to_branches(branches: &[Branch], state: &mut TaskState, batch: Batch) -> Result<()> {
+fn push_to_branches(branches: &[Branch], state: &mut TaskState, rows: Rows) -> Result<()> {
+    let (batch, is_coded) = match rows {
+        Rows::Plain(batch) => (batch.into(), false),
+        Rows::Coded(batch) => (batch.compact_if_sparse(), true),
+    };
     let (mut masked, mut is_needed) = (MaskedBatch::new(batch.clone()), false);
     for Branch { subscription, pipeline, subscriber } in branches {
         let rows = match subscription {
             Some(_) if subscriber.is_closed() => continue,
-            Some(subscription) => masked.select_rows(subscription)?,
+            Some(subscription) => masked.select_rows(subscription),
             None => Some(batch.clone()),
         };
         is_needed = true;
@@ -335,7 +352,10 @@ fn push_to_branches(branches: &[Branch], state: &mut TaskState, batch: Batch) ->
         let (producer, nodes) = (&*subscriber.context, &pipeline.nodes[..]);
         let mut output = ChainOutput { producer, nodes, coalescers: &mut [], is_source: false, state };
         // The last yield charges the sink's time to this branch, and not to the next.
-        let emit_rows = || output.emit(rows).and_then(|()| output.yield_cpu());
+        let emit_rows = || {
+            if is_coded { output.emit_coded(rows) } else { output.emit(rows.into_batch()) }?;
+            output.yield_cpu()
+        };
         let checked = subscriber.clone();
         let check = move || checked.check_progress().and_then(|()| preempt_task());
         let result = task.run_branch(&subscriber.task_group, || run_with_check(check, emit_rows));
@@ -353,40 +373,70 @@ fn push_batch(
     nodes: &[PipelineNode],
     coalescers: &mut [Coalescer],
     state: &mut TaskState,
-    batch: Batch,
+    rows: Rows,
 ) -> Result<()> {
     let operator = match &node.consumer {
         Consumer::Operator(operator) => operator,
-        Consumer::FanOut(branches) => return push_to_branches(branches, state, batch),
+        Consumer::FanOut(branches) => return push_to_branches(branches, state, rows),
     };
     if nodes.is_empty() {
         state.wait_for_credit()?;
     }
     let mut output = ChainOutput { producer: &node.context, nodes, coalescers, is_source: false, state };
-    let result = node.context.owner.run(|| operator.push(batch, &mut output));
+    let result = node.context.owner.run(|| match rows {
+        Rows::Plain(batch) => operator.push(batch, &mut output),
+        Rows::Coded(batch) => operator.push_coded(batch, &mut output),
+    });
     state.charge_cpu_time(&node.context);
     result
 }
 
-impl Output for ChainOutput<'_, '_> {
-    fn emit(&mut self, batch: Batch) -> Result<()> {
+impl ChainOutput<'_, '_> {
+    /// Accounts for the producer's work up to an output of `row_count` rows.
+    fn record_output(&mut self, row_count: usize) -> Result<()> {
         self.state.charge_cpu_time(self.producer);
         if self.nodes.first().is_none_or(|node| node.is_input_counted) {
-            self.producer.counters.output_row_count.fetch_add(batch.row_count as u64, Relaxed);
+            self.producer.counters.output_row_count.fetch_add(row_count as u64, Relaxed);
         }
-        self.yield_cpu()?;
+        self.yield_cpu()
+    }
+}
+
+impl Output for ChainOutput<'_, '_> {
+    fn emit(&mut self, batch: Batch) -> Result<()> {
+        self.record_output(batch.row_count)?;
         if batch.row_count == 0 {
             return Ok(());
         }
         let (node, nodes) = self.nodes.split_first().expect("a sink emits nothing");
         let Some((coalescer, coalescers)) = self.coalescers.split_first_mut() else {
-            return push_batch(node, nodes, &mut [], self.state, batch);
+            return push_batch(node, nodes, &mut [], self.state, Rows::Plain(batch));
         };
         let batches = coalescer.push(batch, node.batch_target)?;
         batches
             .into_iter()
             .flatten()
-            .try_for_each(|batch| push_batch(node, nodes, coalescers, self.state, batch))
+            .try_for_each(|batch| push_batch(node, nodes, coalescers, self.state, Rows::Plain(batch)))
+    }
+
+    fn emit_coded(&mut self, batch: CodedBatch) -> Result<()> {
+        let row_count = batch.count_selected_rows();
+        if row_count == 0 {
+            return self.record_output(0);
+        }
+        let (node, nodes) = self.nodes.split_first().expect("a sink emits nothing");
+        let can_combine = !self.coalescers.is_empty() && node.batch_target.row_count > 0;
+        if node.get_operator().is_some_and(|operator| !operator.accepts_codes())
+            || can_combine && row_count < MIN_CODED_ROW_COUNT
+        {
+            return batch.materialize(&mut |batch| self.emit(batch));
+        }
+        self.record_output(row_count)?;
+        let Some((coalescer, coalescers)) = self.coalescers.split_first_mut() else {
+            return push_batch(node, nodes, &mut [], self.state, Rows::Coded(batch));
+        };
+        let mut rows = coalescer.flush()?.map(Rows::Plain).into_iter().chain([Rows::Coded(batch)]);
+        rows.try_for_each(|rows| push_batch(node, nodes, coalescers, self.state, rows))
     }
 
     fn yield_cpu(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 
 mod bucket_loop;
 mod hot_keys;
+mod join;
 mod output;
 mod runtime_filters;
 
@@ -17,7 +18,6 @@ use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_operators::buckets::BucketAssigner;
 use plimsoll_operators::evaluation::{Evaluation, Expand};
-use plimsoll_operators::join::{CachingProbe, HashJoin, JoinPlan, TablePhase, list_final_sources};
 use plimsoll_operators::pipeline::{Operator, Source};
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
@@ -26,7 +26,7 @@ use plimsoll_operators::unnest::Unnest;
 use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
-use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
 
 use self::bucket_loop::Iteration;
@@ -330,39 +330,6 @@ impl<'a> StageRunner<'a> {
         (self.execution.report)(StageEvent::InputOpened { producer });
         self.create_lanes(&run.context, output).run_inbox(inbox, run.node.types.as_slice().into()).await?;
         *slot.lock() = None;
-        Ok(())
-    }
-
-    async fn run_join(&self, run: &NodeRun<'a>, spec: &JoinSpec, output: &Pipeline) -> Result<()> {
-        let (context, build, probe) = (&run.context, &run.inputs[0], &run.inputs[1]);
-        let plan =
-            self.share_across_ranges(run, || JoinPlan::new(spec, &probe.node.types, &build.node.types))?;
-        let join = HashJoin::new(context, spec, plan, self.estimate_partition_rows(build.node));
-        let build_pipeline = Pipeline::new(PipelineNode::new(join.clone(), context), None);
-        self.run_node(build, &build_pipeline).await?;
-        if join.is_output_empty() {
-            self.close_inputs(probe);
-            return Ok(());
-        }
-        let table_phase = TablePhase::new(join);
-        let create_pipeline = |operator: Arc<dyn Operator>| {
-            output.prepend(PipelineNode::new(operator, context), &run.node.types)
-        };
-        if let Some(caching_probe) =
-            CachingProbe::try_new(&table_phase, self.estimate_partition_rows(probe.node))
-        {
-            self.run_node(probe, &create_pipeline(caching_probe.clone())).await?;
-            self.create_lanes(context, output).run_source(caching_probe).await?;
-        } else {
-            self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
-            self.run_node(probe, &create_pipeline(table_phase.probe_phase.clone())).await?;
-        }
-        if let Some(sender) = spec.hot_key_stage {
-            self.save_hot_build_rows(run, &table_phase.probe_phase, sender).await?;
-        }
-        for source in list_final_sources(table_phase.probe_phase.clone()) {
-            self.create_lanes(context, output).run_source(source).await?;
-        }
         Ok(())
     }
 }
