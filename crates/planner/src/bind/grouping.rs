@@ -2,7 +2,7 @@
 //!
 //! For DISTINCT, the first grouping adds the argument to the keys, and the second aggregates it while it
 //! merges the other aggregates. Several DISTINCT arguments each get a copy of the row, with the argument's index, and those of one
-//! type share a column. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
+//! type, or of integer types, share a column. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
 //! it is the first grouping's groups that are copied, not the input rows.
 
 use std::collections::HashMap;
@@ -378,19 +378,27 @@ impl Grouping {
         let copy_index = types.add_column(DataType::Int32);
         let build_index = |index: usize| Expr::Literal(Scalar::Integer(index as i128), DataType::Int32);
         let (mut definitions, mut replacements) = (Vec::<(ColumnId, Vec<Expr>)>::new(), Vec::new());
+        let integer_types =
+            columns.iter().map(|&column| types[column].clone()).filter(DataType::is_signed_integer);
+        let widest_integer = integer_types.max_by_key(DataType::primitive_width);
         for (index, &column) in columns.iter().enumerate() {
             plimsoll_budget::check_budget();
-            let data_type = types[column].clone();
-            let position =
-                definitions.iter().position(|(shared, _)| types[*shared] == data_type).unwrap_or_else(|| {
-                    definitions.push(define_nulls(types, data_type));
+            let own_type = types[column].clone();
+            let data_type =
+                widest_integer.as_ref().filter(|_| own_type.is_signed_integer()).unwrap_or(&own_type);
+            let position = definitions
+                .iter()
+                .position(|(shared, _)| types[*shared] == *data_type)
+                .unwrap_or_else(|| {
+                    definitions.push(define_nulls(types, data_type.clone()));
                     definitions.len() - 1
                 });
             let (shared_column, exprs) = &mut definitions[position];
-            exprs[index] = Expr::Column(column);
+            exprs[index] = build_cast(Expr::Column(column), data_type, types);
             let is_own_copy =
                 build_predicate(Function::Equal, [Expr::Column(copy_index), build_index(index)]);
-            replacements.push((column, build_conditional(is_own_copy, Expr::Column(*shared_column), types)));
+            let value = build_conditional(is_own_copy, Expr::Column(*shared_column), types);
+            replacements.push((column, build_cast(value, &own_type, types)));
         }
         definitions.push((copy_index, (0..columns.len()).map(build_index).collect()));
         let keys = definitions.iter().map(|(column, _)| *column).collect();

@@ -31,7 +31,7 @@ const MIN_EVALUATED_ROW_COUNT: f64 = 1e5;
 struct ColumnEstimate {
     distinct_count: f64,
     null_fraction: f64,
-    /// The part of the rows that have the most frequent value of a sampled join key, until they are grouped by it.
+    /// The part of the rows that have the most frequent value of a sampled join or partition key, until they are grouped by it.
     hot_fraction: f64,
     /// The minimum and maximum, in the units of the stored values.
     bounds: Option<(f64, f64)>,
@@ -190,6 +190,12 @@ impl Estimator {
 
     pub fn get_null_fraction(&self, column: ColumnId) -> f64 {
         self.get_column(column).null_fraction
+    }
+
+    /// Returns the part of the rows that have the most frequent value or NULL, as far as that is known.
+    pub fn get_largest_group_fraction(&self, column: ColumnId) -> f64 {
+        let estimate = self.get_column(column);
+        estimate.hot_fraction.max(estimate.null_fraction)
     }
 
     pub fn get_row_bytes(&self, columns: impl IntoIterator<Item = ColumnId>) -> f64 {

@@ -14,7 +14,7 @@ use crate::relation::{ColumnId, ColumnSet, Expr, Operator, Query, Scan, ScanSize
 
 /// Without a join, estimates decide little, so only a scan that takes much longer than sampling is sampled.
 const MIN_SAMPLED_ROWS_WITHOUT_JOIN: f64 = 1e8;
-/// A hot join key of a smaller scan delays its worker by little.
+/// A hot key of a smaller scan delays its worker by little.
 const MIN_ROWS_FOR_KEY_SAMPLE: f64 = 4e6;
 const MAX_SAMPLED_COLUMNS_PER_SCAN: usize = 8;
 const MAX_SAMPLED_COLUMNS: usize = 64;
@@ -27,7 +27,8 @@ pub struct SamplingPolicy {
     has_join: bool,
     /// The columns that grouping keys and predicates above the scans depend on.
     pub columns: ColumnSet,
-    join_columns: ColumnSet,
+    /// The columns that joins and windows partition by.
+    key_columns: ColumnSet,
     sampled_column_count: usize,
 }
 
@@ -46,14 +47,17 @@ impl SamplingPolicy {
         let columns = match operator {
             Operator::Join { conditions, .. } => {
                 self.has_join = true;
-                self.join_columns.extend(collect_columns(conditions));
+                self.key_columns.extend(collect_columns(conditions));
                 collect_columns(
                     conditions.iter().filter(|term| crate::expression::get_equality(term).is_none()),
                 )
             }
             Operator::Filter(predicates) => collect_columns(predicates),
             Operator::Aggregate { keys, .. } => keys.iter().copied().collect(),
-            Operator::Window { spec, .. } => spec.partition_keys.iter().copied().collect(),
+            Operator::Window { spec, .. } => {
+                self.key_columns.extend(&spec.partition_keys);
+                spec.partition_keys.iter().copied().collect()
+            }
             Operator::Map(definitions) => {
                 collect_columns(definitions.iter().filter(|pair| is_listed(&pair.0)).map(|pair| &pair.1))
             }
@@ -127,8 +131,7 @@ impl Estimator {
             (values.len() >= if is_complete { 1 } else { MIN_FILTERED_ROWS }).then_some((column, values))
         });
         let mut filtered = Vec::from_iter(filtered);
-        for (column, values) in
-            filtered.iter().filter(|(column, _)| self.policy.join_columns.contains(column))
+        for (column, values) in filtered.iter().filter(|(column, _)| self.policy.key_columns.contains(column))
         {
             self.columns
                 .entry(*column)
@@ -148,15 +151,15 @@ impl Estimator {
         row_count: f64,
     ) -> Vec<usize> {
         let policy = &mut self.policy;
-        if !policy.has_join && row_count < MIN_SAMPLED_ROWS_WITHOUT_JOIN {
+        let is_large_key =
+            |column| row_count >= MIN_ROWS_FOR_KEY_SAMPLE && policy.key_columns.contains(column);
+        if !policy.has_join && row_count < MIN_SAMPLED_ROWS_WITHOUT_JOIN && !columns.iter().any(is_large_key)
+        {
             return vec![];
         }
         let (mut indexes, others): (Vec<_>, Vec<_>) =
             (0..columns.len()).partition(|&index| filter_columns.contains(&columns[index]));
-        let is_useful = |column| {
-            policy.columns.contains(column)
-                || row_count >= MIN_ROWS_FOR_KEY_SAMPLE && policy.join_columns.contains(column)
-        };
+        let is_useful = |column| policy.columns.contains(column) || is_large_key(column);
         indexes.extend(others.into_iter().filter(|&index| is_useful(&columns[index])));
         indexes.truncate(MAX_SAMPLED_COLUMNS_PER_SCAN.min(MAX_SAMPLED_COLUMNS - policy.sampled_column_count));
         policy.sampled_column_count += indexes.len();

@@ -164,6 +164,21 @@ impl Estimator {
         }
     }
 
+    /// Returns the pairs of rows that agree in the keys among `conditions`. The inputs are taken to have the same hot key.
+    pub fn estimate_key_pairs(
+        &self,
+        conditions: &[Expr],
+        row_counts: [f64; 2],
+        is_left: &impl Fn(ColumnId) -> bool,
+    ) -> f64 {
+        let keys =
+            Vec::from_iter(conditions.iter().filter(|term| split_key(term, is_left).is_some()).cloned());
+        let hot_fractions =
+            collect_columns(&keys).into_iter().map(|column| self.get_column(column).hot_fraction);
+        self.estimate_join(JoinKind::Inner, &keys, row_counts, is_left)
+            .max(hot_fractions.chain(row_counts).product())
+    }
+
     /// Returns the output rows of a join of inputs with `row_counts`.
     pub fn estimate_join(
         &self,

@@ -5,11 +5,14 @@ mod columns;
 mod common_exprs;
 mod constants;
 mod eager_aggregation;
+mod existence;
 mod fields;
 mod group_comparisons;
+pub mod join_conditions;
 mod join_graph;
 mod join_order;
 mod narrowing;
+pub mod nearest;
 mod predicates;
 mod rewriter;
 mod sharing;
@@ -51,12 +54,15 @@ pub fn optimize_query(
     estimator.plan_sampling(query);
     let root_columns = query.collect_result_columns();
     let (first_index, mut spools) = (query.shared.len(), Vec::new());
+    let mut duplicate_tolerance = existence::find_duplicate_tolerance(query).into_iter();
     let types = &mut query.types;
     for (relation, required) in
         query.shared.iter_mut().zip(&shared_columns).chain([(&mut query.root, &root_columns)])
     {
         relation.visit_mut(&mut constants::remove_identity_join);
+        existence::introduce_anti_joins(relation, required);
         join_order::order_joins(relation, required, types, &mut estimator, cost_model)?;
+        existence::introduce_semi_joins(relation, required, duplicate_tolerance.next().unwrap_or(false));
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         let mut rewriter =
             Rewriter { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools };

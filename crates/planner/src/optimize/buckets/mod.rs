@@ -4,6 +4,8 @@
 //! the buckets can be sorted in parallel, and those that do not matter need no sort. Bucket sizes affect only
 //! speed. [`ranges`] divides the key of a range join similarly.
 
+mod extremes;
+mod grouping_sets;
 mod mode;
 mod neighbors;
 mod offset;
@@ -12,6 +14,7 @@ mod ranges;
 mod text;
 mod top_ranks;
 mod value_frames;
+mod wide_limit;
 mod windows;
 
 use arrow::datatypes::DataType;
@@ -40,6 +43,8 @@ const MIN_FILTERED_ROW_COUNT: f64 = 10_000.0;
 const MIN_PARTITION_ROW_COUNT: f64 = 4096.0;
 /// With this many partitions for each thread of the cluster, sorting whole partitions is parallel enough.
 const PARTITIONS_PER_THREAD: f64 = 2.0;
+/// That holds unless one partition has more than this many threads' shares of the rows.
+const MAX_THREAD_SHARES: f64 = 2.0;
 /// A key with fewer values gives too few buckets.
 const MIN_DISTINCT_COUNT: f64 = 16.0;
 /// An input is scanned again, instead of spooled, if its filters keep at least this part of the scanned rows.
@@ -89,14 +94,23 @@ impl Rewriter<'_> {
         let collects_input = collects_window_results(relation);
         top_ranks::limit_ranks(relation, if self.is_forced() { 0.0 } else { MIN_FILTERED_ROW_COUNT });
         let required = relation.operator.collect_input_columns(required);
+        if !self.cost_model.is_minimal {
+            self.restrict_to_nearest(relation, &required)?;
+        }
         relation
             .inputs
             .iter_mut()
             .try_for_each(|input| self.rewrite_sorts(input, &required, collects_input))?;
-        let row_count = relation.row_count;
+        // The input's estimate is lower if it has become an as-of join.
+        let row_count = match relation.operator {
+            Operator::Filter(_) | Operator::Map(_) => relation.row_count.min(relation.inputs[0].row_count),
+            _ => relation.row_count,
+        };
         match relation.operator.clone() {
             Operator::Window { rank_limit: Some(_), .. } => {}
-            Operator::Window { .. } | Operator::Limit { .. } if self.cost_model.is_minimal => {}
+            Operator::Window { .. } | Operator::Limit { .. } | Operator::Aggregate { .. }
+                if self.cost_model.is_minimal => {}
+            Operator::Aggregate { .. } => self.cascade_grouping_sets(relation)?,
             Operator::Window { spec, outputs, .. } if self.can_select_percentiles(&spec, row_count) => {
                 relation.remove_operator();
                 self.select_percentiles(relation, &required, &spec, &outputs, is_collected)?;
@@ -133,9 +147,12 @@ impl Rewriter<'_> {
                 relation.remove_operator();
                 self.select_range(relation, &required, order, offset, count)?;
             }
+            Operator::Limit { order, offset, count: Some(count) } if let Some(&key) = order.first() => {
+                self.filter_by_first_keys(&mut relation.inputs[0], key, count.saturating_add(offset))?;
+            }
             Operator::Join { kind, mut conditions } if kind != JoinKind::Full => {
                 if !kind.emits_pairs() {
-                    self.reduce_to_extreme(&mut relation.inputs, &mut conditions)?;
+                    self.reduce_to_extremes(&mut relation.inputs, &mut conditions)?;
                 }
                 if let Some(mut ranges) = self.find_ranges(&relation.inputs, &conditions) {
                     self.protect_bounds(&mut relation.inputs, &conditions, &required, &mut ranges);
@@ -177,7 +194,11 @@ impl Rewriter<'_> {
         let shape = &self.cost_model.shape;
         let thread_count = f64::from(shape.worker_count * shape.thread_count);
         let partition_count = self.estimator.estimate_group_count(&spec.partition_keys, row_count);
-        let has_idle_threads = thread_count > 2.0 && partition_count < thread_count * PARTITIONS_PER_THREAD;
+        let hot_fraction: f64 =
+            spec.partition_keys.iter().map(|&key| self.estimator.get_largest_group_fraction(key)).product();
+        let has_idle_threads = thread_count > 2.0
+            && (partition_count < thread_count * PARTITIONS_PER_THREAD
+                || hot_fraction * thread_count > MAX_THREAD_SHARES);
         (has_idle_threads || self.is_forced())
             && spec.order_keys.first().is_some_and(|key| self.has_buckets(key.column))
             && self.has_large_partitions(spec, row_count)

@@ -1,4 +1,4 @@
-//! Joins on inequalities alone, without comparing all pairs.
+//! Joins on ranges, without comparing all pairs that have equal keys.
 //!
 //! A range of *level* L is narrower than 2^L, so it lies in two adjacent *cells* of that width. One input gets
 //! a cell as its key, and the other is copied with each cell that it can match. The join's own conditions remain.
@@ -6,7 +6,7 @@
 use arrow::datatypes::DataType;
 use plimsoll_expr::is_exact_number;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Function, is_numeric_type};
+use plimsoll_protocol::expr::{Function, Scalar, is_numeric_type};
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
@@ -15,6 +15,7 @@ use crate::expression::{
     reads_only, rename_columns, split_key,
 };
 use crate::guard::is_partial;
+use crate::optimize::join_conditions::can_precede_keys;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::simplify::remove_widening_cast;
 
@@ -22,6 +23,9 @@ use crate::simplify::remove_widening_cast;
 /// underestimate costs quadratic time, and an overestimate only a few stages.
 const MIN_INPUT_ROW_COUNT: f64 = 32.0;
 const MIN_PAIR_COUNT: f64 = 1e4;
+const MIN_KEYED_PAIR_COUNT: f64 = 1e6;
+/// Finding a row's cells costs as much as testing this many pairs.
+const PAIRS_PER_CELL_LOOKUP: f64 = 16.0;
 const EXPECTED_LEVEL_COUNT: f64 = 2.0;
 /// The cell of a per-value `numeric` is that of the nearest value of this type.
 const APPROXIMATE_TYPE: DataType = DataType::Decimal128(38, 16);
@@ -53,49 +57,74 @@ pub(super) fn build_level(bounds: [Expr; 2]) -> Expr {
 }
 
 impl Rewriter<'_> {
-    fn has_many_pairs(&self, inputs: &[Relation]) -> bool {
+    pub(super) fn has_many_pairs(&self, inputs: &[Relation]) -> bool {
         let [left_count, right_count] = [0, 1].map(|index| inputs[index].row_count);
         self.is_forced()
             || left_count.min(right_count) >= MIN_INPUT_ROW_COUNT
                 && left_count * right_count >= MIN_PAIR_COUNT
     }
 
-    /// If a join asks only whether some right row satisfies one inequality, keeps only the most extreme value.
-    pub(super) fn reduce_to_extreme(
-        &mut self,
-        inputs: &mut [Relation],
-        conditions: &mut [Expr],
-    ) -> Result<()> {
-        let [condition] = conditions else { return Ok(()) };
-        let (function, value) = match get_inequality(condition).filter(|_| self.has_many_pairs(inputs)) {
-            Some((left, right)) if reads_input(left, &inputs[0]) && reads_input(right, &inputs[1]) => {
-                (AggregateFunction::Max, right.clone())
-            }
-            Some((right, left)) if reads_input(left, &inputs[0]) && reads_input(right, &inputs[1]) => {
-                (AggregateFunction::Min, right.clone())
-            }
-            _ => return Ok(()),
+    /// Whether the keys among `conditions` are expected to match at least `pairs_per_row` pairs for each input row.
+    pub(super) fn has_many_matches(
+        &self,
+        inputs: &[Relation],
+        conditions: &[Expr],
+        pairs_per_row: f64,
+    ) -> bool {
+        let (left_columns, row_counts) =
+            (inputs[0].collect_columns(), [0, 1].map(|index| inputs[index].row_count));
+        let pair_count = self
+            .estimator
+            .estimate_key_pairs(conditions, row_counts, &|column| left_columns.contains(&column));
+        self.is_forced()
+            || pair_count >= MIN_KEYED_PAIR_COUNT.max(pairs_per_row * (row_counts[0] + row_counts[1]))
+    }
+
+    /// Returns the smaller and the larger operand of an inequality. In `a < b OR b IS NULL`, a NULL is the type's greatest value.
+    fn get_bounds(&self, condition: &Expr) -> Option<(Expr, Expr)> {
+        let Some((Function::Or, [first, second])) = get_call(condition) else {
+            return get_inequality(condition).map(|(smaller, larger)| (smaller.clone(), larger.clone()));
         };
-        let extreme = self.aggregate_all_rows(&mut inputs[1], function, value.clone())?;
-        if let Expr::Call { arguments, .. } = condition {
-            arguments
-                .iter_mut()
-                .filter(|operand| **operand == value)
-                .for_each(|operand| *operand = Expr::Column(extreme));
-        }
-        Ok(())
+        [(first, second), (second, first)].into_iter().find_map(|(inequality, test)| {
+            let (smaller, larger) = get_inequality(inequality)?;
+            let data_type = larger.get_type(self.types);
+            let maximum = match data_type {
+                _ if *test != build_predicate(Function::IsNull, [larger.clone()]) => return None,
+                DataType::Int32 | DataType::Date32 => i32::MAX.into(),
+                DataType::Int64 | DataType::Timestamp(..) => i64::MAX.into(),
+                _ => return None,
+            };
+            let arguments = vec![larger.clone(), Expr::Literal(Scalar::Integer(maximum), data_type.clone())];
+            Some((smaller.clone(), Expr::build_call(Function::Coalesce, arguments, data_type)))
+        })
     }
 
     pub(super) fn find_ranges(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Ranges> {
         let left_columns = inputs[0].collect_columns();
         let is_key = |condition| split_key(condition, &|column| left_columns.contains(&column)).is_some();
-        if !self.has_many_pairs(inputs) || conditions.iter().any(is_key) {
+        let has_keys = conditions.iter().any(is_key);
+        // An open range also matches a NULL, unless a plain inequality reads that operand.
+        let is_compared = |operand: &Expr| {
+            conditions
+                .iter()
+                .filter_map(get_inequality)
+                .any(|(smaller, larger)| [smaller, larger].contains(&operand))
+        };
+        let inequalities =
+            conditions.iter().filter_map(|condition| self.get_bounds(condition)).filter(|(low, high)| {
+                is_compared(low)
+                    && (!has_keys || [low, high].iter().all(|bound| can_precede_keys(bound, self.types)))
+            });
+        let inequalities = Vec::from_iter(inequalities);
+        if inequalities.len() < 2
+            || !self.has_many_pairs(inputs)
+            || has_keys && !self.has_many_matches(inputs, conditions, PAIRS_PER_CELL_LOOKUP)
+        {
             return None;
         }
         // The inequalities whose smaller operand reads the input at `index`, and whose larger one reads the other.
         let list_inequalities = |index: usize| {
-            let inequalities = conditions.iter().filter_map(get_inequality);
-            inequalities.filter(move |(low, high)| {
+            inequalities.iter().filter(move |(low, high)| {
                 reads_input(low, &inputs[index]) && reads_input(high, &inputs[1 - index])
             })
         };
@@ -173,7 +202,7 @@ impl Rewriter<'_> {
         inputs: &mut [Relation],
         kind: JoinKind,
         required: &ColumnSet,
-        ranges: Ranges,
+        mut ranges: Ranges,
     ) -> Result<Expr> {
         let is_point = ranges.each_ref().map(|[low, high]| low == high);
         // The left rows of an outer, semi, anti or mark join must not be copied.
@@ -181,6 +210,10 @@ impl Rewriter<'_> {
         let levels = match is_point {
             [_, true] => self.pair_points_with_levels(inputs, 1, required, &ranges[0])?,
             [true, _] if may_copy_left => self.pair_points_with_levels(inputs, 0, required, &ranges[1])?,
+            [true, _] if !self.cost_model.is_minimal => {
+                let required = &self.clamp_to_last_range(inputs, required, &mut ranges)?;
+                self.add_common_level(inputs, required, &ranges)?
+            }
             _ => self.add_common_level(inputs, required, &ranges)?,
         };
         let copied_index = usize::from(!may_copy_left || inputs[1].row_count <= inputs[0].row_count);
@@ -214,6 +247,39 @@ impl Rewriter<'_> {
         columns[1 - point_index] =
             self.compute_column(&mut inputs[1 - point_index], build_level(bounds.clone()))?;
         Ok(columns)
+    }
+
+    /// Lowers all bounds to at most the right input's greatest low bound, which keeps every overlap. A last range that
+    /// never ends then does not widen the cells. Returns `required` with the columns of that limit.
+    fn clamp_to_last_range(
+        &mut self,
+        inputs: &mut [Relation],
+        required: &ColumnSet,
+        ranges: &mut Ranges,
+    ) -> Result<ColumnSet> {
+        let (mut limits, renames) = self.duplicate_relation(&mut inputs[1], required);
+        let limit = self.aggregate_all_rows(
+            &mut limits,
+            AggregateFunction::Max,
+            rename_columns(&ranges[1][0], &renames),
+        )?;
+        self.prune_columns(&mut limits, [limit].into());
+        let mut required = required.clone();
+        for (input, bounds) in inputs.iter_mut().zip(ranges) {
+            let (copy, renames) = self.duplicate_relation(&mut limits, &[limit].into());
+            input.add_join(JoinKind::Inner, copy, vec![]);
+            required.insert(renames[&limit]);
+            for bound in bounds {
+                let limit = Expr::Column(renames[&limit]);
+                let is_beyond = build_predicate(Function::Greater, [bound.clone(), limit.clone()]);
+                *bound = Expr::build_call(
+                    Function::Case,
+                    vec![is_beyond, limit, bound.clone()],
+                    bound.get_type(self.types),
+                );
+            }
+        }
+        Ok(required)
     }
 
     /// Gives all rows the level of the widest range. Returns each input's column.
