@@ -19,6 +19,7 @@ EXPRESSIONS = [
             "a::JSON, JSON_typeof(a::JSON), JSON_strip_nulls(a::JSON), a::JSON::text",
             "a::JSON -> 'a', a::JSON ->> 'a', a::JSON -> 1, a::JSON ->> -1, a::JSON -> 'b' ->> (id % 3 - 1)",
             "a::JSON #> '{a,0}', a::JSON #>> '{-1}', a::JSON #>> '{}', a::JSON #> '{a,NULL}'",
+            "a::JSON -> 'a' -> 'b', a::JSON -> 0 -> -1 -> 0, a::JSON #> '{a}' ->> 'a', a::JSON -> 1 #>> '{}'",
             "JSON_extract_path(a::JSON, 'a', 'b'), JSON_extract_path_text(a::JSON, '0')",
             "JSON_build_object('k', a, id, a::JSON, true, NULL), JSON_build_object(), JSON_build_array()",
             "JSON_build_array(id / 7.0, b, ARRAY[id], timestamp '2026-01-01'), to_JSON(a), to_JSON(id > 3)",
@@ -31,6 +32,7 @@ EXPRESSIONS = [
     ),
     "b -> 'a', b ->> 0, b ? 'a', a::jsonb ? '', b ?| ARRAY['a', '0'], b ?& '{a,b}', b::json",
     "a::jsonb || b, b || '[1]', ARRAY[b], coalesce(b, '{}'), b IN ('1', '[]')",
+    "a::jsonb -> 'a' ? 'b', a::jsonb -> 0 @> (b -> 1), b -> 'a' -> 0, a::jsonb @> '{\"a\": []}'",
     "dense_rank() OVER (ORDER BY b)",
     "b - 'a', b - ARRAY['a', 'b'], b #- '{0,-1}', jsonb_set(b, '{0,5}', '1') FROM t WHERE b >= '[null]'",
     "jsonb_set(b, '{-9}', a::jsonb), jsonb_set(b, '{0}', '2', false) FROM t WHERE b >= '[null]'",
@@ -74,8 +76,9 @@ ERRORS = [
             '"a',
             r'"\x"',
             '"\t"',
+            '"0123456789\t0123456789"',
         ]
-        for use in ["json", "jsonb", "json ->> ''", "jsonb #> '{}'", "jsonb @> '1'"]
+        for use in ["json", "jsonb", "json ->> ''", "jsonb #> '{}'", "jsonb @> '1'", """jsonb @> '{"a": 1}'""", "jsonb -> 'a' -> 0"]
     ),
     r"""SELECT '"\u0000"'::jsonb""",
     "SELECT b::integer FROM t WHERE b < '-1000'",

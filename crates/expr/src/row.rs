@@ -22,6 +22,7 @@ use crate::types::{get_scale, get_type_name};
 use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
 use crate::values::numeric::Numeric;
+use crate::values::unit::Unit;
 use crate::values::zone::Zone;
 
 /// A function of one row, classified by the representation of its result.
@@ -63,6 +64,7 @@ pub(crate) struct Row<'a> {
     pub result_type: &'a DataType,
     is_result_null: Cell<bool>,
     last_zone: Cell<Option<(&'a str, Zone)>>,
+    last_unit: Cell<Option<Unit>>,
     nested_type: OnceCell<Result<SqlType>>,
     pub token_cache: RefCell<TokenCache<'a>>,
 }
@@ -102,6 +104,7 @@ impl<'a> Row<'a> {
             result_type: call.data_type,
             is_result_null: Cell::new(false),
             last_zone: Cell::new(None),
+            last_unit: Cell::new(None),
             nested_type: OnceCell::new(),
             token_cache: RefCell::default(),
         }
@@ -164,6 +167,15 @@ impl<'a> Row<'a> {
         };
         self.last_zone.set(Some((name, zone)));
         Ok(zone)
+    }
+
+    /// Parses a text argument as a unit. `argument` must be the same in all calls.
+    #[inline]
+    pub fn get_unit(&self, argument: usize) -> Result<Unit> {
+        match self.last_unit.get() {
+            Some(unit) if self.columns[argument].1.is_scalar => Ok(unit),
+            _ => Unit::parse(self.get_text(argument)).inspect(|&unit| self.last_unit.set(Some(unit))),
+        }
     }
 
     /// Returns `get(argument)`, or `default` if the call has no such argument.

@@ -5,10 +5,10 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_infallible, is_lossless_cast};
-use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::expr::{Function, Scalar, get_type_tag};
 
 use crate::expression::{
-    build_boolean, build_conjunction, build_connective, build_null, build_predicate, count_nodes, get_call,
+    build_boolean, build_conjunction, build_connective, build_named_call, build_null, build_predicate, count_nodes, get_call,
     mirror_comparison, negate_function, split_conjuncts, split_terms,
 };
 use crate::guard::is_partial;
@@ -77,7 +77,22 @@ fn simplify_call(
         (function @ Function::In, _) | (function, Some(_)) => {
             build_predicate(function, narrow_operands(arguments, types))
         }
+        (Function::Named(name), _) if matches!(name.as_str(), "->" | "->>" | "#>" | "#>>" | "@>" | "?") => {
+            defer_jsonb_normalization(&mut arguments[0]);
+            build_named_call(&name, arguments, data_type)
+        }
         (function, None) => Expr::build_call(function, arguments, data_type),
+    }
+}
+
+/// If `document` extracts a part of a `jsonb`, makes it a cast of the part's text, which the next extraction skips.
+fn defer_jsonb_normalization(document: &mut Expr) {
+    if let Expr::Call { function: Function::Named(name), arguments, data_type } = document
+        && matches!(name.as_str(), "->" | "#>")
+        && get_type_tag(data_type) == Some("jsonb")
+    {
+        let text = build_named_call("get jsonb part", std::mem::take(arguments), DataType::Utf8View);
+        *document = Expr::build_call(Function::Cast, vec![text], data_type.clone());
     }
 }
 

@@ -10,7 +10,6 @@ use crate::values::calendar::{
     split_timestamp,
 };
 use crate::values::interval::Interval;
-use crate::values::unit::Unit;
 
 /// Monday, January 3, 2000.
 const BUCKET_ORIGIN: i64 = 10_959 * MICROSECONDS_PER_DAY;
@@ -22,7 +21,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .with_result(Timestamp)
     .mark_partial_in(&[0]),
     define_integer("add units", &[Text, Bigint, Date], |row| {
-        if get_unit_length(row.get_text(0))?[2] != 0 {
+        if get_unit_length(row, 0)?[2] != 0 {
             bail!(
                 InvalidArgument,
                 "unit \"{}\" cannot be added to a date: cast it to timestamp",
@@ -91,16 +90,17 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .mark_partial_in(&[0]),
 ];
 
-/// Returns the months, days and microseconds of the unit `name`.
-fn get_unit_length(name: &str) -> Result<[i64; 3]> {
-    Unit::parse(name)?.get_length().ok_or_else(|| error!(InvalidArgument, "unit \"{name}\" has no length"))
+/// Returns the months, days and microseconds of the unit that `argument` names.
+#[inline]
+fn get_unit_length(row: &Row, argument: usize) -> Result<[i64; 3]> {
+    let length = row.get_unit(argument)?.get_length();
+    length.ok_or_else(|| error!(InvalidArgument, "unit \"{}\" has no length", row.get_text(argument)))
 }
 
 /// The arguments from `first` on are a unit and a count.
 fn build_interval(row: &Row, first: usize) -> Result<Interval> {
     let count = i128::from(row.get_integer(first + 1));
-    let [months, days, microseconds] =
-        get_unit_length(row.get_text(first))?.map(|length| count * i128::from(length));
+    let [months, days, microseconds] = get_unit_length(row, first)?.map(|length| count * i128::from(length));
     Interval::from_wide(months, days, microseconds)
 }
 
@@ -117,15 +117,12 @@ struct Period {
 impl Period {
     fn read_timestamps(row: &Row, first: usize) -> Result<Self> {
         let read_bound = |argument| check_timestamp(row.get_integer(first + argument).into());
-        Ok(Self {
-            unit_length: get_unit_length(row.get_text(first))?,
-            bounds: [read_bound(1)?, read_bound(2)?],
-        })
+        Ok(Self { unit_length: get_unit_length(row, first)?, bounds: [read_bound(1)?, read_bound(2)?] })
     }
 
     fn read_dates(row: &Row) -> Result<Self> {
         let read_bound = |argument| build_timestamp(row.get_integer(argument), 0);
-        Ok(Self { unit_length: get_unit_length(row.get_text(0))?, bounds: [read_bound(1)?, read_bound(2)?] })
+        Ok(Self { unit_length: get_unit_length(row, 0)?, bounds: [read_bound(1)?, read_bound(2)?] })
     }
 
     /// Days and months are counted in local time. For a shorter unit, the end has the start's offset from UTC.

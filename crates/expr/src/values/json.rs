@@ -98,10 +98,13 @@ pub(crate) fn find_entry<'a>(document: &'a str, step: &str) -> Result<Option<&'a
 
 /// Computes `container @> pattern`. No object of `pattern` has a name twice.
 pub(crate) fn contains_document(container: &str, pattern: &str) -> Result<bool> {
-    count_entries(container)?;
+    // The search for a member validates `container` too.
+    if Kind::from_document(container) != Kind::Object || !pattern.starts_with("{\"") {
+        count_entries(container)?;
+    }
     match Kind::from_document(container) {
         Kind::Array if Kind::from_document(pattern).is_scalar() => contains_element(container, pattern),
-        _ => contains_value(container.trim_ascii(), pattern),
+        _ => contains_value(container.trim_matches([' ', '\t', '\n', '\r']), pattern),
     }
 }
 

@@ -89,9 +89,27 @@ fn skip_scalar(bytes: &[u8], start: usize) -> Option<usize> {
 
 #[inline(always)]
 fn skip_string(bytes: &[u8], start: usize) -> Option<usize> {
-    let end =
-        skip_while(bytes, skip_word(bytes, start, b"\"")?, |byte| !matches!(byte, ..b' ' | b'"' | b'\\'));
+    let end = skip_plain_characters(bytes, skip_word(bytes, start, b"\"")?);
     skip_word(bytes, end, b"\"").or_else(|| skip_escaped_string(bytes, start))
+}
+
+/// Stops at a quote, a backslash or a control character.
+#[inline(always)]
+fn skip_plain_characters(bytes: &[u8], mut index: usize) -> usize {
+    let repeat_byte = |byte: u8| u64::from_ne_bytes([byte; 8]);
+    // Sets the high bit of the first byte below `limit`, and of none before it.
+    let mark_below = |word: u64, limit: u8| word.wrapping_sub(repeat_byte(limit)) & !word & repeat_byte(0x80);
+    while let Some(&chunk) = bytes[index..].first_chunk() {
+        let word = u64::from_le_bytes(chunk);
+        match mark_below(word, b' ')
+            | mark_below(word ^ repeat_byte(b'"'), 1)
+            | mark_below(word ^ repeat_byte(b'\\'), 1)
+        {
+            0 => index += 8,
+            marks => return index + marks.trailing_zeros() as usize / 8,
+        }
+    }
+    skip_while(bytes, index, |byte| !matches!(byte, ..b' ' | b'"' | b'\\'))
 }
 
 #[inline(never)]

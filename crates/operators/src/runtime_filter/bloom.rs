@@ -26,6 +26,8 @@ const MIN_FOLDED_BITS_PER_KEY: f64 = 10.0;
 /// ...or this many, with which 0.1% do, while the filter has at most `CACHED_WORD_COUNT` words.
 const CACHED_BITS_PER_KEY: f64 = 32.0;
 const CACHED_WORD_COUNT: usize = 32 << 10;
+/// A filter of a few keys then passes so few other rows that a scan skips most pages.
+const MIN_FOLDED_WORD_COUNT: usize = 512;
 /// With fewer bits, most other keys pass.
 const MIN_USEFUL_BITS_PER_KEY: f64 = 2.0;
 const PREFETCH_DISTANCE: usize = 64;
@@ -163,7 +165,8 @@ impl BloomBuilder {
         if count_words(MIN_USEFUL_BITS_PER_KEY) > words.word_count as f64 {
             return false;
         }
-        let cached_count = count_words(CACHED_BITS_PER_KEY).min(CACHED_WORD_COUNT as f64);
+        let cached_count =
+            count_words(CACHED_BITS_PER_KEY).clamp(MIN_FOLDED_WORD_COUNT as f64, CACHED_WORD_COUNT as f64);
         let min_count = count_words(MIN_FOLDED_BITS_PER_KEY).max(cached_count) as usize + 1;
         let fold_count = (words.word_count / min_count).max(1).ilog2().min(words.word_count.trailing_zeros());
         let range = if self.shard_count == 1 { 0..words.word_count } else { range };

@@ -25,6 +25,8 @@ use crate::writer::Statistic;
 pub struct ColumnReader<'a, 'b> {
     pub column: &'b ScanColumn,
     pub decoder: ChunkDecoder<'a, 'b>,
+    /// Whether no page is loaded until the filters have selected one of its rows.
+    pub is_deferred: bool,
     chunk: &'b ColumnChunk,
     /// It is given if the filter only compares the column with these values.
     compared_literals: Option<&'b [i128]>,
@@ -55,12 +57,14 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         column: &'b ScanColumn,
         chunk: &'b ColumnChunk,
         compared_literals: Option<&'b [i128]>,
+        is_deferred: bool,
     ) -> Self {
         Self {
             column,
             decoder: ChunkDecoder::new(context, chunk),
             chunk,
             compared_literals,
+            is_deferred,
             output: ColumnBuilder::new(&chunk.format),
             output_charge: context.scratch.create_charge(),
             filter_charge: context.scratch.create_charge(),

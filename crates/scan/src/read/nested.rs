@@ -228,7 +228,7 @@ impl<'a, 'b> LeafCursor<'a, 'b> {
         let formatted_bytes =
             get_formatted_bytes(&chunk.format, leaf.parsed_type.as_ref().unwrap_or(&leaf.column.data_type));
         charge.grow_to(LEAF_BYTES + max_entry_count * (ENTRY_BYTES + formatted_bytes.unwrap_or(0)))?;
-        let mut reader = ColumnReader::new(context, &leaf.column, chunk, None);
+        let mut reader = ColumnReader::new(context, &leaf.column, chunk, None, false);
         reader.decoder.keep_levels();
         let compile_parser = |data_type| {
             let is_json = get_type_tag(&data_type) == Some("json");

@@ -11,6 +11,7 @@ use plimsoll_expr::{MAX_ROW_BYTES, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width};
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
 use plimsoll_protocol::{Result, bail};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::Scanner;
@@ -57,6 +58,23 @@ struct ConjunctState<'b> {
     selectivity: f32,
 }
 
+/// Filtered rows. If a deferred column's strings exceed a batch, they are copied in several parts.
+struct Segment {
+    selection: Selection,
+    /// Those that are not copied yet, as offsets from the start of the segment.
+    rows: Range<usize>,
+}
+
+impl Segment {
+    /// Returns the selection among the next `row_count` rows: relative to the segment, and to those rows.
+    fn restrict_selection(&self, row_count: usize) -> [Selection; 2] {
+        let (part, mut flags) = (self.rows.start..self.rows.start + row_count, vec![false; self.rows.end]);
+        self.selection.visit_ranges(|rows| flags[rows].fill(true));
+        let bits = BooleanBuffer::collect_bool(flags.len(), |row| flags[row] && part.contains(&row));
+        [&bits, &bits.slice(part.start, row_count)].map(|bits| Selection::from_mask(&Mask::from(bits)))
+    }
+}
+
 pub struct RowGroupReader<'a, 'b> {
     scanner: &'b Scanner,
     columns: Vec<Column<'a, 'b>>,
@@ -71,7 +89,8 @@ pub struct RowGroupReader<'a, 'b> {
     live_rows: LiveRows,
     /// If the filter is already evaluated, its result for the rows up to `end_row`.
     matches: Option<&'b BooleanBuffer>,
-    /// The first row that is not yet filtered.
+    unfinished_segment: Option<Segment>,
+    /// The first row that is neither copied nor rejected yet.
     row: u64,
     charge: Charge<'a>,
     oversize_charge: Charge<'a>,
@@ -127,6 +146,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         let specs = &scanner.spec.columns;
         let mut charge = context.scratch.create_charge();
         charge.grow_to(compute_batch_scratch_bytes(scanner, row_group))?;
+        // A nested reader cannot copy a segment in parts.
+        let has_nested_column =
+            row_group.columns.iter().any(|source| matches!(source, ColumnSource::Nested { .. }));
         let open_column = |(index, column): (usize, &'b ScanColumn)| match &row_group.columns[index] {
             ColumnSource::Constant(value) => {
                 build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)
@@ -139,7 +161,13 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             }
             ColumnSource::Chunk(chunk) => {
                 let literals = scanner.compared_literals[index].as_deref();
-                Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk, literals))))
+                let is_deferred = !has_nested_column
+                    && !row_group
+                        .conjuncts
+                        .iter()
+                        .any(|&conjunct| scanner.conjuncts[conjunct].columns.contains(&index))
+                    && !scanner.runtime_filters.is_key_column(index);
+                Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk, literals, is_deferred))))
             }
         };
         let create_state = |&index: &usize| ConjunctState {
@@ -159,12 +187,13 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             end_row: row_group.rows.end,
             live_rows: LiveRows::new(row_group)?,
             matches,
+            unfinished_segment: None,
             row: 0,
             charge,
             oversize_charge: context.scratch.create_charge(),
             text_charge: context.scratch.create_charge(),
         };
-        reader.advance(row as usize);
+        reader.advance(row as usize, row as usize);
         Ok(reader)
     }
 
@@ -193,45 +222,79 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             if output_count * 8 >= capacity * 7 || data_bytes >= MAX_BATCH_BYTES {
                 break;
             }
-            self.apply_page_statistics();
-            if self.is_out_of_bounds || self.conjuncts.iter().any(|state| state.proven_value == Some(false)) {
-                self.advance(row_count);
-                continue;
-            }
-            row_count = row_count.min(capacity - output_count);
-            for column in &mut self.columns {
-                row_count = match column {
-                    Column::Stored(reader) => {
-                        access_column(reader, |reader| reader.decoder.limit_segment(row_count))?
-                    }
-                    Column::Nested(reader) => reader.limit_segment(row_count)?,
-                    Column::Constant(_) | Column::Sequence(_) => row_count,
-                };
-            }
-            let mut selection = self.filter_segment(row_count)?;
-            if self.tests_keys {
-                let filters = &self.scanner.runtime_filters;
-                selection =
-                    filters.test_keys(selection, |index, rows| self.read_column(index, row_count, rows))?;
-            }
-            let selected_count = selection.get_count();
-            for &index in self.scanner.distinct_output.iter().filter(|_| selected_count > 0) {
-                match &mut self.columns[index] {
-                    Column::Constant(_) => {}
-                    Column::Stored(reader) => {
-                        access_column(reader, |reader| reader.append_rows(row_count, &selection, capacity))?
-                    }
-                    Column::Nested(reader) => reader.append_rows(&selection)?,
-                    Column::Sequence(reader) => reader.append_rows(self.row, &selection),
+            let max_row_count = row_count.min(capacity - output_count);
+            let segment = if let Some(segment) = self.unfinished_segment.take() {
+                segment
+            } else {
+                self.apply_page_statistics();
+                if self.is_out_of_bounds
+                    || self.conjuncts.iter().any(|state| state.proven_value == Some(false))
+                {
+                    self.advance(row_count, row_count);
+                    continue;
                 }
-            }
-            output_count += selected_count;
-            self.advance(row_count);
+                self.select_rows(max_row_count)?
+            };
+            output_count += self.copy_rows(segment, max_row_count, capacity)?;
             if start_time.elapsed() > MAX_STEP_DURATION {
                 break;
             }
         }
         self.finish_batches(output_count)
+    }
+
+    /// Filters a segment of at most `row_count` rows, without reading a deferred column.
+    fn select_rows(&mut self, mut row_count: usize) -> Result<Segment> {
+        for column in &mut self.columns {
+            row_count = match column {
+                Column::Stored(reader) if !reader.is_deferred => {
+                    access_column(reader, |reader| reader.decoder.limit_segment(row_count))?
+                }
+                Column::Nested(reader) => reader.limit_segment(row_count)?,
+                _ => row_count,
+            };
+        }
+        let mut selection = self.filter_segment(row_count)?;
+        if self.tests_keys {
+            let filters = &self.scanner.runtime_filters;
+            selection =
+                filters.test_keys(selection, |index, rows| self.read_column(index, row_count, rows))?;
+        }
+        Ok(Segment { selection, rows: 0..row_count })
+    }
+
+    /// Appends the selected rows among at most `row_count` next ones of `segment` to the output, and returns their count.
+    fn copy_rows(&mut self, mut segment: Segment, mut row_count: usize, capacity: usize) -> Result<usize> {
+        row_count = row_count.min(segment.rows.len());
+        for column in self.columns.iter_mut().filter(|_| segment.selection.get_count() > 0) {
+            if let Column::Stored(reader) = column
+                && reader.is_deferred
+            {
+                row_count = access_column(reader, |reader| reader.decoder.limit_segment(row_count))?;
+            }
+        }
+        let restricted = (row_count < segment.rows.end).then(|| segment.restrict_selection(row_count));
+        let [in_segment, in_part] = restricted.as_ref().map_or([&segment.selection; 2], <[_; 2]>::each_ref);
+        let selected_count = in_part.get_count();
+        for &index in self.scanner.distinct_output.iter().filter(|_| selected_count > 0) {
+            match &mut self.columns[index] {
+                Column::Constant(_) => {}
+                Column::Stored(reader) => access_column(reader, |reader| match reader.is_deferred {
+                    true => reader.append_rows(row_count, in_part, capacity),
+                    false => reader.append_rows(segment.rows.end, in_segment, capacity),
+                })?,
+                Column::Nested(reader) => reader.append_rows(in_segment)?,
+                Column::Sequence(reader) => reader.append_rows(self.row, in_part),
+            }
+        }
+        segment.rows.start += row_count;
+        if segment.rows.is_empty() {
+            self.advance(row_count, segment.rows.end);
+        } else {
+            self.advance(row_count, 0);
+            self.unfinished_segment = Some(segment);
+        }
+        Ok(selected_count)
     }
 
     fn apply_page_statistics(&mut self) {
@@ -259,12 +322,14 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         }
     }
 
-    fn advance(&mut self, row_count: usize) {
+    /// The columns that are not deferred advance only by whole segments.
+    fn advance(&mut self, row_count: usize, segment_row_count: usize) {
         self.row += row_count as u64;
         for column in &mut self.columns {
             match column {
-                Column::Stored(reader) => reader.decoder.advance(row_count),
-                Column::Nested(reader) => reader.advance(row_count),
+                Column::Stored(reader) if reader.is_deferred => reader.decoder.advance(row_count),
+                Column::Stored(reader) => reader.decoder.advance(segment_row_count),
+                Column::Nested(reader) => reader.advance(segment_row_count),
                 Column::Constant(_) | Column::Sequence(_) => {}
             }
         }

@@ -81,6 +81,10 @@ impl RuntimeFilters {
         !self.key_filters.is_empty()
     }
 
+    pub(super) fn is_key_column(&self, index: usize) -> bool {
+        self.key_filters.iter().any(|filter| filter.columns.contains(&index))
+    }
+
     /// Applies the key filters to decoded rows. `scan_columns` has the scan's index of each column of `batch`.
     pub fn filter_batch(&self, mut batch: CodedBatch, scan_columns: &[usize]) -> Result<CodedBatch> {
         for filter in self.sort_key_filters() {

@@ -301,8 +301,12 @@ fn validate_text(plain: &PlainValues) -> Result<()> {
     let is_valid = |&[start, end]: &[u32; 2]| {
         simdutf8::basic::from_utf8(&plain.bytes[start as usize + 4..end as usize]).is_ok()
     };
-    // Lengths below 128 are ASCII too, so one pass usually suffices.
-    if !plain.bytes.is_ascii() && !plain.offsets.array_windows().all(is_valid) {
+    // Lengths below 128 are ASCII too, so one pass usually suffices. No character continues a length's last byte, which is ASCII.
+    let is_valid_whole = || {
+        simdutf8::basic::from_utf8(plain.bytes)
+            .is_ok_and(|text| plain.offsets.iter().all(|&offset| text.is_char_boundary(offset as usize)))
+    };
+    if !plain.bytes.is_ascii() && !is_valid_whole() && !plain.offsets.array_windows().all(is_valid) {
         bail!(InvalidData, "a text value is not valid UTF-8: {}", advise_declaration("bytea"));
     }
     Ok(())

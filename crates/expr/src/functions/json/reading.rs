@@ -35,6 +35,10 @@ pub(crate) const VALIDATING_OVERLOADS: &[Overload] = &[
     define_text("#>", &[JSONB, TEXT_ARRAY], extract_document).with_result(JSONB).mark_overflowing(),
     define_text("#>>", &[JSONB, TEXT_ARRAY], |row, output| extract_text(row, true, output))
         .mark_overflowing(),
+    // As `text`, the part is not normalized.
+    define_text("get jsonb part", &[JSONB, Text], extract_raw_part).mark_overflowing(),
+    define_text("get jsonb part", &[JSONB, Integer], extract_raw_part).mark_overflowing(),
+    define_text("get jsonb part", &[JSONB, TEXT_ARRAY], extract_raw_part).mark_overflowing(),
     define_boolean("@>", &[JSONB, JSONB], |row| {
         contains_document(get_document(row, 0)?, get_document(row, 1)?)
     })
@@ -145,6 +149,10 @@ fn find_path<'a>(document: &'a str, mut steps: Parts, is_jsonb: bool) -> Result<
 fn extract_document(row: &Row, output: &mut TextWriter) -> Result<()> {
     find_part(row, is_jsonb(row.result_type))?
         .map_or_else(|| row.return_null(), |part| write_document(row, part, output))
+}
+
+fn extract_raw_part(row: &Row, output: &mut TextWriter) -> Result<()> {
+    find_part(row, true)?.map_or_else(|| row.return_null(), |part| output.push_str(part))
 }
 
 fn extract_text(row: &Row, normalizes: bool, output: &mut TextWriter) -> Result<()> {
