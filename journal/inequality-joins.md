@@ -27,7 +27,7 @@ queries moved by up to 30%. Each row depends on one rewrite.
 | Ranges from `lead` | 3,762 | 417 | 3,865 |
 | The same with `LEFT JOIN` and an open last range | 5,221 | 235 | 4,254 |
 | `x_band_join`, 8 million rows | 1,616 | 702 | 1,885 |
-| TPC-DS 95 at scale factor 1: a self-join becomes a semi join | 268 | 127 | 160 |
+| TPC-DS 95 at scale factor 1: a self-join becomes a semi join | 336 | 163 | 178 |
 
 ## What failed
 

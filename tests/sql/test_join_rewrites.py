@@ -1,4 +1,4 @@
-"""The rewrites that spare a join its pairs, grouping sets their copies, or a LIMIT its wide rows keep the answers."""
+"""The rewrites of inequality joins, grouping sets and LIMIT keep the answers."""
 
 import random
 import re
@@ -26,7 +26,10 @@ TEMPLATES = {
     "exists": ("SELECT id FROM {a} WHERE {negation} EXISTS (SELECT FROM {b} WHERE {on})", r"(Max|Min)\("),
     "mark": ("SELECT id, EXISTS (SELECT FROM {b} WHERE {on}) FROM {a}", r"(Max|Min)\("),
     "unmatched": ("SELECT a.id FROM {a} LEFT JOIN {b} ON {on} WHERE b.{other} IS NULL", r"(Max|Min)\("),
-    "distinct": ("SELECT DISTINCT {side}.narrow, {side}.flag FROM {a} {join} {b} ON {on}", "emitting matched"),
+    "distinct": (
+        "SELECT DISTINCT {side}.narrow, {side}.flag FROM {a} {join} {b} ON {on}",
+        "emitting matched",
+    ),
     "shared": (
         """WITH pairs AS (SELECT a.id FROM {a} JOIN {b} ON {on})
             SELECT id, (SELECT {aggregate}(id) FROM pairs) FROM medium WHERE id IN (SELECT id FROM pairs)""",
@@ -73,13 +76,16 @@ def draw_query(rng, template):
         a=rng.choice([*["medium", "small"] * 5, "empty"]) + " a",
         b=rng.choice([*["small"] * 8, "tiny", "empty"]) + " b",
         keys=keys,
-        on=f"{keys} AND b.{operand} {operator} a.{operand}" + rng.choice([*[""] * 7, " AND a.id % 3 < b.id % 4"]),
+        on=f"{keys} AND b.{operand} {operator} a.{operand}"
+        + rng.choice([*[""] * 7, " AND a.id % 3 < b.id % 4"]),
         other=operand if rng.random() < 0.8 else rng.choice(OPERANDS),
         order=("DESC" if is_descending else "ASC") + rng.choice([" NULLS FIRST", " NULLS LAST"]),
         aggregate="count" if rng.random() < 0.15 else "max" if is_descending else "min",
         limit=rng.choice([1, 1, 1, 1, 2]),
         negation=rng.choice(["", "NOT"]),
-        join=rng.choice([*["JOIN", "LEFT JOIN"] * 3, *([] if "LATERAL" in template else ["RIGHT JOIN", "FULL JOIN"])]),
+        join=rng.choice(
+            [*["JOIN", "LEFT JOIN"] * 3, *([] if "LATERAL" in template else ["RIGHT JOIN", "FULL JOIN"])]
+        ),
         side=rng.choice("aaab"),
         is_open=rng.random() < 0.5,
         sets=rng.choice(["ROLLUP", "CUBE", "GROUPING SETS", "flag, ROLLUP", "ROLLUP (flag), ROLLUP"]),
@@ -128,7 +134,9 @@ def test_operand_does_not_fail_on_a_row_that_the_key_rejects(connection, conditi
 
 
 def test_equal_numerics_of_different_scales_match(connection):
-    source = "FROM (VALUES (1.00, 2.50), (1, 2.5), (1.000, 1), (2, 9)) b (k, x) WHERE a.k = b.k AND b.x <= a.x"
+    source = (
+        "FROM (VALUES (1.00, 2.50), (1, 2.5), (1.000, 1), (2, 9)) b (k, x) WHERE a.k = b.k AND b.x <= a.x"
+    )
     sql = f"""SELECT EXISTS (SELECT {source}), (SELECT max(b.x) {source})::float
         FROM (VALUES (1.0, 2.500), (2.00, 3)) a (k, x) ORDER BY k"""
     assert connection.execute(sql).fetchall() == [(True, 2.5), (False, None)]

@@ -78,7 +78,15 @@ ERRORS = [
             '"\t"',
             '"0123456789\t0123456789"',
         ]
-        for use in ["json", "jsonb", "json ->> ''", "jsonb #> '{}'", "jsonb @> '1'", """jsonb @> '{"a": 1}'""", "jsonb -> 'a' -> 0"]
+        for use in [
+            "json",
+            "jsonb",
+            "json ->> ''",
+            "jsonb #> '{}'",
+            "jsonb @> '1'",
+            """jsonb @> '{"a": 1}'""",
+            "jsonb -> 'a' -> 0",
+        ]
     ),
     r"""SELECT '"\u0000"'::jsonb""",
     "SELECT b::integer FROM t WHERE b < '-1000'",

@@ -13,7 +13,13 @@ ROW_COUNT = 30_000
 
 def test_totals_are_exact_at_the_limits_of_each_type(tmp_path):
     rng, columns = random.Random(0), {}
-    types = [(pa.int16(), 15), (pa.int32(), 31), (pa.int64(), 63), (pa.decimal128(25), 63), (pa.decimal128(25), 64)]
+    types = [
+        (pa.int16(), 15),
+        (pa.int32(), 31),
+        (pa.int64(), 63),
+        (pa.decimal128(25), 63),
+        (pa.decimal128(25), 64),
+    ]
     for data_type, bit_count in types:
         values = [-(2**bit_count), 2**bit_count - 1, -1, 7]
         for candidates in (values, values[:1], [*values, None], [values[1], None], [None]):
