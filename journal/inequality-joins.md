@@ -16,7 +16,7 @@ So one rule serves `LATERAL`, scalar subqueries, `DISTINCT ON` and `GROUP BY`. I
 
 ## Results
 
-CPU milliseconds on 2 workers x 2 threads x 256 MiB, for 3 million events and 4,380 rates in 12 regions. The machine's load was 25 to 130 on 32 cores, and unchanged
+Measured on 1ca152b, which still clamped open ranges ([replaced](quadratic-joins.md)). CPU milliseconds on 2 workers x 2 threads x 256 MiB, for 3 million events and 4,380 rates in 12 regions. The machine's load was 25 to 130 on 32 cores, and unchanged
 queries moved by up to 30%. Each row depends on one rewrite.
 
 | Query | Before | After | DuckDB |

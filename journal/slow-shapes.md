@@ -6,6 +6,8 @@ Several everyday shapes took 2 to 5 times DuckDB's CPU time. [Joins on inequalit
 
 ## Changes
 
+These were measured on 1ca152b. Its changes of the aggregation (totals without keys, unvalidated group keys, padded operands) were not ported with the others.
+
 CPU milliseconds, best of two, on 6 or 8 million rows; 3 million for `datediff`, and 500,000 for JSON.
 
 | Change | Query | Before | After | DuckDB |

@@ -8,8 +8,8 @@ use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_in
 use plimsoll_protocol::expr::{Function, Scalar, get_type_tag};
 
 use crate::expression::{
-    build_boolean, build_conjunction, build_connective, build_named_call, build_null, build_predicate, count_nodes, get_call,
-    mirror_comparison, negate_function, split_conjuncts, split_terms,
+    build_boolean, build_conjunction, build_connective, build_named_call, build_null, build_predicate,
+    count_nodes, get_call, mirror_comparison, negate_function, split_conjuncts, split_terms,
 };
 use crate::guard::is_partial;
 use crate::relation::Expr;

@@ -25,6 +25,15 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("get_cell_level", &[FirstArgument, FirstArgument], Integer, compute_levels)
         .mark_infallible(),
     define_vectorized("get_cell", &[Integer, FirstArgument, Bigint], Bigint, compute_cells).mark_infallible(),
+    define_vectorized("floor_to_cell", &[Integer, FirstArgument], Numeric, compute_cell_starts)
+        .mark_infallible(),
+    // The leading bytes as a number, which never decreases as the text increases.
+    define_decimal("get_text_prefix", &[Text], |row| {
+        let mut bytes = [0; size_of::<i128>()];
+        bytes[1..].iter_mut().zip(row.get_bytes(0)).for_each(|(target, source)| *target = *source);
+        Ok(Decimal::new(i128::from_be_bytes(bytes), 0))
+    })
+    .mark_infallible(),
     // Rounds to the result's scale, and saturates. The result never decreases as the value increases.
     define_decimal("approximate_numeric", &[Numeric], |row| {
         let (value, scale) = (row.get_numeric(0), get_scale(row.result_type));
@@ -98,6 +107,14 @@ fn compute_cells(call: &Call) -> Result<ArrayRef> {
             |level, value: Native| (get_cell(level, widen(value)), true),
             |level, value| Ok(get_cell(level, widen(value))),
         ),
+        _ => bail!(Internal, "strings have no cells"),
+    )
+}
+
+/// Takes a level and a value, and rounds the stored value down to a multiple of 2^level.
+fn compute_cell_starts(call: &Call) -> Result<ArrayRef> {
+    match_physical_type!(call.arguments[1].get_type(),
+        Native => call.map_binary_exact(|level: i32, value: Native| Ok(widen(value) & -1 << (level & MAX_LEVEL))),
         _ => bail!(Internal, "strings have no cells"),
     )
 }

@@ -5,10 +5,12 @@ use plimsoll_expr::{get_common_type, is_deterministic};
 use plimsoll_protocol::expr::Function;
 
 use crate::expression::{
-    build_cast, collect_columns, get_call, is_speculatable, mirror_comparison, reads_any, rename_columns,
+    build_cast, build_predicate, collect_columns, get_call, is_speculatable, mirror_comparison, reads_any,
+    rename_columns,
 };
 use crate::guard::is_partial;
 use crate::relation::{ColumnMap, ColumnSet, Expr};
+use crate::simplify::remove_widening_cast;
 
 /// A condition `left function right`. Each operand reads one input, and they have the same type.
 #[derive(Clone)]
@@ -84,4 +86,27 @@ pub fn split_single_inequality(
     let [inequality] =
         Vec::from_iter(keys.extract_if(.., |comparison| !comparison.is_key())).try_into().ok()?;
     conditions.iter().all(is_deterministic).then_some((keys, inequality))
+}
+
+/// Returns `a IS NOT DISTINCT FROM b` for `a = b OR a IS NULL AND b IS NULL`. One is true only if the other is.
+pub fn convert_null_safe_equality(predicate: &Expr, types: &[DataType]) -> Option<Expr> {
+    let (Function::Or, [first, second]) = get_call(predicate)? else { return None };
+    let (operands, tests) =
+        [(first, second), (second, first)].into_iter().find_map(|(equality, tests)| {
+            match (get_call(equality)?, get_call(tests)?) {
+                ((Function::Equal, [left, right]), (Function::And, [first, second])) => {
+                    Some(([left, right], [first, second]))
+                }
+                _ => None,
+            }
+        })?;
+    let is_tested = |operand: &Expr, test: &Expr| {
+        let Some((Function::IsNull, [tested])) = get_call(test) else { return false };
+        remove_widening_cast(tested, types) == remove_widening_cast(operand, types)
+    };
+    let is_match = [0, 1]
+        .into_iter()
+        .any(|index| is_tested(operands[0], tests[index]) && is_tested(operands[1], tests[1 - index]));
+    (is_match && is_deterministic(predicate))
+        .then(|| build_predicate(Function::IsNotDistinctFrom, operands.map(Expr::clone)))
 }

@@ -13,6 +13,7 @@ use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::constants::substitute_constants;
 use super::group_comparisons::take_group_comparisons;
+use super::join_conditions::convert_null_safe_equality;
 use super::sharing::count_readers;
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
@@ -124,7 +125,8 @@ impl Pusher<'_> {
         let mut seen = std::collections::HashSet::new();
         let terms = predicates
             .into_iter()
-            .flat_map(|predicate| split_conjuncts(simplify_expr(predicate, self.types)));
+            .flat_map(|predicate| split_conjuncts(simplify_expr(predicate, self.types)))
+            .map(|term| convert_null_safe_equality(&term, self.types).unwrap_or(term));
         let mut terms: Vec<_> =
             terms.filter(|term| !is_deterministic(term) || seen.insert(term.clone())).collect();
         terms.sort_by_cached_key(|term| !is_speculatable(term, self.types));

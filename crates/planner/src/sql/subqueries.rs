@@ -202,7 +202,7 @@ impl Planner<'_> {
     /// Expresses `(a, b) IN (query)` with EXISTS.
     ///
     /// If no row is equal, the result is NULL if some row is not known to differ. Only rows that have a NULL can
-    /// be such, so each side's rows with a NULL are compared with the other side, and all else is a hash join.
+    /// be such, so each side's rows with a NULL are joined with the other side, and all else has a key in each column.
     /// `previous_count` is the `query_count` before `operands` and `source` were planned.
     fn plan_row_membership(
         &mut self,
@@ -241,15 +241,18 @@ impl Planner<'_> {
                 .collect::<Result<Vec<_>>>()?;
             let is_equal = conjunction(equalities).unwrap_or(lit(true));
             let is_unknown = is_equal.clone().is_null();
-            // The DISTINCT makes this a filter of the outer rows, which precedes their join with `rows`.
+            // A DISTINCT keeps a filter from moving up. So the outer rows are filtered before their join with `rows`,
+            // and that join has a condition.
+            let add_distinct = |plan| LogicalPlanBuilder::new(plan).project([lit(1)])?.distinct();
             let single_row = planner.plan_from(vec![])?.plan;
-            let null_operands =
-                LogicalPlanBuilder::new(planner.add_row_filter(single_row, build_null_test(&operands))?)
-                    .project([lit(1)])
-                    .and_then(|builder| builder.distinct()?.cross_join(rows.clone())?.build());
+            let null_operands = add_distinct(planner.add_row_filter(single_row, build_null_test(&operands))?);
+            let pairs = null_operands.and_then(|builder| builder.cross_join(rows.clone())?.build());
+            let pairs = planner.add_row_filter(pairs.map_err(convert_error)?, is_unknown.clone())?;
+            let pairs = add_distinct(pairs).and_then(LogicalPlanBuilder::build).map_err(convert_error)?;
+            // `rewrite_row_operands` recognizes each subquery by its final filter.
             filters = vec![
-                planner.add_row_filter(rows.clone(), build_null_test(&elements).and(is_unknown.clone()))?,
-                planner.add_row_filter(null_operands.map_err(convert_error)?, is_unknown)?,
+                planner.add_row_filter(rows.clone(), build_null_test(&elements).and(is_unknown))?,
+                planner.add_row_filter(pairs, lit(true))?,
             ];
             Ok(NamedPlan::new(planner.add_row_filter(rows, is_equal)?, vec![]))
         })?;

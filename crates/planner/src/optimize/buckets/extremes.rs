@@ -92,10 +92,6 @@ impl Rewriter<'_> {
         self.add_operator(right, Operator::Aggregate { keys: Vec::from_iter(key_columns), aggregates })
     }
 
-    fn compute_operand(&mut self, relation: &mut Relation, operand: Expr) -> Result<ColumnId> {
-        if let Expr::Column(column) = operand { Ok(column) } else { self.compute_column(relation, operand) }
-    }
-
     /// If `consumer` keeps only the nearest matches of a join below it, makes that an as-of join.
     pub(super) fn restrict_to_nearest(
         &mut self,

@@ -2,10 +2,13 @@
 //!
 //! A *bucket* is a range of that key. An aggregation of the input by bucket tells what precedes each bucket, so
 //! the buckets can be sorted in parallel, and those that do not matter need no sort. Bucket sizes affect only
-//! speed. [`ranges`] divides the key of a range join similarly.
+//! speed. [`joins`] divides the pairs of a join similarly.
 
+mod disjunctions;
+mod elements;
 mod extremes;
 mod grouping_sets;
+mod joins;
 mod mode;
 mod neighbors;
 mod offset;
@@ -150,15 +153,8 @@ impl Rewriter<'_> {
             Operator::Limit { order, offset, count: Some(count) } if let Some(&key) = order.first() => {
                 self.filter_by_first_keys(&mut relation.inputs[0], key, count.saturating_add(offset))?;
             }
-            Operator::Join { kind, mut conditions } if kind != JoinKind::Full => {
-                if !kind.emits_pairs() {
-                    self.reduce_to_extremes(&mut relation.inputs, &mut conditions)?;
-                }
-                if let Some(mut ranges) = self.find_ranges(&relation.inputs, &conditions) {
-                    self.protect_bounds(&mut relation.inputs, &conditions, &required, &mut ranges);
-                    conditions.push(self.add_cells(&mut relation.inputs, kind, &required, ranges)?);
-                }
-                relation.operator = Operator::Join { kind, conditions };
+            Operator::Join { kind, .. } if kind != JoinKind::Full => {
+                self.rewrite_join(relation, &required)?
             }
             _ => {}
         }
@@ -299,6 +295,10 @@ impl Rewriter<'_> {
     fn compute_column(&mut self, relation: &mut Relation, expr: Expr) -> Result<ColumnId> {
         let column = self.types.add_column(expr.get_type(self.types));
         self.add_operator(relation, Operator::Map(vec![(column, expr)])).map(|()| column)
+    }
+
+    fn compute_operand(&mut self, relation: &mut Relation, operand: Expr) -> Result<ColumnId> {
+        if let Expr::Column(column) = operand { Ok(column) } else { self.compute_column(relation, operand) }
     }
 
     fn bind_call<const N: usize>(&self, name: &str, arguments: [&Expr; N]) -> Result<Expr> {

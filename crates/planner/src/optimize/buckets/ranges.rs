@@ -10,22 +10,20 @@ use plimsoll_protocol::expr::{Function, Scalar, is_numeric_type};
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
+use super::joins::PAIRS_PER_COPIED_ROW;
 use crate::expression::{
-    build_bigint, build_comparison, build_connective, build_named_call, build_predicate, get_call, reads_any,
-    reads_only, rename_columns, split_key,
+    build_bigint, build_comparison, build_connective, build_float, build_named_call, build_predicate,
+    get_call, reads_any, reads_only, rename_columns,
 };
 use crate::guard::is_partial;
 use crate::optimize::join_conditions::can_precede_keys;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::simplify::remove_widening_cast;
 
-/// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
-/// underestimate costs quadratic time, and an overestimate only a few stages.
-const MIN_INPUT_ROW_COUNT: f64 = 32.0;
-const MIN_PAIR_COUNT: f64 = 1e4;
-const MIN_KEYED_PAIR_COUNT: f64 = 1e6;
-/// Finding a row's cells costs as much as testing this many pairs.
-const PAIRS_PER_CELL_LOOKUP: f64 = 16.0;
+/// With fewer pairs for each row, even cells of the widest range's level cost less than a domain.
+const MIN_PAIRS_PER_ROW_FOR_DOMAIN: f64 = 64.0;
+/// The result of `floor_to_cell` and `get_text_prefix`.
+const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(38, 0);
 const EXPECTED_LEVEL_COUNT: f64 = 2.0;
 /// The cell of a per-value `numeric` is that of the nearest value of this type.
 const APPROXIMATE_TYPE: DataType = DataType::Decimal128(38, 16);
@@ -57,29 +55,6 @@ pub(super) fn build_level(bounds: [Expr; 2]) -> Expr {
 }
 
 impl Rewriter<'_> {
-    pub(super) fn has_many_pairs(&self, inputs: &[Relation]) -> bool {
-        let [left_count, right_count] = [0, 1].map(|index| inputs[index].row_count);
-        self.is_forced()
-            || left_count.min(right_count) >= MIN_INPUT_ROW_COUNT
-                && left_count * right_count >= MIN_PAIR_COUNT
-    }
-
-    /// Whether the keys among `conditions` are expected to match at least `pairs_per_row` pairs for each input row.
-    pub(super) fn has_many_matches(
-        &self,
-        inputs: &[Relation],
-        conditions: &[Expr],
-        pairs_per_row: f64,
-    ) -> bool {
-        let (left_columns, row_counts) =
-            (inputs[0].collect_columns(), [0, 1].map(|index| inputs[index].row_count));
-        let pair_count = self
-            .estimator
-            .estimate_key_pairs(conditions, row_counts, &|column| left_columns.contains(&column));
-        self.is_forced()
-            || pair_count >= MIN_KEYED_PAIR_COUNT.max(pairs_per_row * (row_counts[0] + row_counts[1]))
-    }
-
     /// Returns the smaller and the larger operand of an inequality. In `a < b OR b IS NULL`, a NULL is the type's greatest value.
     fn get_bounds(&self, condition: &Expr) -> Option<(Expr, Expr)> {
         let Some((Function::Or, [first, second])) = get_call(condition) else {
@@ -100,9 +75,6 @@ impl Rewriter<'_> {
     }
 
     pub(super) fn find_ranges(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Ranges> {
-        let left_columns = inputs[0].collect_columns();
-        let is_key = |condition| split_key(condition, &|column| left_columns.contains(&column)).is_some();
-        let has_keys = conditions.iter().any(is_key);
         // An open range also matches a NULL, unless a plain inequality reads that operand.
         let is_compared = |operand: &Expr| {
             conditions
@@ -110,15 +82,12 @@ impl Rewriter<'_> {
                 .filter_map(get_inequality)
                 .any(|(smaller, larger)| [smaller, larger].contains(&operand))
         };
-        let inequalities =
-            conditions.iter().filter_map(|condition| self.get_bounds(condition)).filter(|(low, high)| {
-                is_compared(low)
-                    && (!has_keys || [low, high].iter().all(|bound| can_precede_keys(bound, self.types)))
-            });
-        let inequalities = Vec::from_iter(inequalities);
+        let inequalities = conditions.iter().filter_map(|condition| self.get_bounds(condition));
+        let inequalities = Vec::from_iter(inequalities.filter(|(low, _)| is_compared(low)));
         if inequalities.len() < 2
             || !self.has_many_pairs(inputs)
-            || has_keys && !self.has_many_matches(inputs, conditions, PAIRS_PER_CELL_LOOKUP)
+            || !self.list_keys(inputs, conditions).is_empty()
+                && !self.has_many_matches(inputs, conditions, PAIRS_PER_COPIED_ROW)
         {
             return None;
         }
@@ -144,6 +113,24 @@ impl Rewriter<'_> {
                 };
                 return Some(ranges.map(|bounds| bounds.map(approximate)));
             }
+            if types.iter().all(DataType::is_floating) {
+                // With all bits of the mantissa, each float has a bucket of its own.
+                let bit_count =
+                    Expr::Literal(Scalar::Integer((f64::MANTISSA_DIGITS - 1).into()), DataType::Int32);
+                let get_bucket = |bound: &Expr| {
+                    build_named_call(
+                        "get_bucket",
+                        [bit_count.clone(), build_float(0.0), bound.clone()],
+                        DataType::Int64,
+                    )
+                };
+                return Some(ranges.map(|bounds| bounds.map(get_bucket)));
+            }
+            if types.iter().all(|data_type| *data_type == DataType::Utf8View) {
+                let get_prefix =
+                    |bound: &Expr| build_named_call("get_text_prefix", [bound.clone()], WIDE_INTEGER_TYPE);
+                return Some(ranges.map(|bounds| bounds.map(get_prefix)));
+            }
             let has_cells = types[0].is_integer()
                 || matches!(
                     types[0],
@@ -157,7 +144,7 @@ impl Rewriter<'_> {
         })
     }
 
-    /// Cells need the bounds of every row, but a bound may fail only for a pair that passes the earlier `conditions`.
+    /// Cells need the bounds of every row, but a bound may fail only for a pair that passes the keys and the earlier `conditions`.
     /// This gives a row whose bound fails no cell, and tests `conditions` on all pairs of such a row instead. That
     /// join either fails or is empty.
     pub(super) fn protect_bounds(
@@ -167,12 +154,15 @@ impl Rewriter<'_> {
         required: &ColumnSet,
         ranges: &mut Ranges,
     ) {
+        let has_keys = !self.list_keys(inputs, conditions).is_empty();
         let unguarded = get_call(&conditions[0]).map_or(&[][..], |(_, operands)| operands);
         for (index, bounds) in ranges.iter_mut().enumerate() {
             let mut failure_tests = Vec::new();
-            for bound in
-                bounds.iter_mut().filter(|bound| is_partial(bound, self.types) && !unguarded.contains(bound))
-            {
+            let is_guarded = |bound: &Expr, types: &[DataType]| match has_keys {
+                true => !can_precede_keys(bound, types),
+                false => is_partial(bound, types) && !unguarded.contains(bound),
+            };
+            for bound in bounds.iter_mut().filter(|bound| is_guarded(bound, self.types)) {
                 let outcome =
                     build_predicate(Function::Try, [build_predicate(Function::IsNull, [bound.clone()])]);
                 failure_tests.push(build_predicate(Function::IsNull, [outcome]));
@@ -196,13 +186,67 @@ impl Rewriter<'_> {
         }
     }
 
+    /// Extends `inputs`, and returns the further keys of their join.
+    pub(super) fn add_range_keys(
+        &mut self,
+        inputs: &mut [Relation],
+        kind: JoinKind,
+        conditions: &[Expr],
+        required: &ColumnSet,
+        ranges: Ranges,
+    ) -> Result<Vec<Expr>> {
+        let needs_domain = kind != JoinKind::Inner
+            && ranges.each_ref().map(|[low, high]| low == high) == [true, false]
+            && !self.cost_model.is_minimal
+            && self.has_many_matches(inputs, conditions, MIN_PAIRS_PER_ROW_FOR_DOMAIN);
+        match needs_domain {
+            true => self.pair_ranges_with_cells(inputs, conditions, required, ranges),
+            false => Ok(vec![self.add_cells(inputs, kind, required, ranges)?]),
+        }
+    }
+
+    /// Copies each right range for each cell in it that has a left point. The cells have the mean level of the ranges, which
+    /// a few wide ranges do not raise.
+    fn pair_ranges_with_cells(
+        &mut self,
+        inputs: &mut [Relation],
+        conditions: &[Expr],
+        required: &ColumnSet,
+        [[point, _], bounds]: Ranges,
+    ) -> Result<Vec<Expr>> {
+        let totals = [AggregateFunction::Sum, AggregateFunction::Count]
+            .map(|function| (function, build_level(bounds.clone())));
+        let right_level = self.add_total(&mut inputs[1], required, totals.into(), |totals| {
+            let cast = |expr, data_type| Expr::build_call(Function::Cast, vec![expr], data_type);
+            let totals = totals.into_iter().map(|total| cast(total, DataType::Float64)).collect();
+            cast(Expr::build_call(Function::Divide, totals, DataType::Float64), DataType::Int32)
+        })?;
+        let (level, renames) = self.copy_relation(&inputs[1].inputs[1]);
+        inputs[0].add_join(JoinKind::Inner, level, vec![]);
+        let left_level = renames[&right_level];
+        let round_down =
+            |level, value| build_named_call("floor_to_cell", [Expr::Column(level), value], WIDE_INTEGER_TYPE);
+        let [low, high] = bounds.map(|bound| round_down(right_level, bound));
+        let required = &(required | &[left_level, right_level].into());
+        let cells = vec![round_down(left_level, point)];
+        self.join_with_domain(inputs, conditions, required, cells, |rewriter, inputs, required, cells| {
+            inputs[0].row_count = inputs[0].row_count.min(inputs[1].row_count);
+            let (cell, is_ordered) = (&cells[0], |low: &Expr, high: &Expr| {
+                build_predicate(Function::LessOrEqual, [low.clone(), high.clone()])
+            });
+            let ranges = [[cell.clone(), cell.clone()], [low.clone(), high.clone()]];
+            let key = rewriter.add_cells(inputs, JoinKind::Inner, required, ranges)?;
+            Ok(vec![is_ordered(&low, cell), is_ordered(cell, &high), key])
+        })
+    }
+
     /// Extends `inputs` with their cells, and returns the equality of those.
-    pub(super) fn add_cells(
+    fn add_cells(
         &mut self,
         inputs: &mut [Relation],
         kind: JoinKind,
         required: &ColumnSet,
-        mut ranges: Ranges,
+        ranges: Ranges,
     ) -> Result<Expr> {
         let is_point = ranges.each_ref().map(|[low, high]| low == high);
         // The left rows of an outer, semi, anti or mark join must not be copied.
@@ -210,10 +254,6 @@ impl Rewriter<'_> {
         let levels = match is_point {
             [_, true] => self.pair_points_with_levels(inputs, 1, required, &ranges[0])?,
             [true, _] if may_copy_left => self.pair_points_with_levels(inputs, 0, required, &ranges[1])?,
-            [true, _] if !self.cost_model.is_minimal => {
-                let required = &self.clamp_to_last_range(inputs, required, &mut ranges)?;
-                self.add_common_level(inputs, required, &ranges)?
-            }
             _ => self.add_common_level(inputs, required, &ranges)?,
         };
         let copied_index = usize::from(!may_copy_left || inputs[1].row_count <= inputs[0].row_count);
@@ -247,39 +287,6 @@ impl Rewriter<'_> {
         columns[1 - point_index] =
             self.compute_column(&mut inputs[1 - point_index], build_level(bounds.clone()))?;
         Ok(columns)
-    }
-
-    /// Lowers all bounds to at most the right input's greatest low bound, which keeps every overlap. A last range that
-    /// never ends then does not widen the cells. Returns `required` with the columns of that limit.
-    fn clamp_to_last_range(
-        &mut self,
-        inputs: &mut [Relation],
-        required: &ColumnSet,
-        ranges: &mut Ranges,
-    ) -> Result<ColumnSet> {
-        let (mut limits, renames) = self.duplicate_relation(&mut inputs[1], required);
-        let limit = self.aggregate_all_rows(
-            &mut limits,
-            AggregateFunction::Max,
-            rename_columns(&ranges[1][0], &renames),
-        )?;
-        self.prune_columns(&mut limits, [limit].into());
-        let mut required = required.clone();
-        for (input, bounds) in inputs.iter_mut().zip(ranges) {
-            let (copy, renames) = self.duplicate_relation(&mut limits, &[limit].into());
-            input.add_join(JoinKind::Inner, copy, vec![]);
-            required.insert(renames[&limit]);
-            for bound in bounds {
-                let limit = Expr::Column(renames[&limit]);
-                let is_beyond = build_predicate(Function::Greater, [bound.clone(), limit.clone()]);
-                *bound = Expr::build_call(
-                    Function::Case,
-                    vec![is_beyond, limit, bound.clone()],
-                    bound.get_type(self.types),
-                );
-            }
-        }
-        Ok(required)
     }
 
     /// Gives all rows the level of the widest range. Returns each input's column.
