@@ -11,3 +11,9 @@
 | `test_partition_cache.py`, `test_a_damaged_piece_is_filled_again` | It runs with one caching worker. A new test damages one of two replicas | The other replica would serve the retry |
 | `test_partition_cache.py`, the dropped table | It finds the table's files by name instead of counting all | Transfers add files |
 | `test_cache_disk.py` | Only the first of its two workers has a cache, so `large` has half the rows, and the capacity is the maximum. A new test hangs one of two replicas | The other worker would serve every query |
+| Simulation: each test of a query that crashes workers, in `crashes.rs`, `recovery.rs` and `scenarios.rs` | The worker reports the abort, and the query must fail at the third, not the fourth, with no extra attempt. It is resubmitted six times, not three | A kill without a report now stands for a lost machine. A new test requires that such a query fails at the 16th |
+| `retry/tests.rs` | Cases of aborts replace those of crashes and quarantines | The quarantine is deleted |
+| `test_restarts.py`, three tests of crashes and quarantines; `known_bugs/test_crash_issues.py` | Replaced by a query that really aborts one and four workers, six times beside neighbours, and by eight kills that fail nothing | They stood in for aborts with `SIGKILL` |
+| `faults/rules.py`, `test_faults.py` | Four kills no longer permit an error | Stricter |
+| Simulation, `fills.rs`: the two tests of a fault during a fill | They require the second attempt in the same time, but that may be the fill's | A restart now waits for its fills |
+| Simulation, `a_query_that_has_waited_long_for_fills...` | Reversed: the query must await the further fills | P5 |

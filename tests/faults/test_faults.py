@@ -102,7 +102,7 @@ def test_only_a_file_older_than_every_query_is_stale(
 @pytest.mark.parametrize(
     ("fault_names", "sqlstate", "attempt_count", "worker_count", "is_allowed"),
     [
-        (["kill worker"] * 4, "08006", 4, 4, True),
+        (["kill worker"] * 4, "08006", 4, 4, False),
         (["kill worker"] * 3, "08006", 4, 4, False),
         (["kill worker"] * 4, "08006", 0, 4, False),
         (["kill worker"] * 4, "58030", 4, 4, False),
@@ -116,7 +116,7 @@ def test_only_a_file_older_than_every_query_is_stale(
         (["hang worker's tables"] * 4, "58030", 4, 5, True),
     ],
 )
-def test_only_crashes_and_disk_errors_may_exhaust_attempts(
+def test_only_disk_errors_may_exhaust_attempts(
     fault_names, sqlstate, attempt_count, worker_count, is_allowed
 ):
     faults = [Fault(name, f"worker-{index}", index, index + 1) for index, name in enumerate(fault_names)]

@@ -1,8 +1,9 @@
 """Which queries run, and which fail, after workers crash, pause or drain."""
 
 import os
+import signal
 import time
-from concurrent.futures import wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import duckdb
@@ -64,67 +65,58 @@ def test_retry_preempts_a_query_if_the_remaining_worker_is_full(data, tmp_path):
         assert [future.exception() for _, future in queries if future.done()] == []
 
 
-def test_query_that_crashes_workers_fails_none_of_two_long_neighbours(data, tmp_path):
-    config = ClusterConfig(data=data, worker_count=4, thread_count=1)
-    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
-        neighbours = [start_query(cluster, stack, ENDLESS_QUERY, "ann") for _ in range(2)]
-        query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "bob")
-        query_ids = [query_id, *(neighbour_id for neighbour_id, _ in neighbours)]
-        wait_until(lambda: all(fetch_attempt_count(cluster, it) for it in query_ids), "all queries run")
-        for attempt_count in range(1, 5):
-            wait_for_attempt(cluster, query_id, future, attempt_count)
-            # The fourth attempt runs only on the two workers that started last.
-            worker = cluster.workers[min(attempt_count, 3)]
-            worker.kill()
+def restart_exited_workers(cluster):
+    for worker in cluster.workers:
+        if not worker.is_running():
+            assert worker.popen.returncode == -signal.SIGABRT
             worker.start()
-            cluster.wait_for_workers([worker])
-        assert "failed 4 times and is not retried" in str(future.exception(60))
-        queued_sql = "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'queued'"
-        wait_until(lambda: cluster.fetch_value(queued_sql) == 0, "the neighbours restart or end", 60)
-        assert cluster.fetch_value(queued_sql.replace("'queued'", "'running'")) == 2
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_query_that_aborts_workers_fails_and_its_neighbours_do_not(data, tmp_path, worker_count):
+    config = ClusterConfig(data, worker_count, 1, worker_arguments=["--abort-user=bob"])
+    with Cluster(config, tmp_path, coordinator_count=2) as cluster, ExitStack() as stack:
+        neighbours = [start_query(it, stack, ENDLESS_QUERY, "ann") for it in cluster.coordinators]
+        for coordinator, (query_id, future) in zip(cluster.coordinators, neighbours, strict=True):
+            wait_for_attempt(coordinator, query_id, future, 1)
+        for _ in range(6):
+            with cluster.connect("bob") as connection, ThreadPoolExecutor(1) as executor:
+                future = executor.submit(connection.execute, "SELECT max(value % 7) FROM numbers")
+                wait_until(
+                    lambda it=future: restart_exited_workers(cluster) or it.done(), "the query fails", 120
+                )
+            assert "aborted in a task of a query; the query has failed 3 times" in str(future.exception())
+        sql = "SELECT state = 'running' FROM system.queries WHERE user_name = 'ann'"
+        for coordinator in cluster.coordinators:
+            wait_until(
+                lambda it=coordinator: restart_exited_workers(cluster) or it.fetch_value(sql), "a restart"
+            )
         assert [future.exception() for _, future in neighbours if future.done()] == []
 
 
-def test_query_fails_at_its_fourth_crash_beside_a_later_query(data, tmp_path):
-    with Cluster(ClusterConfig(data, 1), tmp_path) as cluster, ExitStack() as stack:
+@pytest.mark.parametrize("signal_number", [signal.SIGABRT, signal.SIGSEGV])
+def test_fatal_signal_ends_an_idle_worker(tmp_path, signal_number):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        [worker] = cluster.workers
+        worker.popen.send_signal(signal_number)
+        assert worker.popen.wait(60) == -signal_number
+
+
+def test_killed_workers_fail_no_query_and_delay_no_other(data, tmp_path):
+    with Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster, ExitStack() as stack:
         [worker] = cluster.workers
         query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "ann")
-        for attempt_count in range(1, 5):
+        for attempt_count in range(1, 9):
             wait_for_attempt(cluster, query_id, future, attempt_count)
-            if attempt_count == 4:
-                _, later = start_query(
-                    cluster, stack, "SELECT count(md5(repeat(value::text, 100))) FROM numbers", "bob"
-                )
-                wait([later], timeout=1.5)
             worker.kill()
             worker.start()
-        assert "failed 4 times" in str(future.exception(60))
-        assert later.result(60).fetchall() == [(600_000,)]
-
-
-def test_short_query_runs_beside_a_quarantined_one_on_the_only_worker(data, tmp_path):
-    with (
-        Cluster(ClusterConfig(data, 1, 1), tmp_path) as cluster,
-        cluster.connect("ann") as connection,
-        run_in_background(connection, ENDLESS_QUERY) as (query_id, _),
-    ):
-        [worker] = cluster.workers
-
-        def wait_for_status(condition):
-            sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
-            wait_until(lambda: cluster.fetch_value(sql), condition, 120)
-
-        # The quarantine lasts for twice this CPU time.
-        wait_for_status("cpu_ms > 6000")
-        for attempt_count in range(2, 5):
-            worker.kill()
-            worker.start()
-            wait_for_status(f"attempt_count = {attempt_count}")
+        wait_for_attempt(cluster, query_id, future, 9)
         cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
         with cluster.connect("bob", options="-cstatement_timeout=5s") as other:
             previous_cpu_ms = cluster.fetch_value(cpu_sql)
             assert other.execute("SELECT max(value % 7) FROM numbers").fetchall() == [(6,)]
         assert cluster.fetch_value(cpu_sql) - previous_cpu_ms < 5000
+        assert not future.done(), future.exception()
 
 
 def test_query_survives_a_long_outage_of_the_only_worker(data, tmp_path):

@@ -8,7 +8,6 @@ from itertools import pairwise
 from faults.record import Request
 from faults.statements import FAILING_SQL
 from faults.worker_faults import (
-    DISK_REPLACEMENT_FAULTS,
     S3_FAULTS,
     SPILL_DAMAGE_FAULTS,
     STORE_FAULTS,
@@ -35,9 +34,7 @@ MIN_ORPHANING_SECONDS = 15
 ACTIVITY_REPORT_SECONDS = 2
 PASS_FAULT = "kill worker in a shared pass"
 STORAGE_FAULTS = {*STORE_FAULTS["directory"], *STORE_FAULTS["s3"], *TABLE_MOUNT_FAULTS, *S3_FAULTS}
-# Each of these two sets counts towards `MAX_ATTEMPT_COUNT` by itself. Pauses, cuts, drains, slowness and hung
-# spill disks do not count.
-CRASH_FAULTS = {"kill worker", PASS_FAULT, "give worker wrong credentials", *DISK_REPLACEMENT_FAULTS}
+# These count towards `MAX_ATTEMPT_COUNT`. Kills, pauses, cuts, drains, slowness and hung spill disks do not.
 STORAGE_ERROR_FAULTS = {"fill spill disk", *SPILL_DAMAGE_FAULTS, *STORAGE_FAULTS}
 # The errors of these faults count even if they rule out their worker.
 HUNG_READ_FAULTS = {"hang worker's store", "hang worker's tables", "cut worker from S3"}
@@ -111,7 +108,7 @@ def compute_max_failure_count(sqlstate: str | None, faults: list[Fault], worker_
     A worker's fault ends one attempt. An outage that the query survives can end all but the last.
     """
     if sqlstate == CONNECTION_FAILURE:
-        return sum(fault.name in CRASH_FAULTS for fault in faults)
+        return 0
 
     def count_errors(fault_names: set[str]) -> int:
         return sum(MAX_ATTEMPT_COUNT - 1 if is_outage(each) else each.name in fault_names for each in faults)

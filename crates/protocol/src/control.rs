@@ -60,11 +60,6 @@ pub struct SlotRequest {
     pub spill_index_share: u32,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
-    /// If workers have repeatedly crashed under the query, the CPU time for which it must have its workers to itself. The
-    /// shortest goes first.
-    pub quarantine_cpu_time: Option<Duration>,
-    /// Whether it may run beside a quarantined query, because it has met no crash and has no other worker.
-    pub is_exempt_from_quarantine: bool,
     pub precedence: Precedence,
 }
 
@@ -135,7 +130,7 @@ pub struct WorkerStatus {
     pub outages: Vec<Resource>,
     /// The buckets from which its scans have received bytes in the last seconds.
     pub delivering_resources: Vec<Resource>,
-    /// Whether it has a quarantined query, or one of [`CoordinatorMessage::SetOccupying`].
+    /// Whether it has an execution of [`CoordinatorMessage::SetOccupying`].
     pub is_occupied: bool,
 }
 
@@ -156,8 +151,6 @@ pub enum CoordinatorMessage {
     AssignRanges(Vec<(ExecutionId, RangeAssignment)>),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
-    /// Lets other executions run beside a quarantined one.
-    EndQuarantine(ExecutionId),
     Release(ExecutionId),
     Cache(CacheCommand),
     /// Asks for a [`WorkerMessage::PeersProbed`] after a new connection to each of `peers` has opened or failed.
@@ -190,6 +183,8 @@ pub enum WorkerMessage {
     ClaimRanges(Vec<(ExecutionId, RangeClaim)>),
     Metrics(ExecutionId, ExecutionMetrics),
     Cache(CacheReport),
+    /// The process is about to abort, in a task of this execution if there is one. The coordinator closes the connection.
+    Aborting(Option<ExecutionId>),
     PeersProbed {
         probe_id: u64,
         reached_ids: Vec<WorkerId>,

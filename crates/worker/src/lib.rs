@@ -1,5 +1,6 @@
 //! Task scheduling, stage execution and leases.
 
+mod aborts;
 pub mod control;
 pub mod execution;
 mod scheduler;

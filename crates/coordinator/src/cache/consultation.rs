@@ -182,8 +182,12 @@ impl Consultation<'_> {
             cost: (new_row_count + sum_offers(&|offer| offer.fill_cost)) * row_cost,
             disk_bytes: (stored_count * estimate_stored_row_bytes(scan, estimate)) as u64,
             is_mostly_cached: new_row_count + sum_offers(&count_missing_rows) <= total_count / 2.0,
-            extends_pending_fills: selection.uncovered_indexes.is_empty()
-                && selection.chosen.iter().all(|offer| offer.is_complete || !offer.state.fill_ids.is_empty()),
+            may_overdraw: self.access.has_waited
+                || selection.uncovered_indexes.is_empty()
+                    && selection
+                        .chosen
+                        .iter()
+                        .all(|offer| offer.is_complete || !offer.state.fill_ids.is_empty()),
         };
         let own_ids = HashSet::from_iter(selection.chosen.iter().map(|offer| offer.overlap.segment.id));
         let is_justified = || {

@@ -150,7 +150,7 @@ impl State {
 /// An error of kind [`ErrorKind::Cancelled`] makes the waiters look at the cache again.
 fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<ExecutablePlan> {
     let found = shared.update_state(|state, _| {
-        let ownership = state.find_cache_access(&[fill_id], shape)?.ownership;
+        let ownership = state.find_cache_access(&[fill_id]).filter(|access| access.shape == shape)?.ownership;
         let fill = state.cache.fills.get(&fill_id)?.clone();
         let held = state.cache.directory.get_held_buckets(fill.source.segment.id, &ownership);
         let buckets =

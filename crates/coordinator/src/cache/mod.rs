@@ -33,7 +33,7 @@ pub use fills::{FillPlanner, FillSpec};
 pub use planning::CacheablePlan;
 pub(crate) use planning::{MAX_CONSULTED_FILE_COUNT, Requester, apply_cache, apply_cached_rows};
 use plimsoll_protocol::cache::piece::{CacheCommand, CacheReport, Layout, SegmentId};
-use plimsoll_protocol::control::{ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION};
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, LEASE_DURATION};
 use plimsoll_protocol::execution::QueryId;
 
 use policy::Policy;
@@ -149,18 +149,14 @@ impl State {
 
     /// Returns the workers with pieces that their best holders lack, but will soon have, and since when that has been so.
     fn list_awaited_sources(&mut self, now: Duration) -> BTreeMap<ConnectionId, Duration> {
-        let Some(access) = self.find_current_access() else { return BTreeMap::new() };
+        let Some(access) = self.find_cache_access(&[]) else { return BTreeMap::new() };
         let handovers = self.cache.directory.list_handovers(&access.ownership);
         self.cache.replicator.list_awaited_sources(&handovers, &self.scheduler, now)
     }
 
-    fn find_current_access(&mut self) -> Option<CacheAccess> {
-        self.find_cache_access(&[], self.scheduler.get_shape(Duration::ZERO).ok()??)
-    }
-
     /// Like [`Scheduler::find_cache_access`], with each bucket at its [best holder](holders).
-    fn find_cache_access(&mut self, query_ids: &[QueryId], shape: ClusterShape) -> Option<CacheAccess> {
-        let access = self.scheduler.find_cache_access(query_ids, shape)?;
+    fn find_cache_access(&mut self, query_ids: &[QueryId]) -> Option<CacheAccess> {
+        let access = self.scheduler.find_cache_access(query_ids)?;
         Some(CacheAccess {
             ownership: self.cache.directory.holders.choose_best_holders(access.ownership),
             ..access
@@ -171,7 +167,7 @@ impl State {
 impl Cluster {
     pub fn list_cached_segments(&self) -> Vec<SegmentInfo> {
         let mut infos: Vec<_> = self.shared.update_state(|state, _| {
-            let access = state.find_current_access();
+            let access = state.find_cache_access(&[]);
             let directory = &mut state.cache.directory;
             let entries = directory.iterate_entries().filter(|(_, entry)| entry.disk_bytes > 0);
             let segments = Vec::from_iter(

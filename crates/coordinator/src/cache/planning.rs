@@ -170,8 +170,7 @@ pub async fn apply_cache(
 async fn wait_for_access(shared: &Shared, requester: &Requester) -> Option<CacheAccess> {
     loop {
         let (access, is_ready) = shared.update_state(|state, now| {
-            let shape = state.scheduler.get_shape(Duration::ZERO).ok()??;
-            let access = state.find_cache_access(requester.get_query_ids(), shape)?;
+            let access = state.find_cache_access(requester.get_query_ids())?;
             Some((access, matches!(requester, Requester::Explain) || !state.is_handover_pending(now)))
         })?;
         if is_ready {

@@ -2,7 +2,7 @@
 //!
 //! - **Rent or buy.** Each query adds what the cache saves it, or would save it, to the *balance* of its files. A fill
 //!   is paid from that balance, so all fills together cost no more than a perfect cache would have saved. Only
-//!   further columns of a pending fill may overdraw it.
+//!   further columns of a pending fill, and what a query still lacks after a wait, may overdraw it.
 //! - **No thrashing.** A fill may displace only segments that have not been used during the scan's last few uses.
 //! - **Backoff.** After a failed fill, a scan of the same columns waits longer and longer for the next.
 
@@ -66,8 +66,8 @@ pub struct FillProposal {
     pub disk_bytes: u64,
     /// Whether most of the scan's rows are cached or being filled, which shows that they recur.
     pub is_mostly_cached: bool,
-    /// Whether it only adds columns to pending fills, for which the scan would otherwise wait in vain.
-    pub extends_pending_fills: bool,
+    /// Whether it only adds columns to pending fills, or the query has already waited. It would otherwise wait in vain.
+    pub may_overdraw: bool,
 }
 
 #[derive(Default)]
@@ -105,7 +105,7 @@ impl Policy {
             times[times.len() / 2]
         };
         (proposal.is_mostly_cached || !get_use_time(1).is_zero())
-            && (proposal.extends_pending_fills || mean_balance * demand.file_count as f64 >= proposal.cost)
+            && (proposal.may_overdraw || mean_balance * demand.file_count as f64 >= proposal.cost)
             && self.backoffs.get(&demand.backoff_id).is_none_or(|backoff| now >= backoff.end_time)
             && count_free_bytes(get_use_time(RECORDED_USE_COUNT - 1)) >= proposal.disk_bytes
     }

@@ -278,7 +278,7 @@ fn hot_keys_are_weighted_by_the_rows_that_a_sample_stands_for() {
 
 const WARM_COST: f64 = 0.3;
 const FILL: FillProposal =
-    FillProposal { cost: 1.1, disk_bytes: 1, is_mostly_cached: false, extends_pending_fills: false };
+    FillProposal { cost: 1.1, disk_bytes: 1, is_mostly_cached: false, may_overdraw: false };
 
 /// Runs queries of cold cost 1 on tables of equal size, with room for `capacity` of them. Returns their mean cost.
 fn simulate_policy(table_indexes: impl Iterator<Item = usize>, capacity: usize) -> f64 {

@@ -211,7 +211,7 @@ impl Execution {
         Effect::Send(self.connections.clone(), message)
     }
 
-    pub fn build_request(&self, is_exempt_from_quarantine: bool) -> SlotRequest {
+    pub fn build_request(&self) -> SlotRequest {
         SlotRequest {
             execution_id: self.id,
             priority: self.unit.get_priority(),
@@ -220,8 +220,6 @@ impl Execution {
             scratch_bytes: self.requirements.scratch.task_bytes,
             spill_index_share: self.requirements.scratch.spill_index_share,
             estimated_memory_bytes: self.unit.plan.decoded.estimated_memory_bytes,
-            quarantine_cpu_time: self.requirements.quarantine_cpu_time,
-            is_exempt_from_quarantine,
             precedence: self.precedence,
         }
     }
@@ -260,16 +258,11 @@ impl Execution {
         self.run.as_mut()?.storage_failure.take_if(|failure| now >= failure.reported_at + TICK_INTERVAL)
     }
 
-    pub fn is_quarantined(&self) -> bool {
-        self.requirements.quarantine_cpu_time.is_some()
-    }
-
     /// Returns `None` once the execution has started.
     pub fn describe_wait(&self) -> Option<String> {
         let worker_count = self.connections.len();
         self.run.is_none().then(|| match worker_count - self.granted_count {
             _ if self.unit.is_shared() => "waiting for the turn of a shared pass".into(),
-            _ if self.is_quarantined() => "waiting to retry alone, after three crashed workers".into(),
             0 => "waiting to share a pass with other queries".into(),
             waiting_count => {
                 format!("waiting for worker memory on {waiting_count} of {worker_count} workers")
@@ -284,8 +277,6 @@ impl Execution {
             member_count,
             worker_count: self.connections.len(),
             is_narrowed: self.requirements.is_narrowed(),
-            is_quarantined: self.is_quarantined(),
-            cpu_time: self.run.as_ref().map_or(Duration::ZERO, |run| run.cpu_time),
             duration: self.run.as_ref().map_or(Duration::ZERO, |run| run.get_duration(now)),
         }
     }

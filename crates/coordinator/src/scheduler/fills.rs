@@ -22,10 +22,10 @@ use super::retry::{Attempt, FAULT_TIMEOUT, Interruption};
 /// A fill asks for its slots once fewer than this many that are at least as urgent have done so. One then scans while
 /// another sorts and writes.
 const MAX_ACTIVE_FILL_COUNT: usize = 3;
-/// How often the cache may cause a query to be planned again between two interruptions.
-const MAX_REPLAN_COUNT: usize = 4;
-/// A query that has waited for fills this long in all does not wait for further ones.
-const MAX_PREVIOUS_WAIT: Duration = Duration::from_secs(30);
+/// How often a query may wait for fills between two interruptions. It needs several waits only if it loses pieces meanwhile.
+const MAX_WAIT_COUNT: usize = 8;
+/// How often a query that would shuffle its own rows may be planned again between two interruptions.
+const MAX_REPLAN_COUNT: usize = 3;
 const WAITING_PHASE: Phase = Phase::Blocked(Obstacle::CacheFill);
 
 /// One query's dealings with the cache.
@@ -34,13 +34,26 @@ pub struct CacheState {
     pub is_fill: bool,
     /// Whether the query must be planned again before it asks for slots.
     pub is_plan_stale: bool,
-    pub replan_count: usize,
+    /// Whether `attempt_count` already includes the next attempt, because a fill has begun it.
+    pub is_attempt_counted: bool,
+    replan_count: usize,
+    wait_count: usize,
+    has_waited: bool,
     /// They count only in [`WAITING_PHASE`].
     awaited_fill_ids: Vec<QueryId>,
     /// The time since one of those last used a CPU.
     stall_duration: Duration,
-    /// The time of all its waits for fills.
-    wait_duration: Duration,
+}
+
+impl CacheState {
+    /// Records an interruption.
+    pub fn begin_attempt(&mut self) {
+        (self.replan_count, self.wait_count, self.is_attempt_counted) = (0, 0, false);
+    }
+
+    fn forbid_waits(&mut self) {
+        self.wait_count = MAX_WAIT_COUNT;
+    }
 }
 
 /// How a plan that is being made may use the cache.
@@ -49,32 +62,37 @@ pub struct CacheAccess {
     /// What the owners hold together once the first of them is full.
     pub capacity_bytes: u64,
     pub may_wait: bool,
+    /// Whether the query has already waited for fills, and so must not do without them for their cost.
+    pub has_waited: bool,
+    pub shape: ClusterShape,
 }
 
 impl Scheduler {
-    /// Returns `None` if the plan of `query_ids` for `shape` cannot use the cache. Those that have ended do not count.
-    pub fn find_cache_access(&mut self, query_ids: &[QueryId], shape: ClusterShape) -> Option<CacheAccess> {
-        let (usable, mut may_wait) = (self.placer.get_usable().clone(), false);
+    /// Returns `None` if the plan of `query_ids` cannot use the cache. Those that have ended do not count.
+    pub fn find_cache_access(&mut self, query_ids: &[QueryId]) -> Option<CacheAccess> {
+        let (mut usable, mut may_wait, mut has_waited) = (self.placer.get_usable().clone(), false, false);
         for query in query_ids.iter().filter_map(|query_id| self.workload.queries.get(query_id)) {
-            let requirements = query.get_requirements();
-            if !query.get_history().may_read_cache()
-                || requirements.quarantine_cpu_time.is_some()
-                || self.list_candidates(requirements) != usable
-            {
+            let candidates = self.list_candidates(query.get_requirements());
+            // A query that avoids some workers reads the other replicas. Fills and shared passes use all workers.
+            let (is_narrowed, is_alone) = (candidates != usable, query_ids.len() == 1);
+            if !query.get_history().may_read_cache() || is_narrowed && (!is_alone || query.cache.is_fill) {
                 return None;
             }
-            may_wait = query_ids.len() == 1
-                && query.cache.replan_count < MAX_REPLAN_COUNT
-                && query.cache.wait_duration < MAX_PREVIOUS_WAIT
+            may_wait = is_alone
+                && !is_narrowed
+                && query.cache.wait_count < MAX_WAIT_COUNT
                 && query.get_history().may_await_fill()
                 && query.get_precedence() != Precedence::OverdueRestart;
+            (usable, has_waited) = (candidates, is_alone && query.cache.has_waited);
         }
         let processes = self.membership.list_processes(&usable.connections);
         let caching = processes.iter().filter(|process| process.has_cache).map(|process| process.connection);
         let caching = Vec::from_iter(caching);
         let min_bytes =
             self.membership.find_minimum(&caching, |worker| worker.status.cache.capacity_bytes)?;
-        (usable.shape == Some(shape)).then(|| CacheAccess {
+        Some(CacheAccess {
+            shape: usable.shape?,
+            has_waited,
             ownership: self.buckets.get_ownership(&processes),
             capacity_bytes: min_bytes.saturating_mul(caching.len() as u64),
             may_wait,
@@ -128,14 +146,15 @@ impl Scheduler {
         let cache = &mut self.workload.get_query_mut(query_id).cache;
         (cache.awaited_fill_ids, cache.stall_duration, cache.is_plan_stale) =
             (fill_ids, Duration::ZERO, true);
-        cache.replan_count += 1;
+        (cache.wait_count, cache.has_waited) = (cache.wait_count + 1, true);
         self.workload.set_phase(query_id, phase);
     }
 
     /// Plans each query again that would shuffle the rows of `layout` itself, unless it has made progress.
     pub fn replan_uncached_queries(&mut self, layout: &Layout, now: Duration) {
         for query_id in self.workload.find_queries(|query| {
-            query.cache.replan_count + 1 < MAX_REPLAN_COUNT
+            query.cache.replan_count < MAX_REPLAN_COUNT
+                && query.cache.wait_count < MAX_WAIT_COUNT
                 && !query.cache.is_plan_stale
                 && query.plan.as_ref().is_some_and(|plan| plan.cache.uncached_layouts.contains(layout))
         }) {
@@ -207,7 +226,7 @@ impl Scheduler {
         for &waiter_id in &waiter_ids {
             let waiter = self.workload.get_query_mut(waiter_id);
             waiter.statistics = waiter.build_statistics(interruption.noticed_at);
-            waiter.statistics.attempt_count += 1;
+            waiter.statistics.attempt_count += u32::from(!waiter.cache.is_attempt_counted);
         }
         let attempt = Attempt { member_count: waiter_ids.len(), ..interruption.attempt };
         self.interrupt_queries(waiter_ids, Interruption { attempt, ..interruption.clone() });
@@ -222,7 +241,7 @@ impl Scheduler {
     /// Keeps the requester of a failed fill from starting it again, also if it is still planning and so is no waiter yet.
     pub fn forbid_fill_waits(&mut self, query_id: QueryId) {
         if let Some(query) = self.workload.queries.get_mut(&query_id) {
-            query.cache.replan_count = MAX_REPLAN_COUNT;
+            query.cache.forbid_waits();
         }
     }
 
@@ -240,7 +259,7 @@ impl Scheduler {
             waiter.cache.awaited_fill_ids.retain(|other| *other != fill_id);
             waiter.cache.stall_duration = Duration::ZERO;
             if has_failed {
-                waiter.cache.replan_count = MAX_REPLAN_COUNT;
+                waiter.cache.forbid_waits();
             }
             if has_failed || waiter.cache.awaited_fill_ids.is_empty() {
                 self.workload.set_phase(waiter_id, Phase::Unplaced);
@@ -248,7 +267,8 @@ impl Scheduler {
         }
     }
 
-    /// Releases the waiters whose restart is overdue, or whose fills have stalled.
+    /// A fill that computes begins its waiters' restarts. Releases those whose fills have stalled, or have not started by the time
+    /// at which the restart is overdue.
     pub(super) fn expire_fill_waits(&mut self, now: Duration) {
         for waiter_id in self.workload.find_queries(|query| query.phase == WAITING_PHASE) {
             let queries = &self.workload.queries;
@@ -256,13 +276,17 @@ impl Scheduler {
             let is_computing =
                 fills.filter_map(|fill| self.workload.find_run(fill)).any(|(run, _)| run.is_computing(now));
             let waiter = self.workload.get_query_mut(waiter_id);
-            waiter.cache.wait_duration += TICK_INTERVAL;
+            if let Some(restart) = waiter.restart.as_mut().filter(|_| is_computing) {
+                restart.reset_deadline();
+                let was_counted = std::mem::replace(&mut waiter.cache.is_attempt_counted, true);
+                waiter.statistics.attempt_count += u32::from(!was_counted);
+            }
             waiter.cache.stall_duration =
                 if is_computing { Duration::ZERO } else { waiter.cache.stall_duration + TICK_INTERVAL };
             if waiter.cache.stall_duration >= FAULT_TIMEOUT
                 || waiter.get_precedence() == Precedence::OverdueRestart
             {
-                waiter.cache.replan_count = MAX_REPLAN_COUNT;
+                waiter.cache.forbid_waits();
                 self.workload.set_phase(waiter_id, Phase::Unplaced);
             }
         }

@@ -29,6 +29,7 @@
 mod admission;
 mod affinity;
 mod assignment;
+mod blame;
 mod buckets;
 mod cache_reads;
 mod connectivity;
@@ -140,6 +141,8 @@ pub struct Scheduler {
     clock: ClusterClock,
     /// Whether the candidates, requirements or precedence of a waiting query may have changed since the last reconciliation.
     is_placement_stale: bool,
+    /// When a query that a fault had interrupted last completed.
+    last_recovery_time: Duration,
     /// An idle coordinator sends heartbeats only at every second tick.
     has_skipped_heartbeat: bool,
 }
@@ -159,6 +162,7 @@ impl Scheduler {
             split_memory: Default::default(),
             clock: ClusterClock::default(),
             is_placement_stale: false,
+            last_recovery_time: Duration::ZERO,
             has_skipped_heartbeat: false,
         }
     }
@@ -373,6 +377,7 @@ impl Scheduler {
             WorkerMessage::PeersProbed { probe_id, reached_ids } => {
                 self.connectivity.record_answer(connection, probe_id, reached_ids)
             }
+            WorkerMessage::Aborting(suspect_id) => self.handle_abort(connection, suspect_id, now),
             WorkerMessage::Cache(_) => {}
         }
     }
@@ -533,6 +538,9 @@ impl Scheduler {
             self.health.record_link_success();
         }
         if query.get_history().has_fault() {
+            if outcome.is_ok() && !query.cache.is_fill {
+                self.last_recovery_time = now;
+            }
             let history = query.get_history();
             let run = self.workload.find_run(query);
             let has_outlasted =

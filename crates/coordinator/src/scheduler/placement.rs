@@ -81,11 +81,8 @@ pub struct Requirements {
     /// When a link between two workers first failed for the query. The faults of links since then exclude workers from it after
     /// their exclusion too, since its attempts may be much longer than that.
     pub link_failure_time: Option<Duration>,
-    /// How often the candidates are *narrowed* to the half that started last. A rolling restart reaches those last, and a
-    /// crash that the query does not cause is less likely to hit it.
+    /// How often the candidates are *narrowed* to the half that started last. A rolling restart reaches those last.
     pub halving_count: u32,
-    /// See [`plimsoll_protocol::control::SlotRequest::quarantine_cpu_time`].
-    pub quarantine_cpu_time: Option<Duration>,
 }
 
 impl Default for Requirements {
@@ -102,7 +99,6 @@ impl Default for Requirements {
             collects_storage_errors: false,
             link_failure_time: None,
             halving_count: 0,
-            quarantine_cpu_time: None,
         }
     }
 }
@@ -115,7 +111,6 @@ impl Requirements {
             || self.link_failure_time.is_some()
             || self.halving_count > 0
             || self.needs_all_workers
-            || self.quarantine_cpu_time.is_some()
     }
 
     /// Whether earlier faults keep the query off workers that it could use.
@@ -128,9 +123,7 @@ impl Requirements {
 
     /// Whether a request may have to wait for as long as another query runs, although later ones could start.
     pub fn may_wait_long(&self) -> bool {
-        self.scratch.task_bytes > 0
-            || self.scratch.spill_index_share > 0
-            || self.quarantine_cpu_time.is_some()
+        self.scratch.task_bytes > 0 || self.scratch.spill_index_share > 0
     }
 }
 
@@ -170,9 +163,7 @@ impl Candidates {
             connections.retain(has_not_failed);
         }
         let is_free = |connection: &ConnectionId| !membership[*connection].registration.status.is_occupied;
-        // A quarantined query occupies its own workers.
-        if requirements.quarantine_cpu_time.is_none()
-            && !requirements.needs_all_workers
+        if !requirements.needs_all_workers
             && connections.iter().copied().filter(is_free).count() * 2 >= connections.len()
         {
             connections.retain(is_free);
@@ -195,20 +186,18 @@ impl Candidates {
     }
 }
 
-/// Removes the workers of `unstable_ids`, and the processes that replace them, if they are at most a quarter, or at most
-/// half and one is listed twice. Otherwise all workers may be failing in turn, which reaches these last.
+/// Removes the workers that `unstable_ids` lists twice, under their own ids or their predecessors', if they are at most half.
+/// Otherwise all workers may be failing in turn.
 fn remove_unstable_workers(
     connections: &mut Vec<ConnectionId>,
     membership: &Membership,
     unstable_ids: &[WorkerId],
 ) {
-    let count_faults = |connection: &ConnectionId| {
-        unstable_ids.iter().filter(|id| membership[*connection].lineage_ids.contains(id)).count()
+    let is_unstable = |connection: &ConnectionId| {
+        unstable_ids.iter().filter(|id| membership[*connection].lineage_ids.contains(id)).count() > 1
     };
-    let fault_counts = Vec::from_iter(connections.iter().map(count_faults).filter(|count| *count > 0));
-    let divisor = if fault_counts.iter().any(|count| *count > 1) { 2 } else { 4 };
-    if fault_counts.len() * divisor <= connections.len() {
-        connections.retain(|connection| count_faults(connection) == 0);
+    if 2 * connections.iter().copied().filter(is_unstable).count() <= connections.len() {
+        connections.retain(|connection| !is_unstable(connection));
     }
 }
 

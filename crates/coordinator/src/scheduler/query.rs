@@ -150,8 +150,7 @@ impl Query {
     }
 
     pub fn get_precedence(&self) -> Precedence {
-        let is_quarantined = self.requirements.quarantine_cpu_time.is_some();
-        self.restart.as_ref().map_or(Precedence::Normal, |restart| restart.get_precedence(is_quarantined))
+        self.restart.as_ref().map_or(Precedence::Normal, Restart::get_precedence)
     }
 
     pub fn build_statistics(&self, now: Duration) -> QueryStatistics {

@@ -19,10 +19,7 @@ impl Scheduler {
     pub(super) fn reconcile_workload(&mut self, now: Duration) {
         if std::mem::take(&mut self.is_placement_stale) {
             self.placer.update_usable(&self.membership, &self.health);
-            for execution_id in self
-                .workload
-                .find_executions(|execution| execution.run.is_none() || execution.is_quarantined())
-            {
+            for execution_id in self.workload.find_executions(|execution| execution.run.is_none()) {
                 self.revise_execution(execution_id, now);
             }
             for query_id in self.workload.find_queries(|query| !matches!(query.phase, Phase::Assigned { .. }))
@@ -59,24 +56,15 @@ impl Scheduler {
         self.placer.list_candidates(&self.membership, &self.health, requirements)
     }
 
-    /// Replaces a request that differs from the one that its unit would make now, and ends a quarantine that is over.
+    /// Replaces a request that differs from the one that its unit would make now.
     fn revise_execution(&mut self, execution_id: ExecutionId, now: Duration) {
         let execution = &self.workload.executions[&execution_id];
-        let requirements = self.workload.get_requirements(&execution.unit);
-        if execution.run.is_none() {
-            let candidates = self.list_candidates(&requirements);
-            if !execution.unit.plan.suits_workers(&candidates)
-                || !candidates.contains_all(&execution.connections)
-                || execution.precedence != self.workload.get_precedence(&execution.unit)
-                || execution.requirements.quarantine_cpu_time != requirements.quarantine_cpu_time
-            {
-                self.place_unit(execution.unit.clone(), now);
-            }
-        } else if requirements.quarantine_cpu_time.is_none() {
-            self.workload
-                .effects
-                .push(execution.build_broadcast(CoordinatorMessage::EndQuarantine(execution_id)));
-            self.workload.get_execution_mut(execution_id).requirements.quarantine_cpu_time = None;
+        let candidates = self.list_candidates(&self.workload.get_requirements(&execution.unit));
+        if !execution.unit.plan.suits_workers(&candidates)
+            || !candidates.contains_all(&execution.connections)
+            || execution.precedence != self.workload.get_precedence(&execution.unit)
+        {
+            self.place_unit(execution.unit.clone(), now);
         }
     }
 
@@ -175,10 +163,7 @@ impl Scheduler {
             );
             return self.handle_refusal(&unit, smallest.pool_bytes, error, now);
         }
-        let has_no_crash = |query: &Query| query.get_history().list_crashed_workers().next().is_none();
-        let is_exempt_from_quarantine =
-            candidates.connections.len() == 1 && self.workload.iterate_members(&unit).all(has_no_crash);
-        self.workload.request_slots(unit, connections, is_exempt_from_quarantine, now);
+        self.workload.request_slots(unit, connections, now);
     }
 
     fn start_ready_executions(&mut self, now: Duration) {

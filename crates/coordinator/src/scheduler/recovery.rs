@@ -6,7 +6,7 @@ use std::time::Duration;
 use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, LEASE_DURATION, Registration,
 };
-use plimsoll_protocol::execution::{ExecutionId, Peer, QueryId, ScratchDemand, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, QueryId, ScratchDemand};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
@@ -14,6 +14,7 @@ use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX};
 use plimsoll_protocol::{Error, ErrorKind, error};
 
 use super::Scheduler;
+use super::blame::classify_loss;
 use super::execution::{Execution, LinkFailure, Run, StorageFailure, Unit};
 use super::faults::Component;
 use super::health::Diagnosis;
@@ -53,7 +54,7 @@ impl Scheduler {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
         let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
         if let Some(previous) = self.membership.find_connection(worker_id) {
-            self.disconnect_worker(previous, "it reconnected", false, now);
+            self.disconnect_worker(previous, "it reconnected", None, now);
         }
         tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
         self.clock.observe_time(registration.cluster_time, now);
@@ -61,79 +62,47 @@ impl Scheduler {
         if let Some(predecessor_uptime) = self.membership.add_worker(connection, registration, now) {
             self.health.record_replacement(&self.membership[connection], predecessor_uptime, now);
         }
-        if self.clear_crashes(|_, crashed_id| crashed_id == worker_id) && was_reset {
+        if was_reset
+            && self.workload.queries.values().any(|query| query.get_history().has_lost_worker(worker_id))
+        {
             self.health.faults.record_fault(worker_id, Component::Process, now);
         }
     }
 
-    /// Handles the end of a connection. That counts as a crash until its worker registers again.
+    /// Handles the end of a connection.
     pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
-        if let Some(is_crash) = self.membership.find_member(connection).map(|member| member.is_healthy()) {
-            self.disconnect_worker(connection, reason, is_crash, now);
+        if self.membership.find_member(connection).is_some() {
+            self.disconnect_worker(connection, reason, None, now);
         }
     }
 
-    fn disconnect_worker(&mut self, connection: ConnectionId, reason: &str, is_crash: bool, now: Duration) {
+    /// `suspect_id` is the execution that the worker has [blamed](super::blame).
+    pub(super) fn disconnect_worker(
+        &mut self,
+        connection: ConnectionId,
+        reason: &str,
+        suspect_id: Option<ExecutionId>,
+        now: Duration,
+    ) {
         let member = &self.membership[connection];
         let error = error!(
             ConnectionFailure,
             "worker {} was lost: {reason}", member.registration.peer.exchange_address
         );
         tracing::info!("{error}");
-        let symptom =
-            if member.registration.status.is_draining { Symptom::Drain } else { Symptom::Unreachable };
         let loss = Interruption {
             age: member.heartbeats.get_silence_duration(),
             unreachable_worker_id: Some(member.get_id()),
-            ..Interruption::new(symptom, error, now)
+            ..Interruption::new(Symptom::Unreachable, error, now)
         };
-        let (worker_id, crash_count) = (member.get_id(), self.health.count_crashes(member, now));
-        if is_crash {
-            self.clear_explained_crashes(connection, now);
-        }
+        let crash_count = self.health.count_crashes(member, now);
         for execution_id in self.workload.find_executions(|execution| execution.is_running_on(connection)) {
-            let run = self.workload.executions[&execution_id].run.as_ref();
-            let symptom = if is_crash && run.is_some_and(|run| run.is_computing(now)) {
-                Symptom::Crash(worker_id)
-            } else {
-                symptom
-            };
+            let symptom = classify_loss(&self.membership[connection], execution_id, suspect_id);
             self.interrupt_members(execution_id, MemberSet::MAX, Interruption { symptom, ..loss.clone() });
         }
         self.membership.remove_worker(connection, crash_count, now);
         self.workload.effects.push(super::Effect::Close(connection));
         self.is_placement_stale = true;
-    }
-
-    /// Uses a crash during a quarantine as evidence. If the quarantined query was computing on that worker, it has caused
-    /// all its crashes. If the worker was idle, something other than a query is crashing workers.
-    fn clear_explained_crashes(&mut self, crashed: ConnectionId, now: Duration) {
-        let executions = self.workload.executions.values();
-        let was_idle = self.membership[crashed].registration.status.reserved_bytes == 0
-            && !executions.clone().any(|execution| execution.is_running_on(crashed));
-        let is_explained = |execution: &&Execution| {
-            let is_computing = execution.run.as_ref().is_some_and(|run| run.is_computing(now));
-            execution.is_quarantined() && is_computing && (was_idle || execution.is_running_on(crashed))
-        };
-        let queries = executions
-            .filter(is_explained)
-            .flat_map(|execution| self.workload.iterate_members(&execution.unit));
-        let explained_ids =
-            BTreeSet::from_iter(queries.flat_map(|query| query.get_history().list_crashed_workers()));
-        let failing_ids = self.workload.find_executions(|execution| execution.is_running_on(crashed));
-        self.clear_crashes(|phase, worker_id| {
-            explained_ids.contains(&worker_id)
-                && !matches!(phase, Phase::Assigned { execution_id, .. } if failing_ids.contains(&execution_id))
-        });
-    }
-
-    /// Returns whether any query had a crash that `is_cleared` accepts, given the query's phase and the worker.
-    fn clear_crashes(&mut self, is_cleared: impl Fn(Phase, WorkerId) -> bool) -> bool {
-        self.workload.queries.values_mut().fold(false, |has_cleared, query| {
-            let phase = query.phase;
-            query.update_history(|history| history.clear_crashes(|worker_id| is_cleared(phase, worker_id)))
-                || has_cleared
-        })
     }
 
     /// Interrupts the executions that have waited long enough for a worker, or for a link between two.
@@ -144,9 +113,7 @@ impl Scheduler {
         let retention_time = interrupted.map(|query| query.submitted_at).fold(now, Duration::min);
         for (connection, diagnosis) in self.health.advance_tick(&self.membership, retention_time, now) {
             match diagnosis {
-                Diagnosis::LeaseExpired => {
-                    self.disconnect_worker(connection, "its lease expired", false, now)
-                }
+                Diagnosis::LeaseExpired => self.disconnect_worker(connection, "its lease expired", None, now),
                 Diagnosis::Silent(age) => {
                     let silence = self.describe_worker_fault(
                         connection,
@@ -539,11 +506,12 @@ impl Scheduler {
             // The text could describe another user's query.
             interruption.error.message = "the query could not finish in a shared pass".into();
         }
+        interruption.last_recovery_time = self.last_recovery_time;
         let Interruption { symptom, ref error, noticed_at: now, .. } = interruption;
         for query_id in query_ids {
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
-            query.cache.replan_count = 0;
+            query.cache.begin_attempt();
             query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_) | Symptom::CachedQueryError);
             // A fill is retried only for what is no fault: its waiters decide about the rest.
             if query.cache.is_fill && !matches!(symptom, Symptom::Preemption | Symptom::Shortage(_, None)) {
@@ -595,7 +563,7 @@ impl Scheduler {
         }
     }
 
-    /// Clears the crashes that running queries are well past, and fails the waiting ones whose deadline has passed.
+    /// Fails the queries whose deadline has passed.
     pub(super) fn advance_recoveries(&mut self, now: Duration) {
         self.workload
             .queries
@@ -609,18 +577,6 @@ impl Scheduler {
                     .filter(|_| !self.is_receiving_input(query))
                 {
                     self.end_query(query_id, Err(error), now);
-                    continue;
-                }
-                // The last metrics before a crash may be as old as a responsive worker's can be.
-                if run.get_duration(now) > 2 * MIN_SILENCE_TIMEOUT
-                    && query
-                        .get_history()
-                        .get_clearing_cpu_time()
-                        .is_some_and(|cpu_time| run.cpu_time > cpu_time)
-                {
-                    self.workload
-                        .get_query_mut(query_id)
-                        .update_history(|history| history.clear_crashes(|_| true));
                 }
             } else if let Some(error) = self.find_timeout_error(query, now) {
                 self.end_query(query_id, Err(error), now);

@@ -196,13 +196,7 @@ impl Workload {
     }
 
     /// Asks `connections` for the slots of a new execution, to which the unit's members move.
-    pub fn request_slots(
-        &mut self,
-        unit: Unit,
-        connections: Vec<ConnectionId>,
-        is_exempt_from_quarantine: bool,
-        now: Duration,
-    ) {
+    pub fn request_slots(&mut self, unit: Unit, connections: Vec<ConnectionId>, now: Duration) {
         self.request_count += 1;
         // Query ids are random.
         let first_id = unit.iterate_members().next().expect("a unit has a member");
@@ -210,7 +204,7 @@ impl Workload {
         let (members, requirements, precedence) =
             (unit.members.clone(), self.get_requirements(&unit), self.get_precedence(&unit));
         let execution = Execution::new(execution_id, unit, requirements, precedence, connections, now);
-        let request = execution.build_request(is_exempt_from_quarantine);
+        let request = execution.build_request();
         self.effects.push(execution.build_broadcast(CoordinatorMessage::Request(request)));
         self.executions.insert(execution_id, execution);
         for (member_index, query_id) in members.into_iter().enumerate() {
@@ -235,7 +229,7 @@ impl Workload {
             self.record_span(query_id);
             let query = self.get_query_mut(query_id);
             query.statistics = query.build_statistics(now);
-            query.statistics.attempt_count += 1;
+            query.statistics.attempt_count += u32::from(!std::mem::take(&mut query.cache.is_attempt_counted));
             query.statistics.shared_with_count = member_count as u32 - 1;
             query.start_count += 1;
             (AttemptId { query_id, attempt: query.start_count }, query.submission.result.clone())

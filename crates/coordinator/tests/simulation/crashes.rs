@@ -11,7 +11,7 @@ use crate::recovery::{build_long_statement, delay_planning};
 use crate::scenarios::{HOUR, check_all_succeeded, get_error_message, start_world, submit_queries};
 use crate::world::{World, parse_limits};
 
-/// Crashes a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
+/// Aborts a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
 /// comes once `is_due` accepts the attempt's age and its CPU time on that worker. Returns the numbers of crashes and
 /// of attempts.
 fn crash_until_failed(
@@ -27,9 +27,11 @@ fn crash_until_failed(
             let own = executions.filter(|execution| execution.list_members() == [query_id]);
             let cpu_time =
                 Duration::from_micros(own.map(|execution| execution.metrics.cpu_microseconds).sum());
-            if is_due(world.environment.now - *start_time, cpu_time) {
-                (crashed_attempt_count, crash_count) = (starts.len(), crash_count + 1);
-                world.inject_fault(Fault::CrashWorker(workers[0]), Duration::from_secs(1));
+            let (start_count, worker) = (starts.len(), workers[0]);
+            if is_due(world.environment.now - *start_time, cpu_time)
+                && world.abort_worker(worker, query_id, Duration::from_secs(1))
+            {
+                (crashed_attempt_count, crash_count) = (start_count, crash_count + 1);
             }
         }
         world.step();
@@ -37,8 +39,7 @@ fn crash_until_failed(
     world.run_for(Duration::from_secs(1));
     let record = world.records.remove(&query_id).unwrap();
     assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("times and is not retried"));
-    // The quarantine of a neighbour may preempt it once.
-    assert!(record.starts.len() <= crash_count + 1, "{:?}", record.starts);
+    assert!(record.starts.len() == crash_count, "{:?}", record.starts);
     (crash_count, record.starts.len())
 }
 
@@ -52,12 +53,7 @@ fn a_query_that_crashes_workers_fails_none_of_its_long_neighbours() {
             let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
             let is_due = |_, cpu_time| cpu_time >= Duration::from_millis(cpu_time_ms);
             let (crash_count, attempt_count) = crash_until_failed(&mut world, query_id, is_due);
-            assert_eq!(crash_count, 4, "beside {neighbour_count} queries");
-            // Only an attempt that outlasts a quarantined neighbour's deadline is preempted.
-            assert!(
-                attempt_count == 4 || cpu_time_ms > 40_000,
-                "{attempt_count} attempts of {cpu_time_ms} ms"
-            );
+            assert_eq!((crash_count, attempt_count), (3, 3), "beside {neighbour_count} queries");
             world.run_for(Duration::from_secs(600));
             world.check_final_state();
             check_all_succeeded(&world);
@@ -82,7 +78,7 @@ fn a_resubmitted_query_that_crashes_workers_fails_no_neighbour() {
     for (coordinator_count, seed) in (1..=2).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
         let mut world = World::start(seed, (coordinator_count, 8), parse_limits(&[]), None);
         submit_queries(&mut world, 2, "bob", build_long_statement(200));
-        for _ in 0..3 {
+        for _ in 0..6 {
             let query_id = submit_queries(&mut world, 1, "high", build_long_statement(200))[0];
             crash_until_failed(&mut world, query_id, |_, cpu_time| cpu_time >= Duration::from_millis(300));
         }
@@ -147,7 +143,7 @@ fn a_second_query_that_crashes_workers_fails_no_suspect() {
 }
 
 #[test]
-fn a_suspect_that_uses_one_thread_is_cleared_as_soon_as_any_other() {
+fn a_restart_that_uses_one_thread_delays_no_other() {
     for seed in 0..4 {
         let mut world = World::start(seed, (1, 40), parse_limits(&[]), None);
         let serial = Statement { straggling_duration: Duration::from_secs(300), ..build_long_statement(0) };
@@ -163,28 +159,28 @@ fn a_suspect_that_uses_one_thread_is_cleared_as_soon_as_any_other() {
 }
 
 #[test]
-fn a_query_fails_at_its_fourth_crash_beside_queries_that_keep_arriving() {
+fn a_query_fails_at_its_third_abort_beside_queries_that_keep_arriving() {
     for (coordinator_count, worker_count) in [(1, 1), (1, 8), (2, 1), (2, 8)] {
         let mut world = start_world(coordinator_count, worker_count);
         let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
-        for attempt_count in 1..=4 {
+        for attempt_count in 1..=3 {
             while world.records[&query_id].starts.len() < attempt_count {
                 world.step();
             }
             world.submit_query(coordinator_count - 1, "bob", build_long_statement(20));
             world.run_for(Duration::from_secs(1));
             let worker = world.records[&query_id].starts[attempt_count - 1].1[0];
-            world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+            assert!(world.abort_worker(worker, query_id, Duration::from_secs(1)));
         }
         world.check_final_state();
         let record = world.records.remove(&query_id).unwrap();
-        assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
+        assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 3 times"));
         check_all_succeeded(&world);
     }
 }
 
 #[test]
-fn new_queries_run_beside_quarantined_ones_on_the_only_worker() {
+fn new_queries_run_beside_restarted_ones_on_the_only_worker() {
     for (coordinator_count, suspect_count) in [(1, 1), (2, 1), (2, 3)] {
         let mut world = start_world(coordinator_count, 1);
         submit_queries(&mut world, suspect_count, "ann", build_long_statement(100));
@@ -203,20 +199,18 @@ fn new_queries_run_beside_quarantined_ones_on_the_only_worker() {
 }
 
 #[test]
-fn a_query_that_crashes_all_its_workers_at_once_fails_at_its_fourth_attempt() {
+fn a_query_that_crashes_all_its_workers_at_once_fails_at_its_third_attempt() {
     let mut world = start_world(1, 8);
     let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
     while world.records[&query_id].response.is_none() {
         for worker in 0..8 {
-            if world.workers[worker].as_ref().is_some_and(|worker| !worker.executions.is_empty()) {
-                world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
-            }
+            world.abort_worker(worker, query_id, Duration::from_secs(1));
         }
         world.step();
     }
     let record = &world.records[&query_id];
-    assert!(get_error_message(record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
-    assert_eq!(record.starts.len(), 4);
+    assert!(get_error_message(record, ErrorKind::ConnectionFailure).contains("failed 3 times"));
+    assert_eq!(record.starts.len(), 3);
 }
 
 #[test]
@@ -250,4 +244,23 @@ fn a_rack_that_crashes_within_a_second_fails_no_query() {
     }
     world.check_final_state();
     check_all_succeeded(&world);
+}
+
+#[test]
+fn a_query_fails_at_its_sixteenth_lost_worker_and_not_before() {
+    for worker_count in [1, 20] {
+        let mut world = start_world(1, worker_count);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+        for loss_count in 1..=16 {
+            world.run_for(Duration::from_secs(4));
+            let record = &world.records[&query_id];
+            assert_eq!((&record.response, record.starts.len()), (&None, loss_count));
+            assert!(record.starts[loss_count - 1].1.len() + 1 >= worker_count, "{:?}", record.starts);
+            world.inject_fault(Fault::CrashWorker(loss_count % worker_count), Duration::from_secs(1));
+        }
+        world.check_final_state();
+        assert!(
+            get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure).contains("16 times")
+        );
+    }
 }

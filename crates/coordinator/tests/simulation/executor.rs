@@ -95,6 +95,10 @@ impl Execution {
         }
     }
 
+    pub fn has_attempt(&self, attempt_id: plimsoll_protocol::execution::AttemptId) -> bool {
+        self.start.results.iter().flatten().any(|(other_id, _)| *other_id == attempt_id)
+    }
+
     pub fn list_members(&self) -> Vec<QueryId> {
         self.start.results.iter().flatten().map(|(attempt_id, _)| attempt_id.query_id).collect()
     }

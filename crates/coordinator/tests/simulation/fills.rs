@@ -32,7 +32,9 @@ impl CacheModel {
     ) -> bool {
         let statement = records[&query_id].statement;
         let may_wait = environment.has_partition_cache
-            && scheduler.find_cache_access(&[query_id], shape).is_some_and(|access| access.may_wait);
+            && scheduler
+                .find_cache_access(&[query_id])
+                .is_some_and(|access| access.may_wait && access.shape == shape);
         let Some(table) = statement.table.filter(|_| may_wait) else { return false };
         let (cpu_time, mut fill_ids) = (Duration::from_millis(statement.estimated_cpu_ms), Vec::new());
         for key in (0..SEGMENT_COUNT).map(|index| (table, shape.worker_count, index)) {
@@ -82,6 +84,12 @@ fn start_world(limit_arguments: &[&str]) -> World {
     world
 }
 
+fn count_attempts(world: &World, query_id: QueryId) -> u32 {
+    let coordinator = world.coordinators[0].as_ref().unwrap();
+    let now = coordinator.read_clock(world.environment.now);
+    coordinator.scheduler.get_statistics(query_id, now).unwrap().attempt_count
+}
+
 fn list_fills(world: &World) -> Vec<&QueryRecord> {
     world.records.values().filter(|record| record.statement.table.is_none()).collect()
 }
@@ -116,7 +124,7 @@ fn a_fault_during_a_fill_restarts_its_waiter_in_time() {
     assert!(world.records[&query_id].starts.is_empty());
     world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
     world.run_for(Duration::from_secs(17));
-    assert_eq!(world.records[&query_id].starts.len(), 1);
+    assert_eq!(count_attempts(&world, query_id), 2);
     world.check_final_state();
     assert_eq!(world.records[&query_id].statistics.attempt_count, 2);
 }
@@ -136,11 +144,11 @@ fn a_waiter_that_a_fault_interrupts_goes_before_queued_queries() {
     assert!(world.records[&query_id].starts.is_empty());
     world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
     world.run_for(Duration::from_secs(60));
-    assert_eq!((&world.records[&query_id].response, world.records[&query_id].starts.len()), (&None, 1));
+    assert_eq!((&world.records[&query_id].response, count_attempts(&world, query_id)), (&None, 2));
 }
 
 #[test]
-fn a_query_that_has_waited_long_for_fills_awaits_no_further_ones() {
+fn a_query_that_has_waited_for_fills_reads_them_also_after_a_restart() {
     let mut world = start_world(&[]);
     let statement = Statement { computing_duration: Duration::from_secs(100), ..STATEMENT };
     let query_id = world.submit_query(0, "ann", statement).unwrap();
@@ -148,9 +156,11 @@ fn a_query_that_has_waited_long_for_fills_awaits_no_further_ones() {
     assert!(world.records[&query_id].starts.is_empty());
     // The segments of three workers would need new fills.
     world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(list_fills(&world).len(), SEGMENT_COUNT);
+    world.run_for(Duration::from_secs(100));
     world.check_final_state();
+    let (record, fills) = (&world.records[&query_id], list_fills(&world));
+    assert_eq!((fills.len(), record.starts.len(), &record.response), (2 * SEGMENT_COUNT, 1, &Some(Ok(()))));
+    assert!(fills.iter().all(|fill| fill.ended_at.unwrap() <= record.starts[0].0));
 }
 
 #[test]

@@ -242,13 +242,13 @@ fn a_long_query_outlives_a_query_that_kills_workers() {
         if let Some((start_time, workers)) = world.records[&killer].starts.last()
             && world.environment.now >= *start_time + Duration::from_millis(300)
         {
-            world.inject_fault(Fault::CrashWorker(workers[0]), HOUR);
+            world.abort_worker(workers[0], killer, HOUR);
         }
         world.step();
     }
     world.check_final_state();
     assert!(
-        get_error_message(&world.records[&killer], ErrorKind::ConnectionFailure).contains("failed 4 times")
+        get_error_message(&world.records[&killer], ErrorKind::ConnectionFailure).contains("failed 3 times")
     );
     assert_eq!(world.records[&neighbour].response, Some(Ok(())));
 }

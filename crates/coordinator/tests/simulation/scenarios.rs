@@ -156,14 +156,14 @@ fn a_query_that_keeps_killing_workers_fails() {
     let query_id = world.submit_query(0, "ann", WIDE).unwrap();
     while world.records[&query_id].response.is_none() {
         if let Some((_, workers)) = world.records[&query_id].starts.last() {
-            world.inject_fault(Fault::CrashWorker(workers[0]), HOUR);
+            world.abort_worker(workers[0], query_id, HOUR);
         }
         world.step();
     }
     assert!(
-        get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure).contains("failed 4 times")
+        get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure).contains("failed 3 times")
     );
-    assert_eq!(world.workers.iter().flatten().count(), 4);
+    assert_eq!(world.workers.iter().flatten().count(), 5);
 }
 
 #[test]
@@ -179,16 +179,15 @@ fn check_neighbours_of_crashing_query(coordinator_count: usize) {
     let killer = query_ids[15];
     while world.records[&killer].response.is_none() {
         if let Some((start_time, workers)) = world.records[&killer].starts.last()
-            && let delay = Duration::from_secs(u64::from(world.records[&killer].starts.len() < 4))
-            && world.environment.now >= *start_time + delay
+            && world.environment.now >= *start_time + Duration::from_secs(1)
         {
-            world.inject_fault(Fault::CrashWorker(*workers.iter().min().unwrap()), HOUR);
+            world.abort_worker(*workers.iter().min().unwrap(), killer, HOUR);
         }
         world.step();
     }
     world.check_final_state();
     let record = world.records.remove(&killer).unwrap();
-    assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
+    assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 3 times"));
     check_all_succeeded(&world);
     assert!(world.records.values().all(|record| record.starts.len() == 4));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use plimsoll_protocol::bucket_map::{NodeClaim, NodeId};
 use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::error;
-use plimsoll_protocol::execution::{ExecutionId, Peer, StageEvent, WorkerId};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, Peer, StageEvent, WorkerId};
 use plimsoll_protocol::failure::{Cause, LocationId, Resource};
 use plimsoll_protocol::speed::Speed;
 use plimsoll_worker::control::state::{ControlState, Effect};
@@ -67,6 +67,15 @@ impl Worker {
 
     pub fn is_idle(&self) -> bool {
         self.state.is_idle() && self.executions.is_empty()
+    }
+
+    /// Reports an abort in a task of `attempt_id`. Returns false, and does nothing, if that does not run here.
+    pub fn report_abort(&mut self, attempt_id: AttemptId, environment: &mut Environment) -> bool {
+        let found = self.executions.iter().find(|(_, execution)| execution.has_attempt(attempt_id));
+        let Some((&execution_id, _)) = found else { return false };
+        self.state.report_abort(Some(execution_id));
+        self.apply_effects(environment);
+        true
     }
 
     pub fn close_connections(&self, environment: &mut Environment) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::{Args, FromArgMatches};
 use plimsoll_coordinator::QueueLimits;
 use plimsoll_protocol::ErrorKind;
-use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::execution::{AttemptId, QueryId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -97,6 +97,18 @@ impl World {
                 }
             }
         }
+    }
+
+    /// Makes the latest attempt of `query_id` abort `worker`, which is then down for `duration`. Returns false if it has no such task.
+    pub fn abort_worker(&mut self, worker: usize, query_id: QueryId, duration: Duration) -> bool {
+        let attempt_id = AttemptId { query_id, attempt: self.records[&query_id].starts.len() as u32 };
+        let process = self.workers[worker].as_mut();
+        let is_aborted =
+            process.is_some_and(|process| process.report_abort(attempt_id, &mut self.environment));
+        if is_aborted {
+            self.inject_fault(Fault::CrashWorker(worker), duration);
+        }
+        is_aborted
     }
 
     /// Returns the coordinator, unless it is down or paused.

@@ -96,6 +96,10 @@ pub struct WorkerConfig {
     #[arg(long, hide = true, value_name = "RATE")]
     pub reported_speed: Option<f64>,
 
+    /// Abort the process in each task of this user's queries. It is for tests
+    #[arg(long, hide = true, value_name = "NAME")]
+    pub abort_user: Option<String>,
+
     /// Fail a query as soon as it holds this much more memory than it has reserved
     // Off by default, because it slows every allocation and its tables are outside the cap. Tests turn it on to
     // find accounting bugs long before they abort a worker: see journal/memory-audit.md.

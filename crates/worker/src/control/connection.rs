@@ -16,7 +16,7 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
     let mut delay = MIN_RECONNECT_DELAY;
     let (mut last_error, mut was_reset) = (None, false);
-    loop {
+    while !crate::aborts::is_aborting() {
         let registered =
             tokio::time::timeout(TICK_INTERVAL * LEASE_TICK_COUNT, register(&worker, &address, was_reset))
                 .await;

@@ -25,9 +25,11 @@ use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
 use speed_meter::SpeedMeter;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::MissedTickBehavior;
 use worker::Worker;
+
+use crate::aborts;
 
 /// Runs a worker until it has drained after SIGTERM. The process must allocate from [`BoundedHeap`].
 pub fn run_worker(config: WorkerConfig) -> Result<()> {
@@ -55,6 +57,9 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let outcome = runtime.block_on(async {
         let mut termination = signal(SignalKind::terminate()).map_err(convert_error)?;
         let worker = Worker::new(config, budget)?;
+        let wakeups = signal(SignalKind::from_raw(aborts::WAKEUP_SIGNAL)).map_err(convert_error)?;
+        tokio::spawn(report_abort(worker.clone(), wakeups).boxed());
+        aborts::install_handlers(worker.config.abort_user.as_deref());
         if let Some(port) = worker.config.health_port {
             let listener = tokio::net::TcpListener::bind(SocketAddr::new(worker.config.listen, port)).await;
             let listener =
@@ -91,6 +96,16 @@ async fn run_ticks(worker: Arc<Worker>) {
         worker.report_metrics();
         worker.report_speeds(&mut meter);
     }
+}
+
+/// A coordinator confirms the report by closing its connection.
+async fn report_abort(worker: Arc<Worker>, mut wakeups: Signal) {
+    while wakeups.recv().await.is_some() && !aborts::is_aborting() {}
+    worker.update_state(|state| state.report_abort(aborts::find_suspect()));
+    while worker.has_connection() {
+        tokio::time::sleep(aborts::POLL_INTERVAL).await;
+    }
+    aborts::allow_abort();
 }
 
 async fn drain(worker: &Arc<Worker>) {

@@ -2,7 +2,6 @@
 //!
 //! - An overdue restart preempts the executions whose minimums do not fit beside its own, the latest first. A
 //!   preempted query is no longer a restart, so it preempts no other.
-//! - A quarantined query preempts every execution that is neither quarantined nor exempt.
 //! - A starved execution or small request preempts *underestimated* executions: those that have overrun the priority
 //!   with which they were admitted. A preempted query is admitted again with a lower one.
 
@@ -30,13 +29,12 @@ impl Slots {
         self.list_slots().filter(|slot| slot.is_running() && !slot.is_preempted)
     }
 
-    /// Returns the executions that do not fit beside the overdue restarts and the quarantined queries.
+    /// Returns the executions that do not fit beside the overdue restarts.
     pub(super) fn list_displaced(&self) -> Vec<ExecutionId> {
         let mut overdue = Vec::from_iter(
             self.list_slots().filter(|slot| slot.get_precedence() == Precedence::OverdueRestart),
         );
-        let has_quarantine = self.list_slots().any(Slot::is_quarantined);
-        if overdue.is_empty() && !has_quarantine {
+        if overdue.is_empty() {
             return Vec::new();
         }
         overdue.sort_by_key(|slot| slot.get_rank());
@@ -52,9 +50,7 @@ impl Slots {
             index_share += slot.get_spill_index_share();
             let fills_index =
                 needed_share.min(slot.get_spill_index_share()) > 0 && index_share > FULL_SPILL_INDEX_SHARE;
-            let is_excluded =
-                has_quarantine && !slot.is_quarantined() && !slot.request.is_exempt_from_quarantine;
-            fills_index || is_excluded || !capacity.try_take(&slot.request)
+            fills_index || !capacity.try_take(&slot.request)
         });
         running.into_iter().map(|slot| slot.request.execution_id).collect()
     }

@@ -16,14 +16,11 @@
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
-//! A quarantined query excludes all others that are not exempt, so that a crash identifies it.
-//!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
 //! coordinator sent it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use plimsoll_memory::compute_scratch_capacity;
 use plimsoll_protocol::control::{
@@ -74,10 +71,6 @@ impl Slot {
         self.state == GrantState::Running
     }
 
-    pub fn is_quarantined(&self) -> bool {
-        self.request.quarantine_cpu_time.is_some()
-    }
-
     pub fn get_precedence(&self) -> Precedence {
         match self.state {
             GrantState::Running => Precedence::Normal,
@@ -87,9 +80,8 @@ impl Slot {
     }
 
     /// Returns the order of grants, which is equal on all workers once they have promoted the same requests.
-    pub fn get_rank(&self) -> (Precedence, Duration, u64, ExecutionId) {
-        let quarantine_cpu_time = self.request.quarantine_cpu_time.unwrap_or(Duration::MAX);
-        (self.get_precedence(), quarantine_cpu_time, self.priority.deadline, self.request.execution_id)
+    pub fn get_rank(&self) -> (Precedence, u64, ExecutionId) {
+        (self.get_precedence(), self.priority.deadline, self.request.execution_id)
     }
 
     pub fn get_spill_index_share(&self) -> u32 {
@@ -104,9 +96,6 @@ pub struct Capacity {
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
     max_small_bytes: u64,
-    /// Whether any request that is not exempt from quarantines has a part of it, and whether a quarantined one has.
-    excludes_quarantine: bool,
-    has_quarantine: bool,
 }
 
 impl Capacity {
@@ -118,36 +107,12 @@ impl Capacity {
 
     /// Subtracts `request` if it fits, from the reserve first.
     pub fn try_take(&mut self, request: &SlotRequest) -> bool {
-        if self.has_quarantine_conflict(request) {
-            return false;
-        }
         let bytes = request.minimum_bytes.max(self.min_charge_bytes);
         let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
         self.shared_bytes = shared_bytes;
         self.short_reserve_bytes -= reserve_bytes;
-        self.add_exclusions(request);
         true
-    }
-
-    fn has_quarantine_conflict(&self, request: &SlotRequest) -> bool {
-        match request.quarantine_cpu_time {
-            Some(_) => self.excludes_quarantine,
-            None => self.has_quarantine && !request.is_exempt_from_quarantine,
-        }
-    }
-
-    fn add_exclusions(&mut self, request: &SlotRequest) {
-        self.excludes_quarantine |= !request.is_exempt_from_quarantine;
-        self.has_quarantine |= request.quarantine_cpu_time.is_some();
-    }
-
-    /// Keeps later requests from taking what `request` is waiting for.
-    fn hold_for(&mut self, request: &SlotRequest) {
-        if !self.has_quarantine_conflict(request) {
-            self.shared_bytes = 0;
-        }
-        self.add_exclusions(request);
     }
 }
 
@@ -183,8 +148,6 @@ impl Slots {
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
             max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
-            excludes_quarantine: false,
-            has_quarantine: false,
         };
         Self { pool_bytes, capacity, start_count: 0, slots: BTreeMap::new() }
     }
@@ -297,7 +260,8 @@ impl Slots {
                     slot.request
                 };
                 if !planned.try_take(&request) {
-                    planned.hold_for(&request);
+                    // Later requests must not take what it is waiting for.
+                    planned.shared_bytes = 0;
                 }
             }
         }
@@ -313,7 +277,7 @@ impl Slots {
         for slot in slots {
             let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
             let (used_bytes, is_reading) = (slot.metrics.memory_bytes, !slot.metrics.has_read_input);
-            let is_passable = slot.get_precedence() != Precedence::OverdueRestart && !slot.is_quarantined();
+            let is_passable = slot.get_precedence() != Precedence::OverdueRestart;
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
             let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
             // A request suspends nothing, because it may be waiting for the minimum of a later execution.
@@ -370,7 +334,8 @@ impl Slots {
             fits &= has_room(planned);
             if fits && !planned.try_take(&request) {
                 fits = false;
-                planned.hold_for(&request);
+                // Later requests must not take what it is waiting for.
+                planned.shared_bytes = 0;
             }
             if !fits && slot.state == GrantState::Granted {
                 slot.state = GrantState::Recalled;

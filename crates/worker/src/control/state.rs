@@ -103,6 +103,16 @@ impl ControlState {
         }
     }
 
+    /// Tells every coordinator that the process is about to abort.
+    pub fn report_abort(&mut self, execution_id: Option<ExecutionId>) {
+        let build_effect = |&connection| Effect::Send(connection, WorkerMessage::Aborting(execution_id));
+        self.effects.extend(self.leases.keys().map(build_effect));
+    }
+
+    pub fn has_connection(&self) -> bool {
+        !self.leases.is_empty()
+    }
+
     /// Records that a part of a long message has arrived.
     pub fn handle_progress(&mut self, connection: ConnectionId) {
         self.leases.entry(connection).and_modify(|lease| lease.silent_tick_count = 0);
@@ -134,9 +144,6 @@ impl ControlState {
             }
             CoordinatorMessage::SetOccupying(id, value) => {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
-            }
-            CoordinatorMessage::EndQuarantine(id) => {
-                self.slots.update_slot(id, |slot| slot.request.quarantine_cpu_time = None)
             }
             CoordinatorMessage::RenewNodeId(node_id) => self.effects.push(Effect::RenewNodeId(node_id)),
             CoordinatorMessage::Cache(command) => self.effects.push(Effect::Cache(connection, command)),
@@ -197,7 +204,7 @@ impl ControlState {
 
     /// Sets the status that heartbeats carry, and reports it at once if a flag has changed.
     pub fn set_status(&mut self, mut status: WorkerStatus) {
-        status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying || slot.is_quarantined());
+        status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying);
         let previous = std::mem::replace(&mut self.status, status);
         let get_flags = |status: &WorkerStatus| (status.is_draining, status.is_occupied);
         if get_flags(&previous) != get_flags(&self.status) || previous.outages != self.status.outages {

@@ -229,6 +229,10 @@ impl Worker {
         }
     }
 
+    pub fn has_connection(&self) -> bool {
+        self.control.lock().state.has_connection()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.control.lock().state.is_idle()
     }

@@ -409,7 +409,10 @@ fn run_task<T>(
     let task = Rc::new(task);
     let outer_task = CURRENT_TASK.replace(Some(task.clone()));
     task.clock.skip_cpu_time();
-    let notify = run_with_check(preempt_task, || job(&task));
+    let TaskOwner { execution_id, user_id, .. } = task.spec.task_group.owner;
+    let notify = crate::aborts::run_for_execution(execution_id, user_id, || {
+        run_with_check(preempt_task, || job(&task))
+    });
     CURRENT_TASK.set(outer_task);
     let mut state = task.end_slice();
     state.queue.limits.finish_task(&task.spec, task.sequence, scratch);

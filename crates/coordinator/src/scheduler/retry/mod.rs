@@ -19,7 +19,9 @@ pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
 
 use super::placement::{Capacity, Requirements};
 
-/// The crashes, or the [counted](History::list_counted_errors) storage and spill errors, at which a query fails. It also bounds the attempts for slow workers.
+/// The aborts in its own tasks at which a query fails. The first may hit an innocent task, if another has exhausted the heap.
+const MAX_ABORT_COUNT: usize = 3;
+/// The [counted](History::list_counted_errors) storage and spill errors, at which a query fails. It also bounds the attempts for slow workers.
 pub const MAX_FAILURE_COUNT: usize = 4;
 /// The faults of any kind at which a query fails.
 pub const MAX_FAULT_COUNT: usize = 16;
@@ -50,8 +52,10 @@ pub enum Symptom {
     Shortage(ScratchDemand, Option<Capacity>),
     /// A worker cannot admit the plan's minimum reservation. The capacity is that of [`Self::Shortage`].
     Refusal(Option<Capacity>),
-    /// A responsive worker's connection closed while the query was computing.
-    Crash(WorkerId),
+    /// A worker has aborted in a task of this attempt.
+    Abort,
+    /// A worker has aborted in a task of another execution.
+    ForeignAbort,
     /// A worker is lost or silent, or its peers cannot reach it.
     Unreachable,
     /// A worker's `--drain-timeout` has passed.
@@ -75,9 +79,9 @@ impl Symptom {
         }
     }
 
-    /// Whether it counts toward [`MAX_FAULT_COUNT`].
+    /// Whether the next attempt has a deadline.
     pub fn is_fault(self) -> bool {
-        matches!(self, Self::Storage { .. } | Self::Crash(_) | Self::Unreachable)
+        matches!(self, Self::Storage { .. } | Self::Abort | Self::ForeignAbort | Self::Unreachable)
     }
 
     /// Whether the query's next attempt is a [`Restart`].
@@ -92,7 +96,7 @@ impl Symptom {
             Self::Storage { resource, cause, .. } => {
                 (resource, cause) == (Resource::SpillDisk, Cause::Unresponsive)
             }
-            _ => self.causes_restart(),
+            _ => self.causes_restart() && self != Self::Abort,
         }
     }
 
@@ -126,8 +130,6 @@ pub struct Attempt {
     pub member_count: usize,
     pub worker_count: usize,
     pub is_narrowed: bool,
-    pub is_quarantined: bool,
-    pub cpu_time: Duration,
     pub duration: Duration,
 }
 
@@ -147,6 +149,8 @@ pub struct Interruption {
     pub other_reporter_ids: Vec<WorkerId>,
     /// That of the cluster, or 0 without an attempt.
     pub healthy_worker_count: usize,
+    /// When any query that a fault had interrupted last completed.
+    pub last_recovery_time: Duration,
 }
 
 impl Interruption {
@@ -162,6 +166,7 @@ impl Interruption {
             unreachable_worker_id: None,
             other_reporter_ids: Vec::new(),
             healthy_worker_count: 0,
+            last_recovery_time: Duration::ZERO,
         }
     }
 
@@ -185,7 +190,7 @@ impl Interruption {
     pub fn separates_members(&self) -> bool {
         let is_workers_fault =
             self.symptom.causes_restart() || matches!(self.symptom, Symptom::Preemption | Symptom::Cache(_));
-        self.attempt.is_shared && (!is_workers_fault || self.symptom.is_file_error())
+        self.attempt.is_shared && (!is_workers_fault || self.symptom.is_file_error() || self.is_abort())
     }
 
     /// A hung spill disk interrupts every query of its worker, so it is no error of the query's own accesses.
@@ -221,12 +226,12 @@ impl Interruption {
                 cause: Cause::Unresponsive,
                 ..
             } => reporter_id,
-            symptom => self.unreachable_worker_id.filter(|_| symptom.is_fault()),
+            symptom => self.unreachable_worker_id.filter(|_| symptom == Symptom::Unreachable),
         }
     }
 
-    fn is_crash(&self) -> bool {
-        matches!(self.symptom, Symptom::Crash(_))
+    fn is_abort(&self) -> bool {
+        self.symptom == Symptom::Abort
     }
 
     fn is_link_failure(&self) -> bool {
@@ -291,14 +296,15 @@ impl History {
             |suffix: String| Decision::Fail(Error::new(last.error.kind, format!("{}; {suffix}", last.error)));
         let fail_after = |count| fail_with(format!("the query has failed {count} times and is not retried"));
         let restart_after = |delay| Decision::Restart { delay, is_demoted: false };
-        let faults = self
-            .interruptions
-            .iter()
-            .filter(|entry| entry.symptom.is_fault() && !entry.symptom.is_file_error());
+        let faults = self.interruptions.iter().filter(|entry| {
+            entry.symptom.is_fault()
+                && !entry.symptom.is_file_error()
+                && entry.symptom != Symptom::ForeignAbort
+        });
         if let Some(count) = find_reached_limit(faults, MAX_FAULT_COUNT) {
             return fail_with(format!("faults have interrupted the query {count} times"));
         }
-        // Drains, slow workers and the needs of other queries never fail a query. Nothing else is retried without a limit.
+        // Drains, slow workers, and the needs and aborts of other queries never fail a query. Nothing else is retried without a limit.
         let entries = self.interruptions.iter().enumerate();
         let futile_count =
             entries.filter(|(index, entry)| entry.is_futile(&self.interruptions[..*index])).count();
@@ -307,6 +313,10 @@ impl History {
         }
         match last.symptom {
             Symptom::Storage { .. } if !last.is_storage_error() => restart_after(Duration::ZERO),
+            Symptom::Abort => match self.count_entries(Interruption::is_abort) {
+                count @ MAX_ABORT_COUNT.. if !last.attempt.is_shared => fail_after(count),
+                _ => restart_after(Duration::ZERO),
+            },
             _ if last.separates_members() => Decision::Requeue { is_demoted: true },
             Symptom::Storage { is_avoidable, .. } if last.symptom.is_file_error() => {
                 // An earlier outage says nothing about the file, and its reports count once.
@@ -342,12 +352,7 @@ impl History {
                 // In an outage, the query would otherwise use all its attempts before any later one had a turn.
                 Decision::Restart { delay, is_demoted: is_shared_storage }
             }
-            Symptom::Crash(_) if last.attempt.is_quarantined => {
-                fail_after(self.count_entries(Interruption::is_crash))
-            }
-            // The workers that fail together are gone by then, and one whose connection was reset is back.
-            Symptom::Crash(_) if self.is_quarantined() => restart_after(2 * RETRY_DELAY),
-            Symptom::Crash(_) | Symptom::Unreachable | Symptom::Drain | Symptom::Slowness => {
+            Symptom::ForeignAbort | Symptom::Unreachable | Symptom::Drain | Symptom::Slowness => {
                 restart_after(Duration::ZERO)
             }
             Symptom::Shortage(scratch, capacity)
@@ -400,10 +405,11 @@ impl History {
 
     pub fn derive_requirements(&self) -> Requirements {
         let mut requirements = Requirements::default();
-        let (mut restart_count, mut scratch_count) = (0, 0);
+        let (mut last_restart_time, mut scratch_count) = (None, 0);
         let narrowing_offset = self.find_narrowing_offset();
         for (index, entry) in self.interruptions.iter().enumerate() {
-            restart_count += usize::from(entry.symptom.causes_restart());
+            let is_restart = entry.symptom.causes_restart() && entry.symptom != Symptom::ForeignAbort;
+            let previous_time = is_restart.then(|| last_restart_time.replace(entry.noticed_at)).flatten();
             let mut max_member_count = 1;
             match entry.symptom {
                 _ if entry.separates_members() || entry.needs_all_workers() => {}
@@ -415,15 +421,15 @@ impl History {
                 Symptom::Shortage(_, capacity) | Symptom::Refusal(capacity) => {
                     requirements.insufficient_capacities.extend(capacity);
                 }
-                // Each further restart halves the query's groups, so that one fits between two faults.
-                symptom if symptom.causes_restart() && restart_count > 1 => {
+                // If no restart has completed between two faults, the query's groups are halved, so that one fits there.
+                _ if previous_time.is_some_and(|time| entry.last_recovery_time <= time) => {
                     max_member_count = entry.attempt.member_count.div_ceil(2).max(1);
                 }
                 _ => continue,
             }
             requirements.max_member_count = requirements.max_member_count.min(max_member_count);
         }
-        if self.count_entries(|entry| entry.is_crash() || entry.is_storage_error()) >= MAX_FAILURE_COUNT / 2 {
+        if self.count_entries(Interruption::is_storage_error) >= MAX_FAILURE_COUNT / 2 {
             requirements.max_member_count = 1;
         }
         requirements.resources =
@@ -442,13 +448,10 @@ impl History {
         }
         let denials = self.iterate_storage_errors().filter(|entry| entry.error.has_cause(Cause::Denied));
         requirements.denied_worker_ids = denials.flat_map(Interruption::iterate_storage_reporters).collect();
-        requirements.quarantine_cpu_time = self.get_clearing_cpu_time().filter(|_| self.is_quarantined());
         requirements.needs_all_workers = self.interruptions.iter().any(Interruption::needs_all_workers);
         if !requirements.needs_all_workers {
-            let loss_count = self
-                .count_entries(Interruption::is_crash)
-                .max(self.count_entries(|entry| entry.symptom == Symptom::Drain));
-            requirements.halving_count = loss_count.saturating_sub(MAX_FAILURE_COUNT - 2) as u32;
+            let drain_count = self.count_entries(|entry| entry.symptom == Symptom::Drain);
+            requirements.halving_count = drain_count.saturating_sub(MAX_FAILURE_COUNT - 2) as u32;
         }
         requirements
     }
@@ -497,35 +500,8 @@ impl History {
         self.interruptions.iter().rposition(Interruption::needs_all_workers).unwrap_or(0)
     }
 
-    /// Whether the query's next crash fails it.
-    fn is_quarantined(&self) -> bool {
-        self.count_entries(Interruption::is_crash) + 1 >= MAX_FAILURE_COUNT
-    }
-
-    /// Returns the CPU time past which an attempt shows that the query has not caused its crashes, if it has any.
-    pub fn get_clearing_cpu_time(&self) -> Option<Duration> {
-        self.interruptions
-            .iter()
-            .filter(|entry| entry.is_crash())
-            .map(|entry| 2 * entry.attempt.cpu_time)
-            .max()
-    }
-
-    /// Records that the query has not caused the crashes of the workers that are `is_cleared`. Returns whether it had any.
-    pub fn clear_crashes(&mut self, is_cleared: impl Fn(WorkerId) -> bool) -> bool {
-        let crashes = (self.interruptions.iter_mut())
-            .filter(|entry| matches!(entry.symptom, Symptom::Crash(worker_id) if is_cleared(worker_id)));
-        crashes.fold(false, |_, entry| {
-            entry.symptom = Symptom::Unreachable;
-            true
-        })
-    }
-
-    pub fn list_crashed_workers(&self) -> impl Iterator<Item = WorkerId> {
-        self.interruptions.iter().filter_map(|entry| match entry.symptom {
-            Symptom::Crash(worker_id) => Some(worker_id),
-            _ => None,
-        })
+    pub fn has_lost_worker(&self, worker_id: WorkerId) -> bool {
+        self.interruptions.iter().any(|entry| entry.find_unstable_worker() == Some(worker_id))
     }
 
     pub fn may_leave_slow_worker(&self) -> bool {

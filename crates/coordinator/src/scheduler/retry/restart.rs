@@ -29,6 +29,11 @@ impl Restart {
         self.wait_duration += TICK_INTERVAL;
     }
 
+    /// Starts the deadline again, because a fill is computing for the query.
+    pub fn reset_deadline(&mut self) {
+        (self.interruption.age, self.wait_duration) = (Duration::ZERO, Duration::ZERO);
+    }
+
     /// Returns the time for which the fault has affected the query.
     fn get_age(&self) -> Duration {
         let Interruption { age, attempt, .. } = self.interruption;
@@ -42,10 +47,9 @@ impl Restart {
         now < self.interruption.noticed_at + self.delay.max(RETRY_DELAY * u32::from(is_rejoin_expected))
     }
 
-    /// A quarantined query is overdue as late as possible, since it then preempts another one.
-    pub fn get_precedence(&self, is_quarantined: bool) -> Precedence {
+    pub fn get_precedence(&self) -> Precedence {
         let has_waited = self.wait_duration >= FAULT_TIMEOUT - MAX_DETECTION_DURATION;
-        if self.get_age() >= MAX_DETECTION_DURATION || has_waited && !is_quarantined {
+        if self.get_age() >= MAX_DETECTION_DURATION || has_waited {
             Precedence::OverdueRestart
         } else if self.is_demoted {
             Precedence::Normal

@@ -37,7 +37,8 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
             capacity,
         ),
         "refusal" => Symptom::Refusal(capacity),
-        "crash" => Symptom::Crash(worker_id),
+        "abort" => Symptom::Abort,
+        "foreign" => Symptom::ForeignAbort,
         "unreachable" => Symptom::Unreachable,
         "drain" => Symptom::Drain,
         "slow" => Symptom::Slowness,
@@ -53,11 +54,11 @@ fn parse_interruption(text: &str, now: Duration) -> Interruption {
         is_shared: has_modifier("shared"),
         member_count: if has_modifier("shared") { 12 } else { 1 },
         is_narrowed: has_modifier("narrowed"),
-        is_quarantined: has_modifier("quarantined"),
         ..Attempt::default()
     };
     let age = if has_modifier("ongoing") { now } else { Duration::ZERO };
-    Interruption { age, attempt, ..Interruption::new(symptom, error, now) }
+    let last_recovery_time = if has_modifier("recovered") { now } else { Duration::ZERO };
+    Interruption { age, attempt, last_recovery_time, ..Interruption::new(symptom, error, now) }
 }
 
 /// Parses interruptions that are a second apart. `N*` repeats one.
@@ -134,12 +135,13 @@ fn decides_each_retry_from_the_history() {
         ("100*preemption 100*drain cache", "requeue"),
         ("refusal", "fail: refusal"),
         ("refusal/larger", "requeue"),
-        ("2*crash", "restart after 0"),
-        ("3*crash", "restart after 2"),
-        ("3*crash crash/quarantined", "fail: crash; the query has failed 4 times and is not retried"),
-        ("3*crash unreachable/quarantined", "restart after 0"),
+        ("2*abort", "restart after 0"),
+        ("3*abort", "fail: abort; the query has failed 3 times and is not retried"),
+        ("abort/shared 2*abort", "fail: abort; the query has failed 3 times and is not retried"),
+        ("2*abort unreachable", "restart after 0"),
+        ("2*abort 13*unreachable 100*foreign", "restart after 0"),
         ("15*unreachable", "restart after 0"),
-        ("spill crash 14*unreachable", "fail: unreachable; faults have interrupted the query 16 times"),
+        ("spill abort 14*unreachable", "fail: unreachable; faults have interrupted the query 16 times"),
         ("40*unreachable/ongoing", "restart after 0"),
         ("15*unreachable 50*drain slow", "restart after 0"),
         ("15*unreachable 50*preemption/shared", "requeue"),
@@ -150,27 +152,25 @@ fn decides_each_retry_from_the_history() {
 
 #[test]
 fn derives_each_placement_from_the_history() {
-    // The largest group, the halvings of the workers, and whether the query is quarantined.
+    // The largest group, and the halvings of the workers.
     for (history, expected) in [
-        ("crash/shared", (MAX_MEMBER_COUNT, 0, false)),
-        ("5*preemption/shared store/shared", (MAX_MEMBER_COUNT, 0, false)),
-        ("2*unreachable/shared", (6, 0, false)),
-        ("crash/shared spill/shared", (1, 0, false)),
-        ("error/shared", (1, 0, false)),
-        ("denied/shared", (1, 0, false)),
-        ("3*crash", (1, 1, true)),
-        ("2*drain", (1, 0, false)),
-        ("5*drain", (1, 3, false)),
-        ("5*drain memory/narrowed", (1, 0, false)),
-        ("3*crash memory/narrowed", (1, 0, true)),
+        ("unreachable/shared", (MAX_MEMBER_COUNT, 0)),
+        ("15*unreachable/shared/recovered", (MAX_MEMBER_COUNT, 0)),
+        ("15*foreign/shared", (MAX_MEMBER_COUNT, 0)),
+        ("abort/shared", (1, 0)),
+        ("5*preemption/shared store/shared", (MAX_MEMBER_COUNT, 0)),
+        ("2*unreachable/shared", (6, 0)),
+        ("2*spill/shared", (1, 0)),
+        ("error/shared", (1, 0)),
+        ("denied/shared", (1, 0)),
+        ("2*abort", (1, 0)),
+        ("2*drain", (1, 0)),
+        ("5*drain", (1, 3)),
+        ("5*drain memory/narrowed", (1, 0)),
     ] {
-        let Requirements { max_member_count, halving_count, quarantine_cpu_time, .. } =
+        let Requirements { max_member_count, halving_count, .. } =
             parse_history(history).derive_requirements();
-        assert_eq!(
-            (max_member_count, halving_count, quarantine_cpu_time.is_some()),
-            expected,
-            "after {history}"
-        );
+        assert_eq!((max_member_count, halving_count), expected, "after {history}");
     }
 }
 
@@ -194,13 +194,4 @@ fn derives_the_avoided_workers_from_the_history() {
             "after {history}"
         );
     }
-}
-
-#[test]
-fn a_cleared_crash_ends_a_quarantine_but_stays_a_fault() {
-    let mut history = parse_history("12*unreachable crash1 crash2 crash3");
-    assert!(history.clear_crashes(|worker_id| worker_id == WorkerId(2)));
-    assert_eq!(history.derive_requirements().quarantine_cpu_time, None);
-    history.record_interruption(parse_interruption("unreachable", Duration::from_secs(20)));
-    assert!(matches!(history.decide_retry(), Decision::Fail(_)));
 }

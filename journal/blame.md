@@ -1,0 +1,23 @@
+# Which query a lost worker counts against
+
+**Problem.** A closed connection counted as a crash of every query that was computing. Two ended its sharing, three ended its use of the cache and put it in a
+quarantine on half of the workers, and a fourth there failed it. So each loss made the next attempt longer, and likelier to meet another loss.
+
+## Decisions
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| The evidence | The worker's signal handler names the execution of the faulting thread, and a networking thread sends that. The process dies when the coordinators have closed their connections, or after 2 s | A file for the next process: that may never start. All running executions: it blames the neighbours too |
+| Presence at several deaths | It only counts toward the 16 faults | A lower limit: a rack's failure looks the same, and every wide query is present at every death |
+| The limit | Three reports. A failed allocation may name an innocent task, and the first in a shared pass names all members | Four: without the quarantine, each neighbour would have one more attempt than before |
+| The neighbours | A reported abort of another execution counts toward no limit | A fault: six resubmissions would fail them |
+| Halving groups | Only if no restarted query has completed since the last fault | Never: a pass that is longer than the time between faults would fail all its members |
+| Avoiding workers | Only those with two faults. Such a query reads the other replicas | Each worker with one fault, from the third: under churn that is every query, and it ended the use of the cache |
+| A restart that needs fills | The fill's start is its next attempt, for the 60 s | Doing without after 15 s: its shuffle then slows the fill |
+
+The quarantine's last commit is c1bd3478.
+
+## Open
+
+- An abort on the only networking thread, one that leaves no heap for the report, and a kill by the kernel blame nobody. A query that causes those fails at its 16th
+  fault, and so do neighbours that it has interrupted as often. The quarantine told them apart.
