@@ -211,6 +211,21 @@ def test_a_segment_that_has_lost_most_files_is_replaced(cluster, tables):
     assert check_query(cluster).partition_cache_read_bytes < 0.85 * full_bytes
 
 
+def test_one_fill_adds_a_column_to_several_segments_and_both_replicas_get_it(cluster, tables):
+    check_query(cluster)
+    # The segments of 2,000 rows have the same hot keys as the first.
+    for index in range(2):
+        write_facts(tables, FILE_COUNT + index)
+        check_query(cluster)
+    fill_count, sql = count_fills(cluster), JOIN_SQL.replace("sum(amount)", "sum(amount * weight)")
+    assert check_query(cluster, sql).partition_cache_read_bytes > 0
+    assert count_fills(cluster) == fill_count + 1
+    wait_for_second_replicas(cluster, 4)
+    kill_worker(cluster, cluster.workers[0])
+    assert check_query(cluster, sql).partition_cache_read_bytes > 0
+    assert count_fills(cluster) == fill_count + 1
+
+
 def test_restarts_and_other_coordinators_need_no_fill(cluster):
     check_query(cluster)
     for process in [*cluster.workers, *cluster.coordinators]:

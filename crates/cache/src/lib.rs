@@ -23,7 +23,7 @@ use plimsoll_protocol::failure::{Cause, Resource};
 use plimsoll_protocol::{Error, error};
 pub use read::{CacheReader, RangeReader, ReadCounters, ReadSpec};
 pub use transfer::{TransferNetwork, TransferStream};
-pub use write::{CacheWriter, FillSpec};
+pub use write::{CacheWriter, FillSpec, SegmentRouter};
 
 #[cold]
 fn create_error(cause: Cause, reason: std::fmt::Arguments) -> Error {

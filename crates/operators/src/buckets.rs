@@ -9,6 +9,7 @@ use plimsoll_expr::Projection;
 use plimsoll_page::{Batch, CodedBatch, get_destination, hash_rows, mix, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
+use plimsoll_protocol::cache::piece::MAX_SEGMENT_FILE_COUNT;
 use plimsoll_protocol::cache::plan::{BucketAssignment, CacheKey};
 
 use crate::hot_keys::select_listed_hashes;
@@ -81,7 +82,8 @@ impl BucketAssigner {
         };
         let (files, positions) = (files.as_primitive::<Int32Type>(), positions.as_primitive::<Int64Type>());
         for row in select_listed_hashes(&hashes, &self.hot_hashes).set_indices() {
-            let bucket = get_spread_bucket(files.value(row), positions.value(row));
+            let bucket =
+                get_spread_bucket(files.value(row) % MAX_SEGMENT_FILE_COUNT as i32, positions.value(row));
             sections[row] = BUCKET_COUNT as i32 + i32::from(bucket);
         }
         Ok(sections)

@@ -51,9 +51,14 @@ fn build_cacheable_plan(
     CacheablePlan {
         candidates: plan.candidates.iter().cloned().zip(plan.tables.iter().cloned()).collect(),
         is_forced: plan.mode == CacheMode::Force,
-        plan_fill: Arc::new(|FillSpec { scan, assignment, fill, scanned_row_count, row_bytes }, shape| {
-            plan_fill(FillRequest { scan, assignment, fill, scanned_row_count, row_bytes }, shape)
-        }),
+        plan_fill: Arc::new(
+            |FillSpec { scan, assignment, fill, scanned_row_count, file_count, row_bytes }, shape| {
+                plan_fill(
+                    FillRequest { scan, assignment, fill, scanned_row_count, file_count, row_bytes },
+                    shape,
+                )
+            },
+        ),
         plan_with_cache: Arc::new(move |coverages, shape| {
             let (plan, pool, budget) = (plan.clone(), pool.clone(), budget.clone());
             Box::pin(async move {

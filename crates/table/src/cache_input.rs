@@ -125,7 +125,7 @@ impl CacheInput {
         columns: &[ScanColumn],
     ) -> Result<Vec<(Batch, u64)>> {
         let stride = row_counts.iter().sum::<u64>().div_ceil(SAMPLED_ROW_GROUP_COUNT as u64).max(1);
-        let mut row_groups = self.list_row_groups(file_indexes, columns)?;
+        let mut row_groups = self.list_row_groups(file_indexes, 0, columns)?;
         let (mut chosen, mut position) = (Vec::new(), stride / 2);
         while let Some(row_group) = row_groups.try_next().await? {
             position += row_group.rows.end - row_group.rows.start;
@@ -160,18 +160,22 @@ impl CacheInput {
         ScanSpec { table_name: table_name.into(), ..ScanSpec::from_columns([columns, &origin].concat()) }
     }
 
-    /// Lists the splits of [`Self::build_fill_scan`].
+    /// Lists the splits of [`Self::build_fill_scan`], which numbers the files from `first_index`.
     pub fn list_fill_splits(
         &self,
         file_indexes: &[usize],
+        first_index: usize,
         columns: &[ScanColumn],
     ) -> BoxStream<'static, Result<Split>> {
-        group_into_splits(stream::iter([self.list_row_groups(file_indexes, columns)]).try_flatten().boxed())
+        group_into_splits(
+            stream::iter([self.list_row_groups(file_indexes, first_index, columns)]).try_flatten().boxed(),
+        )
     }
 
     fn list_row_groups(
         &self,
         file_indexes: &[usize],
+        first_index: usize,
         columns: &[ScanColumn],
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
         let selector = self.create_selector(columns)?;
@@ -189,7 +193,7 @@ impl CacheInput {
             for row_group in selector.select_row_groups_within(&file, &footer, indexes)? {
                 let start = footer.row_groups[row_group.index].first_row_position as i64;
                 for mut part in selector.describe_row_group(&file, &row_group) {
-                    part.columns.push(ColumnSource::Constant(Scalar::Integer(index as i128)));
+                    part.columns.push(ColumnSource::Constant(Scalar::Integer((first_index + index) as i128)));
                     part.columns.push(ColumnSource::Sequence { start, step: 1 });
                     parts.push(Ok(part));
                 }

@@ -18,9 +18,6 @@ use crate::{PartitionCache, cache_error};
 pub trait TransferNetwork: Sync {
     /// Returns a stream whose other end is in [`PartitionCache::send_pieces`] of that very process.
     fn connect_to_peer<'a>(&'a self, peer: &'a Peer) -> BoxFuture<'a, Result<Box<dyn TransferStream>>>;
-
-    /// Waits until the transfer may go on after `byte_count` more bytes.
-    fn limit_rate(&self, byte_count: usize) -> BoxFuture<'_, ()>;
 }
 
 impl PartitionCache {
@@ -109,8 +106,7 @@ impl Receiver<'_> {
                 combined = Some((description, self.memory.reserve_bytes(manifest_bytes).await?));
             }
             while let Some((stripe, checksum)) = connection.read_message().await? {
-                let byte_count = self.receive_stripe(&mut connection, stripe, checksum).await?;
-                self.network.limit_rate(byte_count).await;
+                self.receive_stripe(&mut connection, stripe, checksum).await?;
             }
         }
         let Some((Description { header, idle_duration, age, manifest: Some(manifest) }, _)) = combined else {
@@ -128,13 +124,12 @@ impl Receiver<'_> {
         self.cache.publish_holding(&self.file, &header, now - idle_duration)
     }
 
-    /// Returns the stripe's size.
     async fn receive_stripe(
         &mut self,
         connection: &mut Connection,
         mut stripe: Stripe,
         checksum: u32,
-    ) -> Result<usize> {
+    ) -> Result<()> {
         grow_reservation(&mut self.index_reservation, stripe.measure_heap_bytes()).await?;
         if self.index_reservation.get_bytes() > MAX_INDEX_BYTES {
             return Err(cache_error!(QuotaExceeded, "the index of a copy exceeds {MAX_INDEX_BYTES} bytes"));
@@ -156,7 +151,7 @@ impl Receiver<'_> {
         }
         self.row_count += stripe.blocks.iter().map(|block| u64::from(block.row_count)).sum::<u64>();
         self.index.extend(encode_metadata(&stripe));
-        self.write_buffer(buffer, reservation).await.map(|()| byte_count)
+        self.write_buffer(buffer, reservation).await
     }
 
     async fn write_buffer(&self, buffer: WriteBuffer, reservation: Arc<Reservation>) -> Result<()> {

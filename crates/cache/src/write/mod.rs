@@ -5,6 +5,7 @@
 
 mod file_writer;
 mod order;
+mod router;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -30,6 +31,7 @@ use self::file_writer::{FileWriter, StripeBuilder};
 use self::order::{
     SORT_BYTES_PER_ROW, SortKeys, get_section_numbers, get_system_column, split_at_aligned_sections,
 };
+pub use self::router::SegmentRouter;
 use crate::format::{SECTION_NUMBER_COUNT, Section, SystemColumn};
 use crate::{PartitionCache, cache_error};
 

@@ -49,10 +49,6 @@ impl TransferNetwork for Network<'_> {
         });
         Box::pin(async { Ok(Box::new(tokio::io::join(changed, request_sink)) as _) })
     }
-
-    fn limit_rate(&self, _: usize) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
 }
 
 impl<'a> Network<'a> {

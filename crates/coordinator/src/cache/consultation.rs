@@ -15,7 +15,7 @@ use plimsoll_table::ScanEstimate;
 use super::Requester;
 use super::coverage::{Offer, Selection, choose_compaction};
 use super::fills::{FillPlanner, FillSource, PendingFill};
-use super::formation::{compute_target_row_count, form_segments};
+use super::formation::{compute_batch_row_count, compute_target_row_count, form_segments};
 use super::policy::FillProposal;
 use super::scan::{Readiness, Scan, compute_saving};
 use crate::cluster::Shared;
@@ -134,9 +134,8 @@ impl Consultation<'_> {
                 state.scheduler.replan_uncached_queries(&scan.layout, now);
             }
             let cpu_time = Duration::from_nanos(wait_cost as u64);
-            fill_ids.extend(
-                fills.into_iter().map(|fill| state.submit_fill(self.shared, fill, query_id, cpu_time, now)),
-            );
+            let max_row_count = compute_batch_row_count(&self.access);
+            fill_ids.extend(state.submit_fills(self.shared, fills, max_row_count, query_id, cpu_time, now));
             if !is_awaited {
                 return Answer::Uncached;
             }
@@ -216,13 +215,7 @@ impl Consultation<'_> {
             return Some(FillSource { segment: overlap.segment.clone(), scan: scan.clone(), file_indexes });
         }
         self.shared.update_state(|state, _| {
-            state
-                .cache
-                .fills
-                .values()
-                .map(|fill| &fill.source)
-                .find(|source| source.segment.id == overlap.segment.id)
-                .cloned()
+            state.cache.fills.values().find_map(|fill| fill.find_source(overlap.segment.id)).cloned()
         })
     }
 
@@ -240,7 +233,7 @@ impl Consultation<'_> {
         columns.retain(|id, column| source.scan.input.compute_column_id(column) == *id);
         let row_count = source.segment.row_count as f64 * bucket_fraction;
         PendingFill {
-            source,
+            sources: vec![source],
             columns,
             value_bytes: estimate_decoded_row_bytes(scan, estimate) / scan.columns.len() as f64,
             disk_bytes: (row_count * estimate_stored_row_bytes(scan, estimate)) as u64,
@@ -282,9 +275,9 @@ impl Consultation<'_> {
         self.shared.update_state(|state, now| {
             if state.scheduler.has_query(query_id) {
                 state.cache.policy.charge_fill(&scan.demand, if self.is_forced { 0.0 } else { cost });
-                for fill in fills {
-                    state.submit_fill(self.shared, fill, query_id, Duration::from_nanos(cost as u64), now);
-                }
+                let (max_row_count, cpu_time) =
+                    (compute_batch_row_count(&self.access), Duration::from_nanos(cost as u64));
+                state.submit_fills(self.shared, fills, max_row_count, query_id, cpu_time, now);
             }
         });
         Ok(())

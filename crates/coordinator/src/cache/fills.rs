@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use plimsoll_protocol::cache::piece::{ColumnId, Digest};
+use futures::StreamExt;
+use plimsoll_protocol::cache::piece::{BucketSet, ColumnId, Digest, MAX_SEGMENT_FILE_COUNT, SegmentId};
 use plimsoll_protocol::cache::plan::{BucketAssignment, CacheFill, CacheKey};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::QueryId;
@@ -23,12 +24,16 @@ use crate::cluster::{Shared, State};
 use crate::execution::{PlanningOutcome, spawn_unit_task};
 use crate::scheduler::{CacheUsage, UnitId};
 
+/// A fault loses all segments of a fill, and its receivers spill all but about one.
+const MAX_BATCH_LENGTH: usize = 4;
+
 /// What the planner needs for the plan of a fill.
 pub struct FillSpec {
     pub scan: ScanSpec,
     pub assignment: BucketAssignment,
     pub fill: CacheFill,
     pub scanned_row_count: u64,
+    pub file_count: u64,
     pub row_bytes: f64,
 }
 
@@ -44,7 +49,8 @@ pub struct FillSource {
 
 #[derive(Clone)]
 pub struct PendingFill {
-    pub source: FillSource,
+    /// At least one. They have the same layout and hot keys.
+    pub sources: Vec<FillSource>,
     /// They include those of the keys.
     pub columns: BTreeMap<ColumnId, ScanColumn>,
     /// The estimated bytes of one decoded value, and of all pieces.
@@ -59,40 +65,83 @@ pub struct PendingFill {
     pub planner: FillPlanner,
 }
 
+impl FillSource {
+    fn list_hot_hashes(&self) -> Vec<u64> {
+        self.segment.manifest.hot_keys.iter().map(|key| key.hash).collect()
+    }
+}
+
+impl PendingFill {
+    pub fn find_source(&self, segment_id: SegmentId) -> Option<&FillSource> {
+        self.sources.iter().find(|source| source.segment.id == segment_id)
+    }
+
+    fn count_rows(&self) -> u64 {
+        self.sources.iter().map(|source| source.segment.row_count).sum()
+    }
+
+    /// Whether one execution of at most `max_row_count` rows can fill the segments of both.
+    fn can_batch(&self, other: &Self, max_row_count: u64) -> bool {
+        self.sources.len() + other.sources.len() <= MAX_BATCH_LENGTH
+            && self.count_rows() + other.count_rows() <= max_row_count
+            && self.columns.keys().eq(other.columns.keys())
+            && self.sources[0].list_hot_hashes() == other.sources[0].list_hot_hashes()
+    }
+}
+
 impl State {
-    /// Returns the id under which `fill` runs. That is an earlier fill of its segment, if one can still take its columns.
-    pub(super) fn submit_fill(
+    /// Returns the ids under which `fills` run, which each have one segment. One joins an earlier fill of its segment if that
+    /// can still take its columns, and the others run in batches of up to `max_row_count` rows.
+    pub(super) fn submit_fills(
         &mut self,
         shared: &Arc<Shared>,
-        mut fill: PendingFill,
+        fills: Vec<PendingFill>,
+        max_row_count: u64,
         requester_id: QueryId,
         cpu_time: Duration,
         now: Duration,
-    ) -> QueryId {
-        fill.sponsor_ids.retain(|query_id| self.scheduler.has_query(*query_id));
-        for (&fill_id, other) in &mut self.cache.fills {
-            if other.source.segment.id == fill.source.segment.id
-                && fill
-                    .columns
-                    .iter()
-                    .all(|(id, column)| other.source.scan.input.compute_column_id(column) == *id)
-                && self.scheduler.replan_query(fill_id, now)
+    ) -> Vec<QueryId> {
+        let (mut fill_ids, mut batches) = (Vec::new(), Vec::<PendingFill>::new());
+        for mut fill in fills {
+            fill.sponsor_ids.retain(|query_id| self.scheduler.has_query(*query_id));
+            if let Some(fill_id) = self.extend_fill(&fill, now) {
+                fill_ids.push(fill_id);
+            } else if let Some(batch) = batches.iter_mut().find(|batch| batch.can_batch(&fill, max_row_count))
             {
-                other.columns.extend(fill.columns);
-                other.sponsor_ids.extend(fill.sponsor_ids);
-                other.disk_bytes = other.disk_bytes.max(fill.disk_bytes);
-                return fill_id;
+                batch.sources.extend(fill.sources);
+                batch.disk_bytes += fill.disk_bytes;
+            } else {
+                batches.push(fill);
             }
         }
-        let (fill_id, task_shared) = (QueryId(rand::random()), shared.clone());
-        self.cache.directory.add_segment(fill.source.segment.clone());
-        self.cache.fills.insert(fill_id, fill);
-        self.scheduler.submit_fill(fill_id, requester_id, cpu_time, now);
-        let replan = move |shape, _| {
-            std::future::ready(plan_fill(&task_shared, fill_id, shape).map(PlanningOutcome::Plan))
+        for fill in batches {
+            let (fill_id, task_shared) = (QueryId(rand::random()), shared.clone());
+            fill.sources.iter().for_each(|source| self.cache.directory.add_segment(source.segment.clone()));
+            self.cache.fills.insert(fill_id, fill);
+            self.scheduler.submit_fill(fill_id, requester_id, cpu_time, now);
+            let replan = move |shape, _| {
+                std::future::ready(plan_fill(&task_shared, fill_id, shape).map(PlanningOutcome::Plan))
+            };
+            spawn_unit_task(shared, self, UnitId::Query(fill_id), None, replan);
+            fill_ids.push(fill_id);
+        }
+        fill_ids
+    }
+
+    /// Adds the columns of `fill` to a pending fill of its segment, if one can still take them.
+    fn extend_fill(&mut self, fill: &PendingFill, now: Duration) -> Option<QueryId> {
+        let has_columns = |source: &FillSource| {
+            fill.columns.iter().all(|(id, column)| source.scan.input.compute_column_id(column) == *id)
         };
-        spawn_unit_task(shared, self, UnitId::Query(fill_id), None, replan);
-        fill_id
+        let (fill_id, other) = self.cache.fills.iter_mut().find(|(fill_id, other)| {
+            other.find_source(fill.sources[0].segment.id).is_some()
+                && other.sources.iter().all(has_columns)
+                && self.scheduler.replan_query(**fill_id, now)
+        })?;
+        other.columns.extend(fill.columns.clone());
+        other.sponsor_ids.extend(&fill.sponsor_ids);
+        other.disk_bytes = other.disk_bytes.max(fill.disk_bytes * other.sources.len() as u64);
+        Some(*fill_id)
     }
 
     /// Records the end of a query or a fill.
@@ -118,16 +167,17 @@ impl State {
             }
             return;
         };
-        let manifest = &fill.source.segment.manifest;
+        let manifest = &fill.sources[0].segment.manifest;
         tracing::debug!(
             table_name = manifest.table_name,
+            segment_count = fill.sources.len(),
             column_count = fill.columns.len(),
             ?error,
             ?statistics,
             "a fill ended"
         );
         if error.is_none()
-            && self.cache.fills.values().all(|other| other.source.scan.layout != manifest.layout)
+            && self.cache.fills.values().all(|other| other.sources[0].scan.layout != manifest.layout)
         {
             self.scheduler.replan_uncached_queries(&manifest.layout, now);
         }
@@ -151,33 +201,49 @@ impl State {
 fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<ExecutablePlan> {
     let found = shared.update_state(|state, _| {
         let ownership = state.find_cache_access(&[fill_id]).filter(|access| access.shape == shape)?.ownership;
-        let fill = state.cache.fills.get(&fill_id)?.clone();
-        let held = state.cache.directory.get_held_buckets(fill.source.segment.id, &ownership);
-        let buckets =
-            Some(held.find_missing_buckets(fill.columns.keys())).filter(|buckets| !buckets.is_empty())?;
-        Some((fill, held, buckets, ownership))
+        let mut fill = state.cache.fills.get(&fill_id)?.clone();
+        let (mut buckets, mut missing_ids) = (BucketSet::default(), BTreeSet::new());
+        fill.sources.retain(|source| {
+            let held = state.cache.directory.get_held_buckets(source.segment.id, &ownership);
+            let missing = held.find_missing_buckets(fill.columns.keys());
+            missing_ids.extend(fill.columns.keys().copied().filter(|id| !held.is_column_complete(id)));
+            buckets = buckets.compute_union(&missing);
+            !missing.is_empty()
+        });
+        (!buckets.is_empty()).then_some((fill, missing_ids, buckets, ownership))
     });
-    let (mut fill, held, buckets, ownership) =
+    let (mut fill, missing_ids, buckets, ownership) =
         found.ok_or_else(|| error!(Cancelled, "the fill is obsolete"))?;
-    let FillSource { segment, scan, file_indexes } = fill.source;
+    let (scanned_row_count, sources) = (fill.count_rows(), fill.sources);
+    let scan = &sources[0].scan;
     let key_ids = Vec::from_iter(scan.candidate.keys.iter().map(|key| scan.columns[key.column]));
-    fill.columns.retain(|id, _| key_ids.contains(id) || !held.is_column_complete(id));
+    fill.columns.retain(|id, _| key_ids.contains(id) || missing_ids.contains(id));
     let keys = scan.candidate.keys.iter().zip(&key_ids);
     let keys =
         keys.map(|(key, id)| CacheKey { column: fill.columns.range(..id).count(), ..key.clone() }).collect();
     let (column_ids, columns): (Vec<_>, Vec<_>) = fill.columns.into_iter().unzip();
-    let hot_hashes = segment.manifest.hot_keys.iter().map(|key| key.hash).collect();
+    let manifests = sources.iter().map(|source| source.segment.manifest.encode_manifest()).collect();
     let spec = FillSpec {
         scan: CacheInput::build_fill_scan(&scan.candidate.scan.table_name, &columns),
-        assignment: BucketAssignment { keys, hot_hashes, buckets: buckets.clone() },
-        fill: CacheFill { manifest: segment.manifest.encode_manifest(), columns: column_ids, buckets },
-        scanned_row_count: segment.row_count,
+        assignment: BucketAssignment {
+            keys,
+            hot_hashes: sources[0].list_hot_hashes(),
+            buckets: buckets.clone(),
+        },
+        fill: CacheFill { manifests, columns: column_ids, buckets },
+        scanned_row_count,
+        file_count: sources.iter().map(|source| source.file_indexes.len() as u64).sum(),
         row_bytes: fill.value_bytes * columns.len() as f64,
     };
     Ok(ExecutablePlan {
         plan: Arc::new((fill.planner)(spec, &shape)?),
         schema: Arc::new(Schema::empty()),
-        list_splits: Arc::new(move |_, _| scan.input.list_fill_splits(&file_indexes, &columns)),
+        list_splits: Arc::new(move |_, _| {
+            let lists = sources.iter().enumerate().map(|(index, FillSource { scan, file_indexes, .. })| {
+                scan.input.list_fill_splits(file_indexes, index * MAX_SEGMENT_FILE_COUNT, &columns)
+            });
+            futures::stream::iter(Vec::from_iter(lists)).flatten().boxed()
+        }),
         format_plan: |_, _, _| String::new(),
         mergeable: None,
         cacheable: None,

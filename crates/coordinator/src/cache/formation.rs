@@ -15,10 +15,13 @@ use plimsoll_protocol::{Result, bail};
 use super::coverage::{Segment, divide_files};
 use super::fills::FillSource;
 use super::scan::Scan;
+use crate::scheduler::CacheAccess;
 
 /// A worker's rows of a segment are sorted in its pool, beside those of other fills.
 const POOL_BYTES_PER_ROW: u64 = 96;
 const MAX_WORKER_ROW_COUNT: u64 = 16 << 20;
+/// One fill takes further segments until each worker sends this many rows to each other.
+const BATCH_ROWS_PER_PAIR: u64 = 50_000;
 /// A key is hot if it has this fraction of one worker's rows, and this many sampled ones.
 const HOT_KEY_DIVISOR: u64 = 8;
 const MIN_SAMPLED_HOT_ROW_COUNT: u64 = 16;
@@ -29,6 +32,13 @@ const MAX_CONCURRENT_SAMPLE_COUNT: usize = 4;
 
 pub fn compute_target_row_count(shape: ClusterShape) -> u64 {
     (shape.pool_bytes / POOL_BYTES_PER_ROW).clamp(1, MAX_WORKER_ROW_COUNT) * u64::from(shape.worker_count)
+}
+
+/// Returns the most rows of a fill of several segments. On a wide cluster one segment gives a worker too few splits to even out
+/// their speeds. The receivers' spill quotas must hold the rows.
+pub fn compute_batch_row_count(access: &CacheAccess) -> u64 {
+    let worker_count = u64::from(access.shape.worker_count);
+    (BATCH_ROWS_PER_PAIR * worker_count).min(access.spill_quota_bytes / POOL_BYTES_PER_ROW) * worker_count
 }
 
 /// Equal arguments give equal segments on every coordinator. If `is_forced`, small segments have hot keys too.

@@ -43,7 +43,8 @@ impl Holders {
         counts.map(|(connection, _)| *connection)
     }
 
-    /// Chooses among the workers of `mapped`, whose owners win ties. An unchanged choice is the same allocation.
+    /// Chooses among the workers of `mapped`, and of equal holders prefers one that is not slow, and then the owner.
+    /// An unchanged choice is the same allocation.
     pub fn choose_best_holders(&mut self, mapped: Arc<Ownership>) -> Arc<Ownership> {
         let last_choice =
             self.last_choice.take().filter(|(last_mapped, _)| Arc::ptr_eq(last_mapped, &mapped));
@@ -72,12 +73,10 @@ impl Holders {
         for (owner_connection, owner) in &mapped.owners {
             for bucket in owner.buckets.iterate_buckets() {
                 let counts = &self.piece_counts[usize::from(bucket)];
-                let own_count =
-                    counts.iter().find(|(other, _)| other == owner_connection).map_or(0, |entry| entry.1);
-                let better = counts.iter().filter(|(_, count)| *count > own_count);
-                let best = better
-                    .filter(|(other, _)| indexes.contains_key(other))
-                    .max_by_key(|(other, count)| (count, other));
+                let usable = counts.iter().filter(|(other, _)| indexes.contains_key(other));
+                let best = usable.max_by_key(|(other, count)| {
+                    (count, !mapped.owners[other].is_slow, other == owner_connection, other)
+                });
                 buckets[indexes[best.map_or(owner_connection, |(connection, _)| connection)]].push(bucket);
             }
         }

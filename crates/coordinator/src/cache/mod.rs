@@ -47,6 +47,9 @@ use crate::scheduler::{CacheAccess, Effect, Scheduler};
 /// How long queries wait for the pieces of one worker, before they fill them from the files.
 const HANDOVER_TIMEOUT: Duration = LEASE_DURATION;
 
+/// Second replicas wait while queries wait for fills of more bytes for each worker, whose links and disks they would take.
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+
 /// One segment of which some worker holds pieces.
 #[derive(Clone, Debug, Serialize)]
 pub struct SegmentInfo {
@@ -96,15 +99,13 @@ impl PartitionCache {
     }
 
     fn handle_tick(&mut self, scheduler: &Scheduler, now: Duration) {
-        self.directory.advance_tick(&self.fills.values().map(|fill| fill.source.segment.id).collect(), now);
-        self.replicator.advance_tick(
-            &mut self.directory,
-            &scheduler.buckets.map,
-            &scheduler.list_caching_workers(),
-            // Copies would take links and disks from the fills that queries wait for.
-            self.fills.values().any(|fill| !fill.requester_ids.is_empty()),
-            now,
-        );
+        let sources = self.fills.values().flat_map(|fill| &fill.sources);
+        self.directory.advance_tick(&sources.map(|source| source.segment.id).collect(), now);
+        let workers = scheduler.list_caching_workers();
+        let awaited = self.fills.values().filter(|fill| !fill.requester_ids.is_empty());
+        let is_deferred =
+            awaited.map(|fill| fill.disk_bytes).sum::<u64>() > MAX_APPEND_BYTES * workers.len() as u64;
+        self.replicator.advance_tick(&mut self.directory, &scheduler.buckets.map, &workers, is_deferred, now);
         self.layout_locks.retain(|_, lock| Arc::strong_count(lock) > 1);
     }
 
@@ -215,7 +216,7 @@ impl Cluster {
                 .iterate_entries()
                 .filter_map(|(_, entry)| Some((entry.segment.as_ref()?, entry.last_use_time)));
             for (segment, time) in
-                used.chain(state.cache.fills.values().map(|fill| (&fill.source.segment, now)))
+                used.chain(state.cache.fills.values().map(|fill| (&fill.sources[0].segment, now)))
             {
                 let use_time = use_times.entry(&segment.manifest.layout.table_url).or_default();
                 *use_time = time.max(*use_time);

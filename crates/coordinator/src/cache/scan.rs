@@ -88,7 +88,7 @@ impl Scan {
             columns.is_empty(),
             held.find_missing_buckets(&columns).count_buckets() as f64 / BUCKET_COUNT as f64,
         );
-        let fills = cache.fills.iter().filter(|(_, fill)| fill.source.segment.id == overlap.segment.id);
+        let fills = cache.fills.iter().filter(|(_, fill)| fill.find_source(overlap.segment.id).is_some());
         let useful = fills.clone().filter(|(_, fill)| {
             columns.extract_if(.., |column| fill.columns.contains_key(column)).count() > 0
         });

@@ -244,6 +244,29 @@ fn pieces_that_two_workers_hold_in_part_are_handed_over() {
 }
 
 #[test]
+fn a_slow_owner_keeps_only_the_buckets_that_no_other_worker_holds() {
+    let (mut directory, mut map, segment) =
+        (Directory::default(), BucketMap::default(), build_segment([(0, 1)]));
+    (0..2).for_each(|id| directory.add_worker(ConnectionId(id)));
+    let mut mapped = Arc::into_inner(build_ownership(&mut map, 0..2)).unwrap();
+    mapped.owners.get_mut(&ConnectionId(0)).unwrap().is_slow = true;
+    let mapped = Arc::new(mapped);
+    for (holder_id, expected_count) in [(None, BUCKET_COUNT / 2), (Some(0), BUCKET_COUNT), (Some(1), 0)] {
+        if let Some(id) = holder_id {
+            report_fill(
+                &mut directory,
+                &segment,
+                &build_ownership(&mut map, id..id + 1),
+                0,
+                &[build_column(0)],
+            );
+        }
+        let best = directory.holders.choose_best_holders(mapped.clone());
+        assert_eq!(best.owners[&ConnectionId(0)].buckets.count_buckets(), expected_count);
+    }
+}
+
+#[test]
 fn one_of_64_workers_moves_its_share_and_a_manifest_is_requested_once() {
     let (mut directory, mut map, segment) =
         (Directory::default(), BucketMap::default(), build_segment([(0, 1)]));

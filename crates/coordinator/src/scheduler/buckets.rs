@@ -46,6 +46,8 @@ pub struct Owner {
     node_id: NodeId,
     /// If not, it gets no buckets.
     pub has_cache: bool,
+    /// Whether it has at most half the full weight.
+    pub is_slow: bool,
     pub buckets: BucketSet,
 }
 
@@ -63,7 +65,15 @@ impl Ownership {
         let mut sets =
             BTreeMap::from_iter(weights.into_keys().zip(lists.into_iter().map(BucketSet::from_iter)));
         let owners = nodes.iter().map(|&(connection, node_id, has_cache)| {
-            (connection, Owner { node_id, has_cache, buckets: sets.remove(&node_id).unwrap_or_default() })
+            (
+                connection,
+                Owner {
+                    node_id,
+                    has_cache,
+                    is_slow: false,
+                    buckets: sets.remove(&node_id).unwrap_or_default(),
+                },
+            )
         });
         Self { owners: owners.collect() }
     }
@@ -145,15 +155,24 @@ impl BucketTracker {
         let nodes = processes.iter().zip(list_node_ids(processes));
         let nodes =
             Vec::from_iter(nodes.map(|(process, node_id)| (process.connection, node_id, process.has_cache)));
+        let slow_flags = processes.iter().map(|process| process.weight <= FULL_WEIGHT / 2);
         self.last_ownership.take_if(|(last_map, last)| {
             let last_nodes =
                 last.owners.iter().map(|(connection, owner)| (*connection, owner.node_id, owner.has_cache));
-            *last_map != self.map || !last_nodes.eq(nodes.iter().copied())
+            *last_map != self.map
+                || !last_nodes.eq(nodes.iter().copied())
+                || !last.owners.values().map(|owner| owner.is_slow).eq(slow_flags.clone())
         });
-        self.last_ownership
-            .get_or_insert_with(|| (self.map.clone(), Arc::new(Ownership::new(&self.map, &nodes))))
-            .1
-            .clone()
+        let (_, ownership) = self.last_ownership.get_or_insert_with(|| {
+            let mut ownership = Ownership::new(&self.map, &nodes);
+            ownership
+                .owners
+                .values_mut()
+                .zip(slow_flags)
+                .for_each(|(owner, is_slow)| owner.is_slow = is_slow);
+            (self.map.clone(), Arc::new(ownership))
+        });
+        ownership.clone()
     }
 
     /// `processes` is by partition. Only an execution on most of the nodes follows the map.

@@ -61,6 +61,8 @@ pub struct CacheAccess {
     pub ownership: Arc<Ownership>,
     /// What the owners hold together once the first of them is full.
     pub capacity_bytes: u64,
+    /// The smallest that an owner gives one query.
+    pub spill_quota_bytes: u64,
     pub may_wait: bool,
     /// Whether the query has already waited for fills, and so must not do without them for their cost.
     pub has_waited: bool,
@@ -95,6 +97,9 @@ impl Scheduler {
             has_waited,
             ownership: self.buckets.get_ownership(&processes),
             capacity_bytes: min_bytes.saturating_mul(caching.len() as u64),
+            spill_quota_bytes: self
+                .membership
+                .find_minimum(&caching, |worker| worker.status.query_spill_quota_bytes)?,
             may_wait,
         })
     }

@@ -121,10 +121,10 @@ pub enum CachedRows {
     Hot,
 }
 
-/// One fill: some columns and buckets of one segment.
+/// One fill: some columns and buckets of a batch of segments that have the same hot keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CacheFill {
-    pub manifest: EncodedManifest,
+    pub manifests: Vec<EncodedManifest>,
     /// The stage's first columns. The file index, position and section that [`BucketAssignment`] describes follow them.
     pub columns: Vec<ColumnId>,
     /// Each worker stores those that it owns, empty ones included.
@@ -132,7 +132,7 @@ pub struct CacheFill {
 }
 
 /// The input has the columns of a scan. Its last two are the `Int32` index of each row's file in the segment's
-/// manifest, and its `Int64` position in that file. The output adds the row's `Int32` *section*: its bucket, plus
+/// manifest, plus [`super::piece::MAX_SEGMENT_FILE_COUNT`] for each earlier segment of the fill, and its `Int64` position in that file. The output adds the row's `Int32` *section*: its bucket, plus
 /// [`crate::bucket_map::BUCKET_COUNT`] if it is spread.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BucketAssignment {

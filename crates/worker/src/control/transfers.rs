@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -23,9 +22,6 @@ use super::worker::Worker;
 
 /// The transfers for which a worker is the source at once.
 pub const SENDER_COUNT: usize = 4;
-/// The bytes a second, for each thread, at which a worker that has executions receives second replicas. Where a MB costs each
-/// end 5 ms, that is under a tenth of the CPU.
-const BUSY_RATE: f64 = 8e6;
 
 /// The transfers of one command.
 struct Order {
@@ -72,8 +68,7 @@ pub async fn run_orders(worker: Arc<Worker>) {
         };
         let mut outcome = TransferOutcome::default();
         for transfer in order.transfers.iter().take_while(|_| !order.frames.is_closed()) {
-            let network = Network { worker: &worker, is_rate_limited: transfer.is_second_replica };
-            let reception = worker.partition_cache.receive_pieces(transfer.clone(), &network, &worker.pool);
+            let reception = worker.partition_cache.receive_pieces(transfer.clone(), &*worker, &worker.pool);
             match order.cancellation.run_until_cancelled(reception).await {
                 Some(Ok(file_bytes)) => outcome.byte_count += file_bytes,
                 Some(Err(error)) => {
@@ -103,22 +98,8 @@ pub async fn answer_requests(worker: Arc<Worker>) {
     }
 }
 
-struct Network<'a> {
-    worker: &'a Worker,
-    is_rate_limited: bool,
-}
-
-impl TransferNetwork for Network<'_> {
+impl TransferNetwork for Worker {
     fn connect_to_peer<'a>(&'a self, peer: &'a Peer) -> BoxFuture<'a, Result<Box<dyn TransferStream>>> {
-        async { Ok(Box::new(self.worker.transport.dial_transfer(peer).await?) as Box<dyn TransferStream>) }
-            .boxed()
-    }
-
-    fn limit_rate(&self, byte_count: usize) -> BoxFuture<'_, ()> {
-        if !self.is_rate_limited || self.worker.is_idle() {
-            return std::future::ready(()).boxed();
-        }
-        let rate = BUSY_RATE * self.worker.config.get_thread_count() as f64;
-        tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate)).boxed()
+        async { Ok(Box::new(self.transport.dial_transfer(peer).await?) as Box<dyn TransferStream>) }.boxed()
     }
 }

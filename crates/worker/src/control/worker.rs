@@ -233,10 +233,6 @@ impl Worker {
         self.control.lock().state.has_connection()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.control.lock().state.is_idle()
-    }
-
     /// Returns why the worker gets no queries, if it does not.
     pub fn find_unready_reason(&self) -> Option<&'static str> {
         if self.draining.is_cancelled() {

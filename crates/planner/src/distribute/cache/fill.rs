@@ -1,4 +1,4 @@
-//! The plan of a fill, which shuffles the rows of one segment to the owners of their buckets.
+//! The plan of a fill, which shuffles the rows of some segments to the owners of their buckets.
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
@@ -14,6 +14,10 @@ use crate::cost::{CostModel, Size};
 use crate::distribute::Distributor;
 use crate::estimate::Estimator;
 
+/// A small fill is scanned by one thread for each of these, on the fastest workers. The others then only receive.
+const MIN_SPLIT_ROW_COUNT: u64 = 50_000;
+const MAX_SPLIT_FILE_COUNT: u64 = 16;
+
 pub struct FillRequest {
     /// It emits the stored columns, and then those that [`BucketAssignment`] requires.
     pub scan: ScanSpec,
@@ -21,13 +25,14 @@ pub struct FillRequest {
     pub fill: CacheFill,
     /// Of all buckets.
     pub scanned_row_count: u64,
+    pub file_count: u64,
     /// Of the stored columns, bit-packed.
     pub row_bytes: f64,
 }
 
 /// It must be called within a Tokio runtime, but does no I/O.
 pub fn plan_fill(request: FillRequest, shape: &ClusterShape) -> Result<QueryPlan> {
-    let FillRequest { scan, assignment, fill, scanned_row_count, row_bytes } = request;
+    let FillRequest { scan, assignment, fill, scanned_row_count, file_count, row_bytes } = request;
     let scanned = Size { row_count: scanned_row_count as f64, row_bytes };
     let kept_fraction = assignment.buckets.count_buckets() as f64 / BUCKET_COUNT as f64;
     let stored = Size { row_count: scanned.row_count * kept_fraction, row_bytes };
@@ -53,6 +58,9 @@ pub fn plan_fill(request: FillRequest, shape: &ClusterShape) -> Result<QueryPlan
         ),
         create_stage(NodeKind::Receive(StageId(0)), Output::Cache(fill.into())),
     ];
+    let split_count =
+        (scanned_row_count / MIN_SPLIT_ROW_COUNT).max(file_count.div_ceil(MAX_SPLIT_FILE_COUNT));
+    distributor.stages[0].width = cost_model.choose_scan_width(split_count);
     (distributor.scans, distributor.output_sizes) = (vec![scan], vec![stored; 2]);
     let cost = scanned.get_scan_cost() + stored.get_cache_store_cost();
     distributor.add_cost(cost, stored.add_row_addresses().get_state_bytes(), shape.worker_count);

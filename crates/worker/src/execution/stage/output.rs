@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
-use plimsoll_cache::{CacheWriter, FillSpec};
+use plimsoll_cache::{CacheWriter, FillSpec, SegmentRouter};
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::SOURCE_SCRATCH_BYTES;
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
+use plimsoll_protocol::cache::piece::EncodedManifest;
 use plimsoll_protocol::cache::plan::CacheFill;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
@@ -144,18 +145,25 @@ impl<'a> StageRunner<'a> {
             });
         let assignment =
             assignment.ok_or_else(|| error!(Internal, "the plan of a fill assigns no buckets"))?;
-        let spec = FillSpec {
-            manifest: fill.manifest.clone(),
-            columns: fill.columns.clone(),
-            types: root.node.types[..fill.columns.len()].to_vec(),
-            keys: assignment.keys.iter().map(|key| key.column).collect(),
-            buckets: fill.buckets.compute_intersection(&execution.list_owned_buckets(self.id)?),
+        let buckets = fill.buckets.compute_intersection(&execution.list_owned_buckets(self.id)?);
+        let create_writer = |manifest: &EncodedManifest| {
+            let spec = FillSpec {
+                manifest: manifest.clone(),
+                columns: fill.columns.clone(),
+                types: root.node.types[..fill.columns.len()].to_vec(),
+                keys: assignment.keys.iter().map(|key| key.column).collect(),
+                buckets: buckets.clone(),
+            };
+            CacheWriter::new(&execution.config.partition_cache, context, spec)
         };
-        let writer = CacheWriter::new(&execution.config.partition_cache, context, spec)?;
-        self.run_into(root, writer.clone(), context).await?;
-        self.create_lanes(context, &Pipeline::new(PipelineNode::new(writer.clone(), context), None))
-            .run_source(writer)
-            .await
+        let writers = fill.manifests.iter().map(create_writer).collect::<Result<Vec<_>>>()?;
+        self.run_into(root, Arc::new(SegmentRouter { writers: writers.clone() }), context).await?;
+        // The last segments are the likeliest to be in memory.
+        for writer in writers.into_iter().rev() {
+            let pipeline = Pipeline::new(PipelineNode::new(writer.clone(), context), None);
+            self.create_lanes(context, &pipeline).run_source(writer).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn write_result(
