@@ -444,3 +444,18 @@ def test_a_varied_burst_is_exact_on_an_empty_and_a_warm_cache(freight, tmp_path)
         assert count_fills(cluster, "failed") == 0
         cluster.check_memory_cap()
         cluster.wait_until_released()
+
+
+def test_a_join_with_a_narrow_range_of_keys_does_not_read_the_whole_cache(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"id": pa.arange(0, 10_000_000)}), data / "facts.parquet", row_group_size=100_000)
+    pq.write_table(pa.table({"id": range(1000)}), data / "keys.parquet")
+    sql = "SELECT max(n) FROM (SELECT id, count(*) AS n FROM facts GROUP BY id) counts"
+    read_bytes = []
+    with Cluster(ClusterConfig(data, 4, 1), tmp_path / "state") as cluster:
+        for mode, statement in [("force", sql), ("on", f"{sql} JOIN keys USING (id)")]:
+            with cluster.connect(options=f"-cpartition_cache={mode}") as connection:
+                query_id, _ = fetch_with_id(connection, statement)
+            usage_sql = f"SELECT partition_cache_read_bytes FROM system.queries WHERE query_id = '{query_id}'"
+            read_bytes.append(cluster.fetch_value(usage_sql))
+    assert read_bytes[1] < read_bytes[0] / 2

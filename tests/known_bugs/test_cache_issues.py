@@ -8,17 +8,21 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.session import fetch_with_id
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="costs ignore run-time pruning of row groups")
-def test_a_join_with_a_narrow_range_of_keys_does_not_read_the_whole_cache(tmp_path):
-    (data := tmp_path / "data").mkdir()
-    pq.write_table(pa.table({"id": pa.arange(0, 10_000_000)}), data / "facts.parquet", row_group_size=100_000)
-    pq.write_table(pa.table({"id": range(1000)}), data / "keys.parquet")
-    sql = "SELECT max(n) FROM (SELECT id, count(*) AS n FROM facts GROUP BY id) counts"
-    read_bytes = []
-    with Cluster(ClusterConfig(data, 4, 1), tmp_path / "state") as cluster:
-        for mode, statement in [("force", sql), ("on", f"{sql} JOIN keys USING (id)")]:
-            with cluster.connect(options=f"-cpartition_cache={mode}") as connection:
-                query_id, _ = fetch_with_id(connection, statement)
-            usage_sql = f"SELECT partition_cache_read_bytes FROM system.queries WHERE query_id = '{query_id}'"
-            read_bytes.append(cluster.fetch_value(usage_sql))
-    assert read_bytes[1] < read_bytes[0] / 2
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a segment with a removed file is formed anew")
+def test_a_new_column_is_shuffled_alone_after_a_file_is_removed(tmp_path):
+    (directory := tmp_path / "data/facts").mkdir(parents=True)
+    for index in range(20):
+        ids = range(index, 200_000, 20)
+        columns = {"id": ids, "label": [f"{value:0100}" for value in ids], "amount": ids}
+        pq.write_table(pa.table(columns), directory / f"{index}.parquet")
+    sql = "SELECT max(m) FROM (SELECT id, max(label || {}) AS m FROM facts GROUP BY id) labels"
+
+    def measure_shuffled_bytes(operand):
+        with cluster.connect(options="-cpartition_cache=force -cforce_distribution=hash") as connection:
+            query_id, _ = fetch_with_id(connection, sql.format(operand))
+        return cluster.fetch_value(f"SELECT shuffled_bytes FROM system.queries WHERE query_id = '{query_id}'")
+
+    with Cluster(ClusterConfig(directory.parent, 4, 1), tmp_path / "state") as cluster:
+        full_bytes = measure_shuffled_bytes("'x'")
+        (directory / "0.parquet").unlink()
+        assert measure_shuffled_bytes("amount::text") < 0.4 * full_bytes

@@ -71,6 +71,8 @@ pub struct KeyEstimate {
     pub matched_fraction: f32,
     /// The same, unless the probe keys refer to the build keys as a foreign key does.
     pub min_matched_fraction: f32,
+    /// The part of the probe's row groups that the range of the build keys does not exclude.
+    pub unpruned_fraction: f32,
 }
 
 /// A superset of an expression's values other than NULL.

@@ -23,6 +23,13 @@ impl Histogram {
         self.0.iter().map(measure_overlap).sum::<f64>() / self.0.len() as f64
     }
 
+    /// Returns the part of the rows whose ranges intersect `start` to `end`. One range may stand for several row groups, so
+    /// at least one counts.
+    pub fn measure_intersecting_groups(&self, (start, end): (f64, f64)) -> f64 {
+        self.0.iter().filter(|(low, high)| *low <= end && start <= *high).count().max(1) as f64
+            / self.0.len() as f64
+    }
+
     /// Returns random values, if `data_type` is an integer, date or timestamp type.
     pub fn draw_values(&self, data_type: &DataType) -> Option<ArrayRef> {
         let draw_value = |index: usize| {

@@ -156,7 +156,15 @@ impl Estimator {
             }
             _ => min_fraction,
         };
+        let unpruned_fraction = match (&probe_columns[..], &build_columns[..], &keys[..]) {
+            (&[probe], &[build], [key]) if *key == build_comparison(Function::Equal, probe, build) => {
+                let found = self.histograms.get(&probe).zip(self.get_column(build).bounds);
+                found.map_or(1.0, |(histogram, bounds)| histogram.measure_intersecting_groups(bounds))
+            }
+            _ => 1.0,
+        };
         KeyEstimate {
+            unpruned_fraction: unpruned_fraction as f32,
             hot_build_fraction: hot_fractions.reduce(f64::min).unwrap_or(0.0) as f32,
             build_key_count: self.estimate_group_count(&build_columns, row_counts[1]) as f32,
             matched_fraction: matched_fraction.min(1.0) as f32,

@@ -87,6 +87,6 @@ impl Distributor<'_> {
             is_sent: broadcast.is_some(),
             targets: list_targets(local),
         };
-        Some(PlannedFilter { step, broadcast, memory_bytes: size.folded_bytes, gain })
+        Some(PlannedFilter { step, broadcast, memory_bytes: size.folded_bytes, gain, pruning: None })
     }
 }

@@ -50,6 +50,8 @@ struct PlannedFilter {
     memory_bytes: f64,
     /// The cost that the filter saves, less its own.
     gain: f64,
+    /// The part of its targets' row groups that it keeps, and the cost of all their rows.
+    pruning: Option<(f64, f64)>,
 }
 
 impl Distributor<'_> {
@@ -62,6 +64,10 @@ impl Distributor<'_> {
             self.plan_filters(&stage.root, id, &mut filters);
         }
         self.state_bytes += filters.iter().flatten().map(|filter| filter.memory_bytes).sum::<f64>();
+        let prunings = filters.iter().flatten().filter_map(|filter| filter.pruning);
+        let costs =
+            prunings.map(|(fraction, cost)| self.total_cost - cost.min(self.total_cost) * (1.0 - fraction));
+        self.total_cost = costs.fold(self.total_cost, f64::min);
         // Filters on one scan save partly the same work, so their shares multiply.
         let get_kept_share =
             |filter: &PlannedFilter| (1.0 - filter.gain / self.total_cost).clamp(MIN_KEPT_COST_SHARE, 1.0);
@@ -109,7 +115,7 @@ impl Distributor<'_> {
     }
 
     fn plan_summary(&self, join: &FilteringJoin, comparison: Comparison) -> Option<PlannedFilter> {
-        let Comparison { probe_operand, function, build_operand } = comparison;
+        let Comparison { probe_operand, function, build_operand, unpruned_fraction } = comparison;
         let can_prune = |origin: &Origin| {
             let (table, columns) = (&self.tables[origin.scan], &self.scans[origin.scan].columns);
             let is_clustered = |index: usize| self.estimator.is_clustered(table, &columns[index].name);
@@ -121,7 +127,9 @@ impl Distributor<'_> {
             .into_iter()
             .filter(|origin| origin.has_splits)
             .filter(can_prune);
-        let targets = Vec::from_iter(origins.map(|mut origin| ComparisonTarget {
+        let origins = Vec::from_iter(origins);
+        let cost = origins.iter().map(|origin| origin.path_cost + origin.unfiltered_cost).sum();
+        let targets = Vec::from_iter(origins.into_iter().map(|mut origin| ComparisonTarget {
             scan: origin.scan,
             operand: origin.exprs.remove(0),
             function: function.clone(),
@@ -131,6 +139,7 @@ impl Distributor<'_> {
             broadcast: None,
             memory_bytes: 0.0,
             gain: 0.0,
+            pruning: Some((unpruned_fraction.into(), cost)),
         })
     }
 }
@@ -140,11 +149,17 @@ struct Comparison {
     probe_operand: Expr,
     function: Function,
     build_operand: Expr,
+    /// See [`plimsoll_protocol::runtime_filter::KeyEstimate::unpruned_fraction`].
+    unpruned_fraction: f32,
 }
 
 fn list_comparisons(join: &FilteringJoin) -> Vec<Comparison> {
+    let (keys, estimates) = (join.spec.keys.iter().enumerate(), &join.spec.estimates);
+    let first_index = usize::from(join.spec.keys.len() > 1);
     let mut comparisons =
-        Vec::from_iter(join.spec.keys.iter().filter(|key| !key.nulls_match).map(|key| Comparison {
+        Vec::from_iter(keys.filter(|(_, key)| !key.nulls_match).map(|(index, key)| Comparison {
+            unpruned_fraction:
+                estimates.get(first_index + index).map_or(1.0, |estimate| estimate.unpruned_fraction),
             probe_operand: Expr::Column(key.probe_column),
             function: Function::Equal,
             build_operand: Expr::Column(key.build_column),
@@ -168,6 +183,7 @@ fn list_comparisons(join: &FilteringJoin) -> Vec<Comparison> {
                             probe_operand: probe.clone(),
                             function,
                             build_operand,
+                            unpruned_fraction: 1.0,
                         });
                     }
                 }

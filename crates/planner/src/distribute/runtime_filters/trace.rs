@@ -25,6 +25,8 @@ pub struct Origin {
     pub row_count: f64,
     /// Of the work on the scan's rows, from their decoding up to the node at which the trace started.
     pub path_cost: f64,
+    /// Of reading the rows, which only pruning avoids.
+    pub unfiltered_cost: f64,
 }
 
 pub struct Tracer<'a> {
@@ -88,6 +90,7 @@ impl Tracer<'_> {
                     exprs,
                     row_count,
                     path_cost,
+                    unfiltered_cost: size.get_scan_cost() * 3.0 / 4.0,
                 }))
             }
             // The rows that the exchange spools for hot keys are an arbitrary part of those that it would send.
