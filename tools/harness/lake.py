@@ -5,11 +5,14 @@ import struct
 import uuid
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, date, datetime, time
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from psycopg.sql import Literal
 from pyiceberg import manifest
 from pyiceberg.table import Table
 from pyiceberg.table.refs import SnapshotRefType
@@ -173,9 +176,13 @@ def commit_manifest(table: Table, files: Sequence[Mapping[str, Any]]) -> None:
 
     parent, snapshot_id = table.snapshots()[-1], table.metadata.new_snapshot_id()
     sequence_number = table.metadata.next_sequence_number()
-    prefix = f"{table.location()}/metadata/snap-{snapshot_id}"
+    directory, file_id = f"{table.location()}/metadata", uuid.uuid4()
     with Writer(
-        table.spec(), table.schema(), table.io.new_output(f"{prefix}-m0.avro"), snapshot_id, "deflate"
+        table.spec(),
+        table.schema(),
+        table.io.new_output(f"{directory}/{file_id}-m0.avro"),
+        snapshot_id,
+        "deflate",
     ) as writer:
         for fields in files:
             defaults: dict[str, Any] = {"file_format": manifest.FileFormat.PARQUET, "partition": Record()}
@@ -188,7 +195,7 @@ def commit_manifest(table: Table, files: Sequence[Mapping[str, Any]]) -> None:
                     data_file=data_file,
                 )
             )
-    output = table.io.new_output(f"{prefix}.avro")
+    output = table.io.new_output(f"{directory}/snap-{snapshot_id}-0-{file_id}.avro")
     with manifest.write_manifest_list(
         2, output, snapshot_id, parent.snapshot_id, sequence_number, "deflate"
     ) as list_writer:
@@ -208,3 +215,50 @@ def commit_manifest(table: Table, files: Sequence[Mapping[str, Any]]) -> None:
     )
     table.catalog.commit_table(table, (), updates)
     table.refresh()
+
+
+# By column, its type and its values in the rows with the ids 1 and 2. The row with the id 3 has NULLs.
+WRITTEN_VALUES: dict[str, tuple[str, Any, Any]] = {
+    "flag": ("boolean", False, True),
+    "small": ("smallint", -32768, 32767),
+    "medium": ("integer", -2_000_000_001, 2**31 - 1),
+    "large": ("bigint", -(2**62) - 1, 2**63 - 1),
+    "single": ("real", -0.25, 1.5),
+    "ratio": ("double precision", -(2.0**100), 0.5),
+    "price": ("numeric(9, 2)", Decimal("-1.29"), Decimal("9999999.99")),
+    "amount": ("numeric(18, 0)", Decimal(-128), Decimal(10**18 - 1)),
+    "balance": ("numeric(38, 10)", Decimal("-1234567890123456789.0123456789"), Decimal("0.0000000128")),
+    "label": ("text", "a/b=c %20'\"", "größe " * 30),
+    "content": ("bytea", b"\x00\xff", b"\xff" * 5),
+    "day": ("date", date(1969, 12, 31), date(2026, 3, 1)),
+    "clock": ("time", time(0), time(23, 59, 59, 999_999)),
+    "local": ("timestamp", datetime(1969, 12, 31, 23, 59, 59, 999_999), datetime(2026, 3, 1, 0, 0, 0, 1)),
+    "instant": (
+        "timestamptz",
+        datetime(1900, 1, 1, 0, 30, tzinfo=UTC),
+        datetime(2026, 3, 1, 23, 0, 0, 1500, UTC),
+    ),
+}
+NESTED_ROWS_SQL = """
+    SELECT 1 AS id, ARRAY[1, NULL] AS numbers, ROW('a', ARRAY[1.5::numeric(4, 1)]) AS item,
+        map(ARRAY['k', 'l'], ARRAY[DATE '2026-03-01', NULL]) AS dates
+    UNION ALL SELECT 2, NULL, NULL, NULL
+"""
+NESTED_ROWS = [
+    (1, [1, None], {"f1": "a", "f2": [Decimal("1.5")]}, [("k", date(2026, 3, 1)), ("l", None)]),
+    (2, None, None, None),
+]
+
+
+def build_typed_rows(names: Sequence[str]) -> tuple[str, list[Row]]:
+    """Return a query of `id` and the columns `names` of `WRITTEN_VALUES`, and its rows."""
+    types, *values = zip(*(WRITTEN_VALUES[name] for name in names), strict=True)
+    rows = [(id_, *row) for id_, row in enumerate([*values, [None] * len(names)], 1)]
+    texts = [
+        ", ".join(
+            f"({Literal(value).as_string()})::{type_}"
+            for value, type_ in zip(row, ["integer", *types], strict=True)
+        )
+        for row in rows
+    ]
+    return f"SELECT * FROM (VALUES ({'), ('.join(texts)})) AS v (id, {', '.join(names)})", rows

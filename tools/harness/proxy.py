@@ -150,3 +150,28 @@ class HoldingProxy(Proxy):
                     self.has_request.set()
                     self.passes_to_target.wait()
                 target.sendall(data)
+
+
+class LosingProxy(Proxy):
+    """Forwards the first PUT request that has `marker`, and closes its connection before the reply."""
+
+    def __init__(self, target_port: int, marker: bytes) -> None:
+        self.marker, self.has_lost_reply = marker, False
+        super().__init__(target_port)
+
+    def serve_connection(self, client: socket.socket) -> None:
+        is_marked = threading.Event()
+
+        def forward_replies() -> None:
+            with suppress(OSError):
+                while (data := target.recv(1 << 16)) and not is_marked.is_set():
+                    client.sendall(data)
+                client.shutdown(socket.SHUT_RDWR)
+
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_replies)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"PUT") and self.marker in data and not self.has_lost_reply:
+                    self.has_lost_reply = True
+                    is_marked.set()
+                target.sendall(data)

@@ -34,6 +34,7 @@ pub use bind::{Binder, DateInput, LiteralSource, build_equality_key, list_functi
 pub use coded::{CodedPredicate, CodedProjection, computes_strings, has_coded_form};
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT, is_negative_zero};
 pub use functions::clear_pattern_cache;
+pub use functions::partition_transforms::encode_shortest_integer;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use numeric_extent::{NumericExtent, convert_from_numerics, convert_to_numerics};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};

@@ -9,6 +9,7 @@ mod bind;
 mod bloom_cost;
 mod cacheable;
 mod cost;
+mod data_files;
 mod declared_scale;
 mod distribute;
 mod error;
@@ -35,6 +36,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 pub use cacheable::{CacheablePlan, plan_with_cache};
+pub use data_files::plan_data_files;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;

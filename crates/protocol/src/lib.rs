@@ -6,6 +6,7 @@ pub mod bucket_map;
 pub mod cache;
 pub mod clock;
 pub mod control;
+pub mod data_files;
 pub mod error;
 pub mod exchange;
 pub mod execution;

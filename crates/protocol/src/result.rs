@@ -1,8 +1,11 @@
 //! How workers save the output of a query's last stage.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::data_files::DataFileSpec;
 use crate::execution::QueryId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +16,8 @@ pub struct ResultSpec {
     /// The limit on the bytes of all parts together.
     pub quota_bytes: u64,
     pub constraints: Vec<ColumnConstraint>,
+    /// If it is set, the rows go to these files, and `constraints` apply to them.
+    pub data_files: Option<Arc<DataFileSpec>>,
 }
 
 /// What a query that changes a table does with one row.

@@ -10,6 +10,7 @@ use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
 use crate::ParameterizedColumns;
 use crate::namespace::RelationName;
+use crate::parser::table_properties::TableProperties;
 use crate::uploads::{BufferedTable, LiteralRows};
 
 #[derive(Clone, Debug)]
@@ -83,6 +84,11 @@ pub enum Command {
         query: Query,
         location: String,
         format: Option<RowFormat>,
+    },
+    CopyToDirectory {
+        query: Query,
+        location: String,
+        partition_names: Vec<String>,
     },
     CopyFromClient {
         target: TargetName,
@@ -176,6 +182,7 @@ pub struct NewRelation {
     pub if_not_exists: bool,
     pub or_replace: bool,
     pub is_dropped_on_commit: bool,
+    pub properties: TableProperties,
 }
 
 #[derive(Clone, Debug)]
@@ -353,6 +360,7 @@ impl Command {
             | Self::Explain { query, .. }
             | Self::CopyToClient { query, .. }
             | Self::CopyToFile { query, .. }
+            | Self::CopyToDirectory { query, .. }
             | Self::Insert(Insertion { query, .. })
             | Self::CreateTable { query, .. } => Some(query),
             Self::ChangeRows(change) => Some(&change.query),

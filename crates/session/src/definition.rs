@@ -123,6 +123,9 @@ pub fn plan_removals(
 impl Execution<'_> {
     pub async fn run_writing_command(&self, command: &Command) -> Result<Response> {
         self.session.identity.require_role(Role::Writer, "this statement")?;
+        if let Some(tag) = Box::pin(self.run_lake_command(command)).await? {
+            return Ok(Response::Done(tag));
+        }
         let tag = match command {
             Command::CreateTable { target, query, has_data } => {
                 self.create_table(target, query, *has_data).await
@@ -348,7 +351,7 @@ impl Execution<'_> {
     }
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
-    async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
+    pub async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
         let namespace = self.resolver.get_namespace().await?;
         namespace.check_writable_schema(&target.name).await?;
         let key = namespace.locate_new_relation(&target.name)?;
@@ -360,7 +363,7 @@ impl Execution<'_> {
     }
 
     /// Returns false if `IF NOT EXISTS` has discarded the relation.
-    async fn add_relation(
+    pub async fn add_relation(
         &self,
         target: &NewRelation,
         definition: Definition,

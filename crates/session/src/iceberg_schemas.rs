@@ -1,4 +1,4 @@
-//! The namespaces of `--iceberg-catalog`, as read-only schemas. A schema of the store hides a namespace of its name.
+//! The namespaces of `--iceberg-catalog`, as schemas. A schema of the store hides a namespace of its name.
 //!
 //! A namespace exists for a coordinator once the catalog has named it. Each statement asks the catalog, and fails
 //! while that is down, since a name that it cannot verify could mean another table.
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_store::Catalog;
 use plimsoll_table::{RestCatalog, Revision, Table};
 
@@ -76,6 +76,21 @@ impl IcebergSchemas {
         match tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, refresh).await {
             Ok(Ok(outcome)) => outcome.err().is_none_or(|error| error.kind == ErrorKind::PermissionDenied),
             _ => false,
+        }
+    }
+
+    pub fn get_writable_catalog(&self) -> Option<&Arc<RestCatalog>> {
+        self.catalog.as_ref().filter(|catalog| catalog.is_writable())
+    }
+
+    /// Returns the error of a statement that cannot change the schema or table `name`.
+    pub fn build_change_error(&self, kind: &str, name: &str) -> Error {
+        match self.get_writable_catalog() {
+            Some(_) => error!(
+                Unsupported,
+                "{kind} \"{name}\" is in --iceberg-catalog, which supports only CREATE TABLE, DROP TABLE, and INSERT without RETURNING"
+            ),
+            None => error!(PermissionDenied, "{kind} \"{name}\" is in --iceberg-catalog, which is read-only"),
         }
     }
 

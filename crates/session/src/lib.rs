@@ -18,6 +18,7 @@ mod hidden_tables;
 mod iceberg_schemas;
 mod identity;
 mod interrupt;
+mod lake;
 mod local;
 mod locations;
 mod maintenance;
@@ -130,6 +131,7 @@ pub struct Session {
     /// Pays for the definitions of the temporary relations.
     temporary_charge: Mutex<Charge>,
     insert_buffer: InsertBuffer,
+    lake_commit: Mutex<Option<lake::LakeCommit>>,
     /// That of the running statement.
     interrupt: Interrupt,
     /// When the latest statement began to execute.
@@ -165,6 +167,7 @@ impl Session {
             transaction: None,
             catalog_transaction: Arc::default(),
             insert_buffer: InsertBuffer::default(),
+            lake_commit: Mutex::default(),
             interrupt: Interrupt::default(),
             statement_start: SystemTime::now(),
             statement_bytes: 0,
@@ -240,6 +243,7 @@ impl Session {
             self.check_transaction()?;
         }
         self.refresh_identity()?;
+        self.check_pending_lake_commit(&statement.command)?;
         self.count_statement(&statement.command);
         self.fix_snapshot(&statement.command).await?;
         match &statement.command {

@@ -126,6 +126,7 @@ impl LocalExecutor {
             column_names: Vec::new(),
             quota_bytes: MAX_RESULT_BYTES,
             constraints: Vec::new(),
+            data_files: None,
         };
         let stage_count = plan.stages.len() as u32;
         let spec = ExecutionSpec {

@@ -21,6 +21,7 @@ pub struct Locations {
     pub hidden_tables: HiddenTables,
     readable: Vec<String>,
     writable: Vec<String>,
+    writable_tables: Vec<String>,
     store_url: String,
     store_boundary: Boundary,
     link_cache: link_search::LinkCache,
@@ -44,7 +45,13 @@ impl Locations {
             normalize_roots("--external-location", &config.external_location, &[Overlap::Reserved]).await?;
         let writable =
             normalize_roots("--export-location", exports, &[Overlap::Reserved, Overlap::Unreserved]).await?;
-        let readable = [&data[..], &external, &writable].concat();
+        let writable_tables = normalize_roots(
+            "--writable-location",
+            &config.writable_location,
+            &[Overlap::Reserved, Overlap::Unreserved],
+        )
+        .await?;
+        let readable = [&data[..], &external, &writable, &writable_tables].concat();
         for url in readable.iter().filter(|url| is_local(url)) {
             // This records the location's mount before its first use, which reports any error.
             let (storage, url) = (store.get_storage().clone(), url.clone());
@@ -55,6 +62,7 @@ impl Locations {
             hidden_tables: HiddenTables::default(),
             readable,
             writable,
+            writable_tables,
             store_url: store.get_url().into(),
             store_boundary,
             link_cache: Default::default(),
@@ -106,6 +114,33 @@ impl Locations {
         match self.check_data_table(&url).await {
             Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
             outcome => outcome,
+        }
+    }
+
+    pub fn has_writable_tables(&self) -> bool {
+        !self.writable_tables.is_empty()
+    }
+
+    /// Returns the URL of a table's `location` in `--writable-location`.
+    async fn resolve_writable_table(&self, location: &str) -> Result<String> {
+        if !self.has_writable_tables() {
+            bail!(
+                PermissionDenied,
+                "location \"{location}\" is read-only, since there is no --writable-location"
+            );
+        }
+        let (url, target) =
+            self.resolve_location(location, &self.writable_tables, "--writable-location").await?;
+        if self.store_boundary.find_overlap(&target) == Overlap::Unreserved {
+            bail!(PermissionDenied, "location \"{location}\" is in --store");
+        }
+        check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    pub async fn is_writable_table(&self, url: &str) -> Result<bool> {
+        match self.resolve_writable_table(url).await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(false),
+            outcome => outcome.map(|_| true),
         }
     }
 

@@ -191,19 +191,27 @@ impl Namespace {
         }
     }
 
-    /// Fails if a new relation with `name` would go to a namespace of `--iceberg-catalog`.
-    pub async fn check_writable_schema(&self, name: &RelationName) -> Result<()> {
+    /// Returns the namespace of `--iceberg-catalog` to which a new relation with `name` would go, if any.
+    pub async fn find_iceberg_creation_schema<'a>(
+        &'a self,
+        name: &'a RelationName,
+    ) -> Result<Option<&'a str>> {
         for schema_name in name.schema.as_ref().map_or(&self.creation_path[..], std::slice::from_ref) {
             if !self.catalog.schemas.contains_key(schema_name)
                 && self.service.iceberg_schemas.has_schema(schema_name).await?
             {
-                bail!(
-                    PermissionDenied,
-                    "schema \"{schema_name}\" is in --iceberg-catalog, which is read-only"
-                );
+                return Ok(Some(schema_name));
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Fails if a new relation with `name` would go to a namespace of `--iceberg-catalog`.
+    pub async fn check_writable_schema(&self, name: &RelationName) -> Result<()> {
+        match self.find_iceberg_creation_schema(name).await? {
+            Some(schema_name) => Err(self.service.iceberg_schemas.build_change_error("schema", schema_name)),
+            None => Ok(()),
+        }
     }
 
     /// Returns the relation of the catalog that `name` means. It is `None` only with `if_exists`.
@@ -213,9 +221,11 @@ impl Namespace {
         if_exists: bool,
     ) -> Result<Option<RelationKey>> {
         if self.is_iceberg_table(name).await? {
-            bail!(PermissionDenied, "table \"{}\" is in --iceberg-catalog, which is read-only", name.name);
+            return Err(self.service.iceberg_schemas.build_change_error("table", &name.name));
         }
-        if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema()) {
+        if let Some(schema_name) = name.schema.as_ref().filter(|_| !if_exists || name.has_builtin_schema())
+            && !self.service.iceberg_schemas.has_cached_name(schema_name)
+        {
             self.get_changeable_schema(schema_name)?;
         }
         match self.find_relation(name).await? {

@@ -150,14 +150,14 @@ impl Session {
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
         if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
             return rows
-                .infer_parameter_types(&resolver, &self.resolve_target(&resolver, target).await?, types)
+                .infer_parameter_types(&resolver, &self.describe_target(&resolver, target).await?, types)
                 .await;
         }
         let binding = async {
             let mut query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await?;
             if let Command::Insert(insertion) = &statement.command {
                 query.insertion_target =
-                    Some(self.resolve_target(&resolver, &insertion.target).await?.insertion);
+                    Some(self.describe_target(&resolver, &insertion.target).await?.insertion);
             }
             if let Command::ChangeRows(change) = &statement.command {
                 query.insertion_target = Some(self.resolve_change(&resolver, change).await?.insertion);

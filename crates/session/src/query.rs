@@ -291,13 +291,14 @@ impl Execution<'_> {
         self.session.service.cluster.run_query(self.handle, replan, submission).await
     }
 
-    fn build_client_spec(&self) -> ResultSpec {
+    pub fn build_client_spec(&self) -> ResultSpec {
         let quota_bytes = self.session.service.config.result_quota.as_u64();
         ResultSpec {
             target: ResultTarget::Client,
             column_names: Vec::new(),
             quota_bytes,
             constraints: Vec::new(),
+            data_files: None,
         }
     }
 

@@ -43,11 +43,15 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
     pub external_location: Vec<String>,
 
-    /// URL of an Iceberg REST catalog, whose namespaces appear as read-only schemas
+    /// Directories or S3 URLs in which SQL may create and write Delta tables, and which it may read
+    #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
+    pub writable_location: Vec<String>,
+
+    /// URL of an Iceberg REST catalog, whose namespaces appear as schemas
     #[arg(long, value_name = "URL")]
     pub iceberg_catalog: Option<String>,
 
-    /// File of NAME=VALUE lines for --iceberg-catalog, such as warehouse, token, credential and scope
+    /// File of NAME=VALUE lines for --iceberg-catalog, such as warehouse, token, credential and writable
     #[arg(long, value_name = "FILE")]
     pub iceberg_properties_file: Option<PathBuf>,
 

@@ -84,6 +84,18 @@ pub fn find_column_index(table_name: &str, columns: &[Column], name: &str) -> Re
     index.ok_or_else(|| error!(UndefinedColumn, "table \"{table_name}\" has no column \"{name}\""))
 }
 
+pub fn find_listed_indexes(table_name: &str, columns: &[Column], names: &[String]) -> Result<Vec<usize>> {
+    let mut indexes = Vec::new();
+    for name in names {
+        let index = find_column_index(table_name, columns, name)?;
+        if indexes.contains(&index) {
+            bail!(DuplicateColumn, "column \"{name}\" specified more than once");
+        }
+        indexes.push(index);
+    }
+    Ok(indexes)
+}
+
 pub fn list_constraints(columns: &[Column]) -> Vec<ColumnConstraint> {
     let constraints = columns.iter().enumerate().map(|(column_index, column)| ColumnConstraint {
         column_index,
@@ -112,6 +124,7 @@ impl Execution<'_> {
             column_names: columns.iter().map(|column| column.stored_name.clone()).collect(),
             quota_bytes: service.config.table_quota.as_u64(),
             constraints: list_constraints(columns),
+            data_files: None,
         })
     }
 

@@ -138,7 +138,10 @@ impl Session {
         match (&self.transaction, &statement.command) {
             (
                 Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
-                Command::CreateTable { .. } | Command::Insert(_) | Command::ChangeRows(_),
+                Command::CreateTable { .. }
+                | Command::CreateEmptyTable { .. }
+                | Command::Insert(_)
+                | Command::ChangeRows(_),
             ) if !statement.has_returning_clause() => self.end_implicit_transaction(interrupt).await,
             _ => Ok(()),
         }
@@ -246,6 +249,7 @@ impl Session {
     /// If the commit fails, the transaction is rolled back.
     async fn commit_transaction(&mut self) -> Result<()> {
         self.write_buffered_rows().await.inspect_err(|_| self.abort_transaction())?;
+        self.run_lake_commit().await.inspect_err(|_| self.abort_transaction())?;
         self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
         self.settings.current = self.settings.committed.clone();
         self.transaction = None;
@@ -413,7 +417,7 @@ impl Session {
     fn restore_savepoint(&mut self, savepoint: &Savepoint) {
         self.settings = savepoint.settings.clone();
         // Its rows are from after the last savepoint.
-        self.insert_buffer = Default::default();
+        (self.insert_buffer, self.lake_commit) = Default::default();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
         if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));

@@ -54,6 +54,7 @@ impl Session {
             | Command::CopyToClient { .. }
             | Command::Explain { .. }
             | Command::CopyToFile { .. }
+            | Command::CopyToDirectory { .. }
             | Command::CreateTable { .. }
             | Command::Insert(_)
             | Command::ChangeRows(_) => MAX_RUN_COUNT,

@@ -6,6 +6,7 @@ pub mod access;
 pub mod block_checksums;
 mod blocking;
 mod bucket_listing;
+mod commit;
 mod credentials;
 pub mod deletion_vector;
 mod descriptors;
@@ -24,6 +25,7 @@ mod response;
 mod state_directory;
 mod throttle;
 mod timer;
+mod writes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -41,6 +43,7 @@ use tokio::runtime::Handle;
 use crate::access::AccessTracker;
 pub use crate::blocking::{MAX_LINK_COUNT, run_file_access, spawn_file_access};
 use crate::bucket_listing::ListingConnector;
+pub use crate::commit::commit_content;
 use crate::credentials::RetainedCredentials;
 pub use crate::descriptors::DescriptorPermits;
 pub use crate::errors::{

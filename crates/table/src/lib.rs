@@ -43,7 +43,11 @@ pub use deletion::{Deletion, VECTOR_FRAME_BYTES};
 pub use directory::{DataDirectory, Declaration, WidenedColumn, may_affect_table};
 pub use estimate::ScanEstimate;
 pub use file::{File, FileId};
-pub use lake::{AntiJoin, RestCatalog, Revision, SEQUENCE_COLUMN};
+pub use lake::write::{
+    Committer, DEFAULT_FILE_BYTES, FileLayout, LakeWrite, NewColumn, NewTable, PartitionTransform,
+    WriteColumn,
+};
+pub use lake::{AntiJoin, DeltaTable, IcebergTable, RestCatalog, Revision, SEQUENCE_COLUMN};
 pub use managed::ManagedTable;
 pub use pinned::PinnedTable;
 pub use record::{FileRecord, FileStatistics};

@@ -130,6 +130,7 @@ impl Coordinator {
             column_names: Vec::new(),
             quota_bytes: 0,
             constraints: Vec::new(),
+            data_files: None,
         };
         // Each user has one session, and the name says what priority an administrator has set.
         let session_id = user_name.bytes().fold(0, |id, byte| id << 8 | u64::from(byte));

@@ -15,6 +15,7 @@ mod nested;
 mod number_template;
 mod numeric;
 mod object_id;
+pub(crate) mod partition_transforms;
 mod percent_formats;
 mod regex;
 mod series;
@@ -302,6 +303,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         numeric::OVERLOADS,
         numeric::PRIVATE_OVERLOADS,
         regex::OVERLOADS,
+        partition_transforms::OVERLOADS,
         percent_formats::OVERLOADS,
         sketch::OVERLOADS,
         time_units::OVERLOADS,
@@ -323,6 +325,7 @@ pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
             nested::OVERLOADS,
             object_id::OVERLOADS,
             numeric::PRIVATE_OVERLOADS,
+            partition_transforms::OVERLOADS,
         ];
         !private.into_iter().flatten().any(|overload| overload.name == name)
     })

@@ -205,7 +205,11 @@ impl Binder<'_> {
             }
             LogicalPlan::Sort(sort) => {
                 let (mut bound, scope) = self.bind_input(&sort.input)?;
-                bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
+                let keeps_order = crate::data_files::has_batch_tag(&sort.expr) && !bound.order.is_empty();
+                let keys = &sort.expr[..sort.expr.len() - usize::from(keeps_order)];
+                let order = self.bind_order(keys, &scope, &mut bound.relation)?;
+                bound.order.retain(|key| keeps_order && order.iter().all(|other| other.column != key.column));
+                bound.order.splice(..0, order);
                 Ok(bound)
             }
             LogicalPlan::Limit(limit) => {

@@ -16,8 +16,8 @@ use plimsoll_store::{Definition, Overlap, Role};
 
 use super::Locations;
 use super::link_search::{LinkTargets, SearchStep, StepOutcome, find_mount, format_file_url};
-use crate::Session;
 use crate::namespace::Namespace;
+use crate::{Identity, Session};
 
 /// A location is on another, hung mount if it has not answered after this many answers for the export's own path.
 const PROBE_COUNT: usize = 6;
@@ -76,18 +76,36 @@ impl Session {
 
     /// Returns the URL of `location`. Fails if a file there would change a table that the user does not own.
     pub(crate) async fn resolve_export(&self, location: &str) -> Result<String> {
-        let locations = &self.service.locations;
         let identity = self.read_current_identity().await?;
         identity.require_role(Role::Writer, "this statement")?;
-        let url = locations.resolve_writable(location).await?;
-        if identity.role == Role::Administrator {
-            return Ok(url);
+        let url = self.service.locations.resolve_writable(location).await?;
+        self.check_affected_tables(&identity, &url).await.map(|()| url)
+    }
+
+    /// Like [`Self::resolve_export`], for the directory of a Delta or Iceberg table.
+    pub(crate) async fn resolve_lake_location(&self, location: &str) -> Result<String> {
+        let locations = &self.service.locations;
+        let url = locations.resolve_writable_table(location).await?;
+        // The table would stop the writes of all other users.
+        if self.identity.role != Role::Administrator && locations.writable_tables.contains(&url) {
+            bail!(
+                PermissionDenied,
+                "all writers share --writable-location {url}: use a subdirectory, or be an administrator"
+            );
         }
-        let paths = [locations.store_boundary.canonicalize_location(&url).await?, url.as_str().into()];
-        let (export, namespace) = (
-            Export { start_time: Instant::now(), locations, url: &url, paths },
-            self.read_namespace().await?,
-        );
+        self.resolve_table_location(&url).await?;
+        self.check_affected_tables(&self.identity, &url).await.map(|()| url)
+    }
+
+    /// Fails if a write at `url` would change a table that `identity` does not own.
+    pub(crate) async fn check_affected_tables(&self, identity: &Identity, url: &str) -> Result<()> {
+        let locations = &self.service.locations;
+        if identity.role == Role::Administrator {
+            return Ok(());
+        }
+        let paths = [locations.store_boundary.canonicalize_location(url).await?, url.into()];
+        let (export, namespace) =
+            (Export { start_time: Instant::now(), locations, url, paths }, self.read_namespace().await?);
         locations.link_cache.remove_expired_searches();
         let mut tables = export.list_protected_data_tables(&namespace).await?;
         for (key, relation) in namespace.catalog.list_relations() {
@@ -98,8 +116,7 @@ impl Session {
         }
         let checks =
             Vec::from_iter(tables.iter().map(|(name, table_url)| export.check_table(name, table_url)));
-        stream::iter(checks).buffer_unordered(RESOLUTION_CONCURRENCY).try_collect::<()>().await?;
-        Ok(url)
+        stream::iter(checks).buffer_unordered(RESOLUTION_CONCURRENCY).try_collect().await
     }
 }
 

@@ -13,6 +13,8 @@ use crate::export_name::ExportName;
 use crate::namespace::{RelationName, quote_name};
 use crate::settings::parse_boolean;
 
+const PARTITION_OPTION: &str = "partition_by";
+
 type Options = HashMap<String, String>;
 /// The options whose values are names of columns.
 type ColumnOptions = HashMap<&'static str, Vec<String>>;
@@ -33,10 +35,15 @@ pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
     };
     tokens.expect_words("to")?;
     let location = (!tokens.take_words("stdout")).then(|| tokens.parse_string()).transpose()?;
-    let format = match parse_options(tokens)? {
-        (options, column_options) if column_options.is_empty() => build_format(options, location.as_deref())?,
-        _ => bail!(Unsupported, "COPY TO does not support the FORCE options"),
-    };
+    let (options, mut column_options) = parse_options(tokens)?;
+    let partition_names = column_options.remove(PARTITION_OPTION);
+    if !column_options.is_empty() {
+        bail!(Unsupported, "COPY TO does not support the FORCE options");
+    }
+    let format = build_format(options, location.as_deref())?;
+    if partition_names.is_some() && (location.is_none() || format.is_some()) {
+        bail!(Unsupported, "COPY with PARTITION_BY writes only Parquet, and only to a location");
+    }
     if let Some(statement) = parse_wrapped_statement(&sql)? {
         return match (location, format) {
             (None, Some(format)) => Ok(Command::CopyOutput { statement: statement.into(), format }),
@@ -45,6 +52,9 @@ pub fn parse_copy(tokens: &mut Tokens) -> Result<Command> {
     }
     let query = parse_query(&sql)?;
     match (location, format) {
+        (Some(location), _) if let Some(partition_names) = partition_names => {
+            Ok(Command::CopyToDirectory { query, location, partition_names })
+        }
         (Some(location), format) => Ok(Command::CopyToFile { query, location, format }),
         (None, Some(format)) => Ok(Command::CopyToClient { query, format }),
         (None, None) => bail!(Unsupported, "COPY TO STDOUT does not support Parquet; copy to a location"),
@@ -113,7 +123,7 @@ fn parse_options(tokens: &mut Tokens) -> Result<(Options, ColumnOptions)> {
 
 /// Returns whether such an option was next.
 fn parse_column_option(tokens: &mut Tokens, options: &mut ColumnOptions) -> Result<bool> {
-    for name in ["force_null", "force_not_null", "force_quote"] {
+    for name in ["force_null", "force_not_null", "force_quote", PARTITION_OPTION] {
         if let Some(spelling) = tokens.take_any(&[name, &name.replace('_', " ")]) {
             let column_names = match spelling == name {
                 _ if name == "force_quote" => bail!(Unsupported, "COPY option \"{name}\" is not supported"),
@@ -135,6 +145,9 @@ fn parse_input_format(tokens: &mut Tokens) -> Result<InputFormat> {
         );
     }
     let (mut options, mut column_options) = parse_options(tokens)?;
+    if column_options.contains_key(PARTITION_OPTION) {
+        bail!(Unsupported, "COPY FROM does not support PARTITION_BY");
+    }
     // Committed rows are visible to all transactions anyway.
     options.remove("freeze");
     let encoding = options

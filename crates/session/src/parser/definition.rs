@@ -4,6 +4,7 @@ use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Role, TEMPORARY_SCHEMA};
 
+use super::table_properties::parse_table_properties;
 use super::tables::{parse_alteration, parse_column_declaration, parse_external_column};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
@@ -102,6 +103,7 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         if_not_exists,
         or_replace,
         is_dropped_on_commit: false,
+        properties: Default::default(),
     };
     if is_temporary {
         target.name.make_temporary()?;
@@ -113,6 +115,7 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
         let like_clause = tokens.take_words("( like").then(|| parse_like_clause(tokens)).transpose()?;
         let columns =
             if like_clause.is_some() { Vec::new() } else { tokens.parse_list(parse_column_declaration)? };
+        target.properties = parse_table_properties(tokens)?;
         if tokens.take_words("on commit") {
             let action = tokens
                 .take_any(&["drop", "preserve rows"])

@@ -8,6 +8,7 @@ pub mod insertion;
 mod row_changes;
 mod setting_calls;
 pub mod spelling;
+pub mod table_properties;
 pub mod tables;
 pub mod tokens;
 

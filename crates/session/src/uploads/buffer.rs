@@ -166,6 +166,9 @@ impl Session {
         {
             return Ok(rows.map(|batches| (cached.target.clone(), batches)));
         }
+        if Box::pin(self.prepare_lake_append(&resolver, &insertion.target)).await?.is_some() {
+            return Ok(None);
+        }
         let target = Arc::new(self.resolve_target(&resolver, &insertion.target).await?);
         let rows = self.convert_values(&resolver, insertion, &target, parameters).await?;
         Ok(rows.map(|batches| (target, batches)))

@@ -23,7 +23,7 @@ use crate::definition::get_owned_relation;
 use crate::managed_table::get_data_type;
 use crate::namespace::quote_name;
 use crate::resolver::{Purpose, Resolver};
-use crate::table_writes::{find_column_index, get_writable_columns, list_constraints};
+use crate::table_writes::{find_listed_indexes, get_writable_columns, list_constraints};
 
 const MAX_BATCH_DEFAULT_BYTES: usize = 512 << 10;
 /// The size of a volatile default can vary.
@@ -72,14 +72,8 @@ impl Session {
         let key = namespace.find_changeable_relation(&name.table, true).await?;
         let key = key.ok_or_else(|| name.table.build_missing_error())?;
         let relation = get_owned_relation(&namespace.catalog, &self.identity, &key)?;
-        let (columns, mut listed_indexes) = (get_writable_columns(&key.name, relation)?, Vec::new());
-        for name in &name.column_names {
-            let index = find_column_index(&key.name, columns, name)?;
-            if listed_indexes.contains(&index) {
-                bail!(DuplicateColumn, "column \"{name}\" specified more than once");
-            }
-            listed_indexes.push(index);
-        }
+        let columns = get_writable_columns(&key.name, relation)?;
+        let listed_indexes = find_listed_indexes(&key.name, columns, &name.column_names)?;
         resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await
     }
 }

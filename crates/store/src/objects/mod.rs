@@ -2,7 +2,6 @@
 
 pub(crate) mod boundary;
 pub(crate) mod clock;
-pub(crate) mod commit;
 pub(crate) mod document;
 pub(crate) mod format;
 pub(crate) mod layout;

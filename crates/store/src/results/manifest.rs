@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use plimsoll_protocol::data_files::DataFileSpec;
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -147,7 +148,7 @@ fn build_collection_error(query_id: QueryId) -> Error {
     )
 }
 
-pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
+pub fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
     if byte_count > quota_bytes {
         bail!(
             QuotaExceeded,
@@ -176,7 +177,7 @@ impl Store {
             user_name: user_name.into(),
             user_created_at: Some(user_created_at),
             target: spec.target,
-            schema,
+            schema: spec.data_files.as_ref().map_or(schema, |_| DataFileSpec::build_result_schema().into()),
             variable_scales: BTreeMap::new(),
             parts,
         };

@@ -8,27 +8,30 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{
     ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
 };
-use parquet::basic::Compression;
+use parquet::basic::{Compression, LogicalType, Type as PhysicalType};
 use parquet::data_type::{ByteArray, ByteArrayType};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
-use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, TypePtr};
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 use plimsoll_expr::format::write_interval;
 use plimsoll_expr::nested::{convert_array_to_arrow, get_arrow_type};
 use plimsoll_expr::{SqlType, convert_from_numerics};
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
+use plimsoll_protocol::data_files::{Bounds, ColumnSummary, UUID_ANNOTATION};
 use plimsoll_protocol::expr::{get_static_scale, is_json_type, is_nested_type, is_numeric_type};
 use plimsoll_protocol::scan::NUMERIC_PROPERTY_PREFIX;
 
+use crate::data_files::summary::{count_special_values, read_chunk_bounds};
 use crate::results::parquet_footer::{MAGIC, ParquetFooter};
 use crate::results::parquet_leaves::{has_expanding_text, project_leaves, project_schema, write_leaf_pages};
 
@@ -54,6 +57,9 @@ pub struct ParquetEncoder<W: Write> {
     footer: ParquetFooter,
     parquet_schema: SchemaDescPtr,
     schema: SchemaRef,
+    stored_fields: Vec<FieldRef>,
+    /// Of the finished row groups, by column. It is empty unless the caller has chosen `stored_fields`.
+    pub(crate) summaries: Vec<ColumnSummary>,
     /// The arrays of the open row group, by column.
     columns: Vec<Vec<ArrayRef>>,
     buffered_bytes: usize,
@@ -185,10 +191,34 @@ fn encode_chunk(field: &FieldRef, root: TypePtr, arrays: Vec<ArrayRef>) -> Resul
             true => slice_for_formatting(&array).try_for_each(|values| {
                 write_array(plimsoll_expr::convert_json_to_text(&values).map_err(io::Error::other)?)
             })?,
-            false => write_array(array)?,
+            false => write_array(convert_to_stored_type(array, field.data_type())?)?,
         }
     }
     close_writer(writer)
+}
+
+fn convert_to_stored_type(array: ArrayRef, stored_type: &DataType) -> Result<ArrayRef> {
+    Ok(match stored_type {
+        DataType::FixedSizeBinary(_) => cast(&cast(&array, &DataType::Binary)?, stored_type)?,
+        DataType::Int8 => cast(&array, stored_type)?,
+        _ => array,
+    })
+}
+
+/// The parquet crate annotates a UUID only with a feature that links more code.
+fn convert_schema(fields: &[FieldRef]) -> Result<SchemaDescriptor> {
+    let root = ArrowSchemaConverter::new().convert(&Schema::new(fields))?.root_schema_ptr();
+    let mut columns = root.get_fields().to_vec();
+    for (column, field) in columns.iter_mut().zip(fields) {
+        if field.metadata().get(UUID_ANNOTATION.0).is_some_and(|name| name == UUID_ANNOTATION.1) {
+            let builder = Type::primitive_type_builder(field.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
+            let (info, builder) = (column.get_basic_info(), builder.with_length(size_of::<u128>() as i32));
+            let builder =
+                builder.with_repetition(info.repetition()).with_id(info.has_id().then(|| info.id()));
+            *column = builder.with_logical_type(Some(LogicalType::Uuid)).build()?.into();
+        }
+    }
+    Ok(SchemaDescriptor::new(Type::group_type_builder(root.name()).with_fields(columns).build()?.into()))
 }
 
 fn slice_for_formatting(array: &ArrayRef) -> impl Iterator<Item = ArrayRef> {
@@ -234,13 +264,25 @@ fn copy_decimal_bounds(metadata: &mut ColumnChunkMetaData) -> Result<()> {
 impl<W: Write + Send> ParquetEncoder<W> {
     /// `schema` has at least one column, and only engine types.
     pub fn new(sink: W, schema: SchemaRef) -> Result<Self> {
+        let stored_fields = schema.fields().iter().map(get_stored_field).collect();
+        Ok(Self { summaries: Vec::new(), ..Self::with_stored_fields(sink, schema, stored_fields)? })
+    }
+
+    /// `stored_fields` may differ from the default ones in their ids and required parts, and may store a `smallint` in one
+    /// byte, or a `bytea` with a fixed size. The values must fit.
+    pub(crate) fn with_stored_fields(
+        sink: W,
+        schema: SchemaRef,
+        stored_fields: Vec<FieldRef>,
+    ) -> Result<Self> {
         let mut file = TrackedWrite::new(sink);
         file.write_all(MAGIC)?;
-        let stored_schema = Schema::new(Vec::from_iter(schema.fields().iter().map(get_stored_field)));
         Ok(Self {
             file,
             footer: ParquetFooter::default(),
-            parquet_schema: Arc::new(ArrowSchemaConverter::new().convert(&stored_schema)?),
+            parquet_schema: Arc::new(convert_schema(&stored_fields)?),
+            summaries: vec![ColumnSummary::default(); stored_fields.len()],
+            stored_fields,
             columns: vec![Vec::new(); schema.fields().len()],
             buffered_bytes: 0,
             max_value_bytes: 0,
@@ -270,8 +312,17 @@ impl<W: Write + Send> ParquetEncoder<W> {
 
     /// Like [`Self::bound_memory_bytes`], with the footer's actual size, for a writer that cannot start another file.
     pub fn bound_export_bytes(&self, next_batch: &Batch) -> usize {
-        let footer_bytes = self.row_group_metadata_bytes + self.footer.get_row_group_bytes();
-        self.bound_row_group_bytes(Some(next_batch)) + footer_bytes
+        self.bound_held_bytes(Some(next_batch))
+    }
+
+    pub(crate) fn bound_held_bytes(&self, next_batch: Option<&Batch>) -> usize {
+        self.bound_row_group_bytes(next_batch)
+            + self.row_group_metadata_bytes
+            + self.footer.get_row_group_bytes()
+    }
+
+    pub(crate) fn has_buffered_rows(&self) -> bool {
+        self.buffered_bytes > 0
     }
 
     fn bound_row_group_bytes(&self, next_batch: Option<&Batch>) -> usize {
@@ -327,7 +378,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
         self.columns.iter_mut().zip(batch.columns).for_each(|(arrays, array)| arrays.push(array));
     }
 
-    fn end_row_group(&mut self) -> Result<()> {
+    pub(crate) fn end_row_group(&mut self) -> Result<()> {
         if self.columns.iter().all(Vec::is_empty) {
             return Ok(());
         }
@@ -338,9 +389,18 @@ impl<W: Write + Send> ParquetEncoder<W> {
         let row_count: usize = self.columns[0].iter().map(|array| array.len()).sum();
         for (index, field) in self.schema.clone().fields().iter().enumerate() {
             let arrays = std::mem::take(&mut self.columns[index]);
-            match is_nested_type(field.data_type()) {
-                true => self.write_nested_chunks(field, &arrays, &mut chunks)?,
-                false => chunks.push(self.write_flat_chunk(field, arrays)?),
+            let stored_field = &self.stored_fields[index].clone();
+            let has_bounds =
+                self.summaries.get_mut(index).is_some_and(|summary| count_special_values(summary, &arrays));
+            let bounds = if is_nested_type(field.data_type()) {
+                self.write_nested_chunks(field, stored_field, &arrays, &mut chunks)
+                    .map(|()| Bounds::Unknown)?
+            } else {
+                chunks.push(self.write_flat_chunk(field, stored_field, arrays)?);
+                read_chunk_bounds(&chunks[chunks.len() - 1], stored_field.data_type())
+            };
+            if has_bounds {
+                self.summaries[index].bounds.include_bounds(bounds);
             }
         }
         (self.buffered_bytes, self.max_value_bytes) = (0, 0);
@@ -353,8 +413,12 @@ impl<W: Write + Send> ParquetEncoder<W> {
         self.footer.add_row_group(metadata.build()?)
     }
 
-    fn write_flat_chunk(&mut self, field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ColumnChunkMetaData> {
-        let stored_field = &get_stored_field(field);
+    fn write_flat_chunk(
+        &mut self,
+        field: &FieldRef,
+        stored_field: &FieldRef,
+        arrays: Vec<ArrayRef>,
+    ) -> Result<ColumnChunkMetaData> {
         let root =
             ArrowSchemaConverter::new().convert(&Schema::new([stored_field.clone()]))?.root_schema_ptr();
         self.write_chunk(root.clone(), |row_group| {
@@ -369,12 +433,13 @@ impl<W: Write + Send> ParquetEncoder<W> {
     fn write_nested_chunks(
         &mut self,
         field: &FieldRef,
+        stored_field: &FieldRef,
         arrays: &[ArrayRef],
         chunks: &mut Vec<ColumnChunkMetaData>,
     ) -> Result<()> {
         let sql_type = &SqlType::from_arrow(field.data_type()).map_err(io::Error::other)?;
         let max_value_bytes = get_max_value_bytes(arrays);
-        for leaf in &project_leaves(&get_stored_field(field)) {
+        for leaf in &project_leaves(stored_field) {
             let descriptor = self.parquet_schema.column(chunks.len());
             chunks.push(if max_value_bytes > CONVERTED_NESTED_BYTES || has_expanding_text(leaf, sql_type) {
                 write_leaf_pages(&mut self.file, descriptor, leaf, sql_type, arrays)?

@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Buf;
@@ -26,7 +26,7 @@ const INLINE_PARTITION_COUNT: u32 = 32;
 /// A cancelled writer waits this long for its request, which could otherwise take effect after its parts are deleted.
 pub(crate) const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
 
-fn build_cancellation_error() -> Error {
+pub(crate) fn build_cancellation_error() -> Error {
     error!(Cancelled, "the query attempt was cancelled")
 }
 
@@ -95,13 +95,16 @@ impl Destination {
 
     /// Converts an error of the file in which the part at `key` is staged.
     pub fn convert_file_error(&self, key: &str, source: io::Error) -> Error {
-        let is_full = matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        let directory = self.staging_directory.display();
-        Error::new(
-            if is_full { ErrorKind::DiskFull } else { ErrorKind::SpillFailure },
-            format!("cannot stage {key} in spill directory {directory}: {source}"),
-        )
+        convert_staging_error(&self.staging_directory, key, source)
     }
+}
+
+pub(crate) fn convert_staging_error(directory: &Path, key: &str, source: io::Error) -> Error {
+    let is_full = matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    Error::new(
+        if is_full { ErrorKind::DiskFull } else { ErrorKind::SpillFailure },
+        format!("cannot stage {key} in spill directory {}: {source}", directory.display()),
+    )
 }
 
 pub(crate) struct PartFile {

@@ -25,7 +25,7 @@ use crate::results::part_file::{CANCELLATION_TIMEOUT, Destination};
 use crate::results::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
-const CHUNK_BYTES: u64 = 5 << 20;
+pub(crate) const CHUNK_BYTES: u64 = 5 << 20;
 /// After a longer wait, an upload's own timeout of up to 42 s would end over a minute after the store began to hang.
 const MAX_SHORT_WAIT: Duration = Duration::from_secs(15);
 /// After this many trials have timed out, the other uploads that would be trials fail without one.
@@ -42,6 +42,13 @@ pub(crate) struct UploadQueue {
     waits: AccessTracker,
     /// The first chunk of the upload that has the turn.
     first_chunks: AccessTracker,
+}
+
+impl UploadQueue {
+    /// The worker's upload buffer is the caller's while the result exists.
+    pub async fn lock_buffer(&self) -> Box<dyn Send> {
+        Box::new(self.turn.clone().lock_owned().await)
+    }
 }
 
 /// An upload that has failed without an answer. The uploads that were waiting then are trials, as during an outage, since

@@ -37,15 +37,15 @@ const ARROW_PART_BYTES: u64 = 8 << 20;
 const PARQUET_PART_BYTES: u64 = 128 << 20;
 const MEASUREMENT_INTERVAL_BYTES: u64 = 32 << 20;
 /// A part ends at this bound on its footer, well within the 64 MiB that a scan accepts.
-const MAX_FOOTER_BYTES: usize = 32 << 20;
-const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
+pub(crate) const MAX_FOOTER_BYTES: usize = 32 << 20;
+pub(crate) const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
 /// A partition with fewer bytes may never access the store, and leaves deletions to others.
 const MIN_STORED_BYTES: u64 = 32 << 10;
 const MAX_SLOT_COUNT: usize = 16;
 /// One more slot may be used each time that this much more has been written.
 const SLOT_INTERVAL_BYTES: u64 = 8 << 20;
 /// What each slot after the first reserves for its buffers and its empty encoder.
-const SLOT_BYTES: usize = 1 << 20;
+pub(crate) const SLOT_BYTES: usize = 1 << 20;
 /// A filtered copy of a batch, or else its records while they are built and encoded, if each row has its own.
 const CHANGE_SCRATCH_BYTES: usize = 2 << 20;
 
@@ -428,7 +428,7 @@ fn append_table_rows(
 }
 
 /// Returns the error of the [`PartFile`] if that is what failed the encoder, since its kind names the resource.
-fn build_write_error(cause: impl std::error::Error + 'static) -> Error {
+pub(crate) fn build_write_error(cause: impl std::error::Error + 'static) -> Error {
     let file_error = std::iter::successors(Some(&cause as &dyn std::error::Error), |cause| cause.source())
         .find_map(|cause| cause.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref::<Error>());
     file_error.cloned().unwrap_or_else(|| error!(Io, "cannot save a result part: {cause}"))

@@ -60,6 +60,7 @@ fn build_spec(target: ResultTarget) -> ResultSpec {
         column_names: vec!["id".into(), "label".into()],
         quota_bytes: u64::MAX,
         constraints: Vec::new(),
+        data_files: None,
     }
 }
 

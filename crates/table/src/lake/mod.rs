@@ -4,6 +4,7 @@
 //! location        recognizes a format, and reads each table's log (log_cache)
 //! delta, iceberg  each reads a TableVersion, and its files on demand (files)
 //! source          fixes one version for a statement (equality_deletes)
+//! write           what the writers in delta and iceberg share
 //! ```
 //!
 //! Every statement asks the storage or the catalog for the latest version. It then reads only the commits or manifests
@@ -18,15 +19,17 @@ mod log_cache;
 mod missing_files;
 mod nested_columns;
 mod source;
+pub(crate) mod write;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use plimsoll_protocol::{Result, error};
 
+pub use self::delta::DeltaTable;
 pub use self::equality_deletes::{AntiJoin, SEQUENCE_COLUMN};
 use self::files::VersionFiles;
-pub use self::iceberg::RestCatalog;
+pub use self::iceberg::{IcebergTable, RestCatalog};
 pub(crate) use self::location::open_any_format;
 pub(crate) use self::log_cache::LogCache;
 pub(crate) use self::missing_files::MissingFiles;

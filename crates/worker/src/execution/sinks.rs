@@ -16,7 +16,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::routing::Route;
-use plimsoll_store::ResultWriter;
+use plimsoll_store::OutputWriter;
 
 pub enum Routing {
     Hash(Vec<usize>, PartitionMap),
@@ -84,7 +84,7 @@ impl Operator for Sampling {
     }
 }
 
-pub struct ResultSink(pub ResultWriter);
+pub struct ResultSink(pub OutputWriter);
 
 impl Operator for ResultSink {
     fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Converts the `add` actions that the kernel selects to files.
+//! Converts the `add` actions that the kernel selects to files, or to `remove` actions.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -7,10 +7,11 @@ use arrow::array::{Array, AsArray, StructArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
-use delta_kernel::{FilteredEngineData, KernelError, Snapshot};
+use delta_kernel::{FilteredEngineData, KernelError, KernelResult, Snapshot};
 use percent_encoding::percent_decode_str;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::FileEntry;
+use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::engine::TABLE_ROOT;
@@ -56,14 +57,55 @@ impl<'a> Row<'a> {
         Some(narrow.unwrap_or_else(|| array.as_primitive::<Int64Type>().value(self.1)))
     }
 
-    fn get_map_value(self, name: &str, key: &str) -> Option<&'a str> {
-        let map = self.get_field(name)?.as_map();
-        let indexes = map.offsets()[self.1] as usize..map.offsets()[self.1 + 1] as usize;
-        let has_key = |index: &usize| {
-            get_text(map.keys(), *index).is_some_and(|other| crate::column::is_same_name(other, key))
-        };
-        get_text(map.values(), indexes.into_iter().find(has_key)?)
+    fn iterate_map(self, name: &str) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
+        self.get_field(name).map(AsArray::as_map).into_iter().flat_map(move |map| {
+            let indexes = map.offsets()[self.1] as usize..map.offsets()[self.1 + 1] as usize;
+            indexes.filter_map(|index| Some((get_text(map.keys(), index)?, get_text(map.values(), index))))
+        })
     }
+
+    fn get_map_value(self, name: &str, key: &str) -> Option<&'a str> {
+        self.iterate_map(name).find(|(other, _)| crate::column::is_same_name(other, key))?.1
+    }
+
+    fn get_vector(self) -> Option<Self> {
+        self.get_struct("deletionVector").filter(|vector| vector.get_text("storageType").is_some())
+    }
+}
+
+fn select_rows(actions: FilteredEngineData) -> KernelResult<StructArray> {
+    let selected = ArrowEngineData::try_from_engine_data(actions.apply_selection_vector()?)?;
+    Ok(selected.record_batch().clone().into())
+}
+
+/// Adds a line to `output` for each of `files`, which are rows of a scan's metadata.
+pub fn format_remove_actions(
+    files: FilteredEngineData,
+    time_ms: i64,
+    output: &mut String,
+) -> KernelResult<()> {
+    let rows = select_rows(files)?;
+    for file in (0..rows.len()).map(|index| Row(&rows, index)) {
+        let values = file.get_struct("fileConstantValues").unwrap_or(file).iterate_map("partitionValues");
+        let mut action = json!({
+            "path": file.get_text("path"),
+            "deletionTimestamp": time_ms,
+            "dataChange": true,
+            "extendedFileMetadata": true,
+            "partitionValues": Value::from_iter(values),
+            "size": file.get_integer("size"),
+        });
+        if let Some(vector) = file.get_vector() {
+            let texts =
+                ["storageType", "pathOrInlineDv"].map(|name| (name.into(), vector.get_text(name).into()));
+            let numbers = ["offset", "sizeInBytes", "cardinality"]
+                .map(|name| Some((name.into(), vector.get_integer(name)?.into())));
+            action["deletionVector"] =
+                Map::from_iter(texts.into_iter().chain(numbers.into_iter().flatten())).into();
+        }
+        *output += &format!("{}\n", json!({"remove": action}));
+    }
+    Ok(())
 }
 
 /// A checkpoint's writer chooses the layout of its strings.
@@ -86,9 +128,7 @@ impl<'a> ActionReader<'a> {
 
     /// `actions` are rows of commits, or of a scan's metadata.
     pub fn add_files(&mut self, actions: FilteredEngineData) -> Result<()> {
-        let selected = actions.apply_selection_vector().and_then(ArrowEngineData::try_from_engine_data);
-        let rows =
-            StructArray::from(selected.map_err(|source| self.build_error(source))?.record_batch().clone());
+        let rows = select_rows(actions).map_err(|source| self.build_error(source))?;
         (0..rows.len())
             .map(|index| Row(&rows, index))
             .try_for_each(|row| self.add_file(row.get_struct("add").unwrap_or(row)))
@@ -99,9 +139,7 @@ impl<'a> ActionReader<'a> {
             return Err(self.build_error("it lacks a path or a size"));
         };
         let (mut record, mut vector_id) = (parse_statistics(action.get_text("stats"), self.schema), None);
-        if let Some(vector) =
-            action.get_struct("deletionVector").filter(|vector| vector.get_text("storageType").is_some())
-        {
+        if let Some(vector) = action.get_vector() {
             let (id, deletion) = self.convert_vector(vector)?;
             (record.deletions, vector_id) = ([deletion].into(), Some(id));
         }

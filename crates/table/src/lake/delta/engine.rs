@@ -3,6 +3,11 @@
 use std::num::NonZero;
 use std::sync::Arc;
 
+use delta_kernel::engine::arrow_data::ArrowEngineData;
+use delta_kernel::object_store::ObjectStoreExt;
+use delta_kernel::parquet::arrow::ArrowWriter;
+use delta_kernel::parquet::basic::Compression;
+use delta_kernel::parquet::file::properties::WriterProperties;
 use delta_kernel::schema::SchemaRef;
 use delta_kernel::{
     Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, JsonHandler, KernelError,
@@ -109,18 +114,18 @@ impl Engine for LogEngine {
 
     fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
         let (store, executor) = (self.store.clone(), self.executor.clone());
-        Arc::new(CheckpointReader { handler: self.engine.parquet_handler(), store, executor })
+        Arc::new(CheckpointHandler { handler: self.engine.parquet_handler(), store, executor })
     }
 }
 
-/// Checks each file before `handler` reads it.
-struct CheckpointReader {
+/// Checks each file before `handler` reads it, and writes a file in one request.
+struct CheckpointHandler {
     handler: Arc<dyn ParquetHandler>,
     store: LogStore,
     executor: Arc<TokioMultiThreadExecutor>,
 }
 
-impl CheckpointReader {
+impl CheckpointHandler {
     fn check_files(&self, files: &[FileMeta]) -> KernelResult<()> {
         files.iter().try_for_each(check_location)?;
         let start_check = |file: &FileMeta| {
@@ -142,7 +147,7 @@ fn check_location(FileMeta { location, .. }: &FileMeta) -> KernelResult<()> {
     }
 }
 
-impl ParquetHandler for CheckpointReader {
+impl ParquetHandler for CheckpointHandler {
     fn read_parquet_files(
         &self,
         files: &[FileMeta],
@@ -160,9 +165,27 @@ impl ParquetHandler for CheckpointReader {
 
     fn write_parquet_file(
         &self,
-        _: Url,
-        _: KernelResultIteratorStatic<Box<dyn EngineData>>,
+        url: Url,
+        batches: KernelResultIteratorStatic<Box<dyn EngineData>>,
     ) -> KernelResult<u64> {
-        Err(KernelError::unsupported("Delta tables are read-only"))
+        let mut writer = None;
+        for batch in batches {
+            let batch = ArrowEngineData::try_from_engine_data(batch?)?;
+            let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+            let writer = match &mut writer {
+                Some(writer) => writer,
+                None => writer.insert(ArrowWriter::try_new(
+                    Vec::new(),
+                    batch.record_batch().schema(),
+                    Some(properties),
+                )?),
+            };
+            writer.write(batch.record_batch())?;
+        }
+        let content =
+            writer.ok_or_else(|| KernelError::generic("a checkpoint has no actions"))?.into_inner()?;
+        let (store, byte_count) = (self.store.clone(), content.len() as u64);
+        self.executor.block_on(async move { store.put(&url.path().into(), content.into()).await })?;
+        Ok(byte_count)
     }
 }

@@ -1,4 +1,4 @@
-//! A table's directory in this project's storage, as the read-only object store that the kernel's engine expects.
+//! A table's directory in this project's storage, as the object store that the kernel's engine expects.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -81,7 +81,7 @@ fn describe_object(location: Path, size: u64, time: SystemTime) -> ObjectMeta {
 }
 
 fn refuse_operation<T>() -> store::Result<T> {
-    Err(store::Error::NotSupported { source: "a Delta log is only listed and read".into() })
+    Err(store::Error::NotSupported { source: "a Delta log does not need this operation".into() })
 }
 
 impl LogStore {
@@ -219,8 +219,12 @@ impl ObjectStore for LogStore {
         refuse_operation()
     }
 
-    async fn put_opts(&self, _: &Path, _: PutPayload, _: PutOptions) -> store::Result<PutResult> {
-        refuse_operation()
+    /// The kernel writes only checkpoints and their hint, which it may overwrite.
+    async fn put_opts(&self, path: &Path, payload: PutPayload, _: PutOptions) -> store::Result<PutResult> {
+        let outcome = self.storage.write_file(&format!("{}/{path}", self.url), payload.into()).await;
+        outcome
+            .map(|()| PutResult { e_tag: None, version: None })
+            .map_err(|error| self.record_error(path, error))
     }
 
     async fn put_multipart_opts(

@@ -10,6 +10,7 @@ mod page_sizes;
 mod protocol;
 mod schema;
 mod statistics;
+mod write;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -26,6 +27,7 @@ use self::engine::{LogEngine, TABLE_ROOT};
 use self::file_index::FileIndex;
 use self::log_store::list_log;
 use self::schema::DeltaSchema;
+pub use self::write::DeltaTable;
 use super::files::VersionFiles;
 use super::{Revision, TableVersion};
 use crate::{MetadataStorage, TableColumn};

@@ -12,7 +12,7 @@ use flate2::bufread::DeflateDecoder;
 use plimsoll_protocol::{Error, Result, bail, error};
 use serde_json::Value as Json;
 
-const MAGIC: &[u8; 4] = b"Obj\x01";
+pub const MAGIC: &[u8; 4] = b"Obj\x01";
 const MAX_DEPTH: usize = 32;
 const MAX_RECORD_COUNT: u64 = 1 << 20;
 /// The memory of one decoded record.

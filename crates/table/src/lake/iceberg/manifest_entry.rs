@@ -34,13 +34,23 @@ const FIELD_NAMES: FieldNames = &[
     (144, "content_offset"),
     (145, "content_size_in_bytes"),
     (500, "manifest_path"),
+    (501, "manifest_length"),
     (502, "partition_spec_id"),
     (503, "added_snapshot_id"),
     (504, "added_files_count"),
     (505, "existing_files_count"),
     (506, "deleted_files_count"),
+    (507, "partitions"),
+    (509, "contains_null"),
+    (510, "lower_bound"),
+    (511, "upper_bound"),
+    (512, "added_rows_count"),
+    (513, "existing_rows_count"),
+    (514, "deleted_rows_count"),
     (515, "sequence_number"),
     (516, "min_sequence_number"),
+    (517, "content"),
+    (518, "contains_nan"),
     (519, "key_metadata"),
 ];
 
@@ -88,8 +98,26 @@ impl Record {
         if let Value::String(text) = self.get_field(name)? { Some(text) } else { None }
     }
 
+    pub fn get_boolean(&self, name: &str) -> Option<bool> {
+        if let &Value::Boolean(value) = self.get_field(name)? { Some(value) } else { None }
+    }
+
+    pub fn get_bytes(&self, name: &str) -> Option<&[u8]> {
+        if let Value::Bytes(bytes) = self.get_field(name)? { Some(bytes) } else { None }
+    }
+
     pub fn has_bytes(&self, name: &str) -> bool {
-        matches!(self.get_field(name), Some(Value::Bytes(bytes)) if !bytes.is_empty())
+        self.get_bytes(name).is_some_and(|bytes| !bytes.is_empty())
+    }
+
+    pub fn take_records(&mut self, name: &str) -> Option<Vec<Self>> {
+        let (_, Value::Array(items)) = self.0.iter_mut().find(|(other, _)| &**other == name)? else {
+            return None;
+        };
+        items
+            .drain(..)
+            .map(|item| if let Value::Record(fields) = item { Some(Self(fields)) } else { None })
+            .collect()
     }
 
     pub fn list_field_ids(&self, name: &str) -> Option<Vec<i32>> {

@@ -7,7 +7,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use serde_json::{Map, Value, json};
 
 const MAX_FORMAT_VERSION: u64 = 3;
-const FIRST_PARTITION_FIELD_ID: i32 = 1000;
+pub const FIRST_PARTITION_FIELD_ID: i32 = 1000;
 
 pub fn convert_json_error(name: &str, source: serde_json::Error) -> Error {
     error!(DataCorrupted, "{name} is not valid Iceberg metadata: {source}")

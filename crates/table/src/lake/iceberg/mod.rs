@@ -12,6 +12,7 @@ mod rest_catalog;
 mod rest_client;
 mod schema;
 mod snapshot_log;
+mod write;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use self::metadata_files::MetadataFiles;
 pub use self::rest_catalog::RestCatalog;
 use self::schema::IcebergSchema;
 use self::snapshot_log::find_snapshot_id;
+pub use self::write::IcebergTable;
 use super::files::{VersionFiles, convert_absolute_path, split_url};
 use super::{Revision, TableVersion, run_blocking};
 use crate::{File, MetadataStorage, TableColumn};

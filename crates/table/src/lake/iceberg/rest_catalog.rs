@@ -7,14 +7,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
-use iceberg_reqwest::StatusCode;
+use iceberg_reqwest::{Method, StatusCode};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 use super::metadata_json::parse_metadata;
-use super::rest_client::{Properties, RestClient, RestSession, parse_response};
+use super::rest_client::{ATTEMPT_TIMEOUT, Properties, RestClient, RestSession, parse_response};
 use crate::directory::Declaration;
 use crate::lake::location::TableLocation;
 use crate::lake::source::LakeSource;
@@ -84,6 +84,10 @@ fn is_path_segment(name: &str) -> bool {
 /// `namespace`, here and below, has its levels joined by [`LEVEL_SEPARATOR`].
 fn format_tables_path(namespace: &str) -> String {
     format!("namespaces/{}/tables", utf8_percent_encode(namespace, ESCAPED_CHARACTERS))
+}
+
+fn format_table_path(namespace: &str, name: &str) -> String {
+    format!("{}/{}", format_tables_path(namespace), utf8_percent_encode(name, ESCAPED_CHARACTERS))
 }
 
 fn format_schema_name(namespace: &str) -> String {
@@ -187,9 +191,7 @@ impl RestSession {
     async fn load_table(&self, schema_name: &str, name: &str) -> Result<Option<LoadedTable>> {
         let (namespace, full_name) =
             (self.resolve_namespace(schema_name).await?, format!("{schema_name}.{name}"));
-        let path =
-            format!("{}/{}", format_tables_path(&namespace), utf8_percent_encode(name, ESCAPED_CHARACTERS));
-        let response = self.get_resource(&path, &[]).await?;
+        let response = self.get_resource(&format_table_path(&namespace, name), &[]).await?;
         match response.status() {
             StatusCode::FORBIDDEN => {
                 bail!(PermissionDenied, "access to table \"{full_name}\" is denied")
@@ -217,6 +219,10 @@ impl RestCatalog {
     /// Returns the catalog's URL without its credentials.
     pub fn get_redacted_url(&self) -> &str {
         &self.0.redacted_url
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.0.is_writable
     }
 
     /// Returns the names of the top-level namespaces.
@@ -260,11 +266,96 @@ impl RestCatalog {
     }
 
     pub(crate) async fn load_metadata(&self, schema_name: &str, name: &str) -> Result<Arc<TableMetadata>> {
+        let metadata = self.request_metadata(schema_name, name).await?;
+        let metadata = metadata.ok_or_else(|| build_missing_error(schema_name, name))?;
+        let subject = format!("the metadata of table \"{schema_name}.{name}\"");
+        run_blocking(move || parse_metadata(&subject, metadata)).await
+    }
+
+    /// Returns `None` if the table does not exist.
+    pub(super) async fn request_metadata(
+        &self,
+        schema_name: &str,
+        name: &str,
+    ) -> Result<Option<Map<String, Value>>> {
+        if !is_path_segment(schema_name) || !is_path_segment(name) {
+            return Ok(None);
+        }
         let table =
             self.0.run_operation(|session| async move { session.load_table(schema_name, name).await });
-        let table = table.await?.ok_or_else(|| build_missing_error(schema_name, name))?;
-        let subject = format!("the metadata of table \"{schema_name}.{name}\"");
-        run_blocking(move || parse_metadata(&subject, table.metadata)).await
+        Ok(table.await?.map(|table| table.metadata))
+    }
+
+    /// Returns the metadata that the catalog gives a new table. `request` has `stage-create`, so it may be repeated.
+    pub(super) async fn stage_table(
+        &self,
+        schema_name: &str,
+        name: &str,
+        request: &Value,
+    ) -> Result<Map<String, Value>> {
+        if !is_path_segment(name) {
+            bail!(InvalidArgument, "the name \"{name}\" cannot be a part of a catalog's URL");
+        }
+        let stage_table = |session: Arc<RestSession>| async move {
+            let path = format_tables_path(&session.resolve_namespace(schema_name).await?);
+            let response = session.send_change(Method::POST, &path, Some(request)).await?;
+            match response.status() {
+                StatusCode::CONFLICT => {
+                    bail!(DuplicateTable, "relation \"{schema_name}.{name}\" already exists")
+                }
+                StatusCode::FORBIDDEN => {
+                    bail!(PermissionDenied, "creating table \"{schema_name}.{name}\" is denied")
+                }
+                _ => parse_response::<LoadedTable>(response, "a staged table").await,
+            }
+        };
+        Ok(self.0.run_operation(stage_table).await?.metadata)
+    }
+
+    /// Sends a commit, or a deletion without a `body`, once. After the outer error it was not sent, and after the inner one its
+    /// outcome is unknown.
+    pub(super) async fn send_change(
+        &self,
+        schema_name: &str,
+        name: &str,
+        method: Method,
+        mut body: Option<Value>,
+    ) -> Result<Result<StatusCode>> {
+        let resolve_namespace = |session: Arc<RestSession>| async move {
+            Ok((session.resolve_namespace(schema_name).await?, session))
+        };
+        let (namespace, session) = self.0.run_operation(resolve_namespace).await?;
+        let mut path = format_table_path(&namespace, name);
+        match &mut body {
+            Some(body) => {
+                body["identifier"] =
+                    json!({"namespace": Vec::from_iter(namespace.split(LEVEL_SEPARATOR)), "name": name})
+            }
+            None => path += "?purgeRequested=false",
+        }
+        let response =
+            tokio::time::timeout(ATTEMPT_TIMEOUT, session.send_change(method, &path, body.as_ref())).await;
+        Ok(response
+            .unwrap_or_else(|_| bail!(Io, "no answer within {ATTEMPT_TIMEOUT:?}"))
+            .map(|response| response.status()))
+    }
+
+    pub(super) fn build_refusal_error(&self, action: &str, table_name: &str, status: StatusCode) -> Error {
+        let kind = if status == StatusCode::FORBIDDEN { ErrorKind::PermissionDenied } else { ErrorKind::Io };
+        let url = self.get_redacted_url();
+        Error::new(
+            kind,
+            format!(
+                "the Iceberg catalog {url} refuses {action} table \"{table_name}\" with the status {status}"
+            ),
+        )
+    }
+
+    /// `status` is an inner outcome of [`Self::send_change`].
+    pub(super) fn build_unanswered_error(&self, status: Result<StatusCode>) -> Error {
+        let error = status.map_or_else(|error| error, |status| build_status_error("a change", status));
+        error
+            .with_context(format_args!("a request to the Iceberg catalog {} failed", self.get_redacted_url()))
     }
 }
 

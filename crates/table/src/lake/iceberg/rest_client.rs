@@ -9,18 +9,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use iceberg_reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
-use iceberg_reqwest::{Client, RequestBuilder, Response, StatusCode};
+use iceberg_reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use url::{Position, Url};
 
 use super::MAX_METADATA_FILE_BYTES;
 use crate::lake::run_blocking;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A throttled request is repeated for this long.
 const THROTTLING_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
@@ -33,6 +34,8 @@ pub type Properties = HashMap<String, String>;
 pub struct RestClient {
     /// It has no user, password or query.
     pub redacted_url: String,
+    /// Only the operator's properties set it, and not the catalog's.
+    pub is_writable: bool,
     properties: Properties,
     /// Its OAuth token expires, and its connections may lead to a failed server, so it is replaced after a failure.
     session: Mutex<Option<Arc<RestSession>>>,
@@ -76,15 +79,20 @@ fn build_http_client() -> Result<Client> {
     client.map_err(|source| error!(Io, "cannot create an HTTP client: {source}"))
 }
 
-/// Repeats `request` while the catalog throttles it. The status 503 means that only together with `Retry-After`.
+/// Repeats `request` while the catalog throttles it. The status 503 means that only together with `Retry-After`, and leaves
+/// the outcome of a change unknown.
 async fn send_request(request: RequestBuilder) -> Result<Response> {
     let (start_time, mut backoff) = (Instant::now(), MIN_BACKOFF);
+    let (client, request) = request.build_split();
+    let request = request.map_err(convert_transport_error)?;
     loop {
-        let Some(attempt) = request.try_clone() else { bail!(Io, "a request has an invalid URL or header") };
-        let response = attempt.send().await.map_err(convert_transport_error)?;
+        let attempt = request.try_clone().expect("no body is a stream");
+        let response = client.execute(attempt).await.map_err(convert_transport_error)?;
         let retry_after = response.headers().get(RETRY_AFTER);
         let is_throttled = response.status() == StatusCode::TOO_MANY_REQUESTS
-            || response.status() == StatusCode::SERVICE_UNAVAILABLE && retry_after.is_some();
+            || response.status() == StatusCode::SERVICE_UNAVAILABLE
+                && retry_after.is_some()
+                && request.method() == Method::GET;
         let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
         let delay = backoff.max(Duration::from_secs(seconds.unwrap_or(0).into()));
         if !is_throttled || start_time.elapsed() + delay > THROTTLING_TIMEOUT {
@@ -153,12 +161,20 @@ impl RestClient {
         };
         let redacted_url =
             format!("{}://{}", parsed.scheme(), &parsed[Position::BeforeHost..Position::AfterPath]);
+        let is_writable = match properties.get("writable").map(|value| value.to_ascii_lowercase().parse()) {
+            Some(Err(_)) => bail!(
+                InvalidArgument,
+                "the property writable of --iceberg-properties-file must be true or false"
+            ),
+            value => value == Some(Ok(true)),
+        };
         properties.insert(URI_PROPERTY.into(), url.trim_end_matches('/').into());
         // It fails only if a provider is installed already.
         _ = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider().install_default();
         build_http_client()?;
         Ok(Self {
             redacted_url: redacted_url.trim_end_matches('/').into(),
+            is_writable,
             properties,
             session: Mutex::default(),
             is_token_rejected: Arc::default(),
@@ -248,6 +264,14 @@ impl RestClient {
 }
 
 impl RestSession {
+    pub async fn send_change(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Response> {
+        let mut request = self.http_client.request(method, format!("{}/{path}", self.base_url));
+        if let Some(body) = body {
+            request = request.header(CONTENT_TYPE, "application/json").body(body.to_string());
+        }
+        send_authorized_request(request.headers(self.headers.clone()), &self.is_token_rejected).await
+    }
+
     pub async fn get_resource(&self, path: &str, query: &[(&str, &str)]) -> Result<Response> {
         let request = self.http_client.get(format!("{}/{path}", self.base_url));
         send_authorized_request(request.headers(self.headers.clone()).query(query), &self.is_token_rejected)

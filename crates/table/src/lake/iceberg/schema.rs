@@ -103,7 +103,7 @@ fn convert_mapped_field(
     build_nested_column(id, &field.name, kind, parts.collect())
 }
 
-fn convert_type(primitive: &PrimitiveType) -> DataType {
+pub fn convert_type(primitive: &PrimitiveType) -> DataType {
     match primitive {
         PrimitiveType::Boolean => DataType::Boolean,
         PrimitiveType::Int => DataType::Int32,

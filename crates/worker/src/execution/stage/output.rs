@@ -17,7 +17,7 @@ use plimsoll_protocol::plan::{Distribution, NodeKind, SortKey, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::routing::Route;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::ResultWriter;
+use plimsoll_store::OutputWriter;
 
 use super::{NodeRun, StageRunner};
 use crate::execution::ExecutionState;
@@ -176,7 +176,7 @@ impl<'a> StageRunner<'a> {
         let result = spec.results[self.execution.stage_members[self.id].ilog2() as usize].as_ref();
         let (attempt_id, result) =
             result.ok_or_else(|| error!(Cancelled, "the query has left the execution"))?;
-        let writer = ResultWriter::new(
+        let writer = OutputWriter::new(
             config.store.clone(),
             *attempt_id,
             spec.partition,
