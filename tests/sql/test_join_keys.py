@@ -29,10 +29,14 @@ JOINS = {
     "inner": "SELECT a.id, b.id FROM {a} a JOIN {b} b ON {on}",
     "left": "SELECT a.id, b.id, a.num0::text FROM {a} a LEFT JOIN {b} b ON {on}",
     "right": "SELECT a.id, b.id FROM {a} a RIGHT JOIN {b} b ON {on}",
+    # PostgreSQL refuses a full join without an equality, so its rows are those of `FULL_JOIN_REFERENCE`.
+    "full": "SELECT a.id, b.id FROM {a} a FULL JOIN {b} b ON {on}",
     "semi": "SELECT id FROM {a} a WHERE EXISTS (SELECT FROM {b} b WHERE {on})",
     "anti": "SELECT id FROM {a} a WHERE NOT EXISTS (SELECT FROM {b} b WHERE {on})",
     "mark": "SELECT id, EXISTS (SELECT FROM {b} b WHERE {on}) FROM {a} a",
 }
+FULL_JOIN_REFERENCE = """SELECT a.id, b.id FROM {a} a LEFT JOIN {b} b ON {on}
+    UNION ALL SELECT NULL, id FROM {b} b WHERE NOT EXISTS (SELECT FROM {a} a WHERE {on})"""
 
 
 def format_table(name):
@@ -96,6 +100,12 @@ def draw_unknown_equality(rng):
     return f"({equalities}) {rng.choice(['IS NULL', 'IS NOT FALSE'])}"
 
 
+def draw_overlap(rng):
+    return "a.{0}0 {1} b.{0}2 AND b.{0}1 {2} a.{0}1".format(
+        rng.choice(SCALAR_NAMES), *rng.choices(["<", "<="], k=2)
+    )
+
+
 def draw_range(rng):
     name, (first, second) = rng.choice(SCALAR_NAMES), rng.choice(["ab", "ab", "ba"])
     template = rng.choice(
@@ -117,6 +127,7 @@ CONDITIONS = {
     "array": (draw_array, ["Unnest"]),
     "null_safe": (draw_null_safe_equality, ["IS NOT DISTINCT FROM"]),
     "unknown": (draw_unknown_equality, ["Expand", " OR is_matched"]),
+    "overlap": (draw_overlap, ["Union", " OR is_matched"]),
     "range": (draw_range, ["get_cell"]),
 }
 
@@ -151,8 +162,10 @@ def test_random_joins_equal_postgres(connection, postgres, condition_name, join_
             rng.choice([*[name] * 16, "empty", *[f"(SELECT * FROM {name} ORDER BY id LIMIT 60)"] * 3])
             for name in "ab"
         ]
-        sql = JOINS[join_name].format(a=sources[0], b=sources[1], on=f"({draw_condition(rng)}) AND {other}")
-        assert Counter(connection.execute(sql)) == Counter(postgres.execute(sql)), sql
+        parts = {"a": sources[0], "b": sources[1], "on": f"({draw_condition(rng)}) AND {other}"}
+        sql = JOINS[join_name].format(**parts)
+        reference_sql = FULL_JOIN_REFERENCE.format(**parts) if join_name == "full" else sql
+        assert Counter(connection.execute(sql)) == Counter(postgres.execute(reference_sql)), sql
         plan = fetch_plan(connection, sql)
         rewritten_count += any(text in plan for text in plan_texts)
     assert rewritten_count >= 6

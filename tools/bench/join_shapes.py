@@ -20,7 +20,7 @@ TABLE_QUERIES = {
     "orders": """
         SELECT *, slot * 10 + i % 10 AS point, (slot % 5)::int AS currency, [buyer, payer] AS parties,
             (slot * 10 + i % 10)::double AS depth, printf('%09d', slot * 10 + i % 10) AS code,
-            nullif(hash(i, 3) % 100, 0)::int AS branch
+            slot * 10 + i % 10 + 1 AS point_end, nullif(hash(i, 3) % 100, 0)::int AS branch
         FROM (SELECT i, (hash(i) % ({n} // 10))::bigint AS slot, (hash(i, 1) % ({n} // 5))::bigint AS buyer,
             nullif(hash(i, 2) % ({n} // 2), 0)::bigint AS payer FROM range({n}) t (i))""",
     "customers": """
@@ -60,6 +60,20 @@ SHAPES = {
     "anti_wide_range": (
         f"{COUNT_ORDERS} NOT EXISTS (SELECT FROM ranges WHERE point BETWEEN low AND wide_high)",
         f"{COUNT_ORDERS} i % 10 >= 8 AND NOT {IS_IN_WIDE_RANGE}",
+    ),
+    "overlap": (
+        "SELECT count(*) FROM orders JOIN ranges ON point <= high AND low <= point_end",
+        "SELECT count(*) FROM orders WHERE i % 10 < 8 OR i % 10 = 9 AND slot + 1 < {n} // 10",
+    ),
+    "wide_overlap": (
+        "SELECT count(id) FROM orders LEFT JOIN ranges ON point <= wide_high AND low <= point_end",
+        f"""SELECT sum((i % 10 < 8 AND slot <> {{n}} // 20)::int + ({IS_IN_WIDE_RANGE})::int
+            + (i % 10 = 9 AND slot + 1 < {{n}} // 10)::int) FROM orders""",
+    ),
+    "full_or": (
+        """SELECT count(i), sum(id) FILTER (WHERE i >= 0)
+            FROM orders FULL JOIN customers ON id IN (buyer, payer)""",
+        EITHER_PAIRS,
     ),
     "or": (f"{SELECT_PAIRS} JOIN customers ON id = buyer OR id = payer", EITHER_PAIRS),
     "left_in": (f"{SELECT_PAIRS} LEFT JOIN customers ON id IN (buyer, payer)", EITHER_PAIRS),

@@ -25,9 +25,15 @@ pub(super) struct Branch {
     keys: Vec<Comparison>,
     /// The predicates on each input.
     filters: [Vec<Expr>; 2],
+    /// A further condition of the branch's mark join.
+    residual: Option<Expr>,
 }
 
 impl Branch {
+    pub(super) fn from_residual(condition: Expr) -> Self {
+        Self { residual: Some(condition), ..Self::default() }
+    }
+
     /// Keeps the conjuncts of `term` that may be evaluated for all rows. Returns `None` if there is none.
     fn from_term(term: Expr, columns: &[ColumnSet; 2], types: &[DataType]) -> Option<Self> {
         let mut branch = Self::default();
@@ -50,6 +56,7 @@ impl Branch {
         Self {
             keys: [&self.keys[..], &other.keys].concat(),
             filters: [0, 1].map(|index| [&self.filters[index][..], &other.filters[index]].concat()),
+            residual: None,
         }
     }
 
@@ -167,8 +174,13 @@ impl Rewriter<'_> {
                     Operator::Filter(branch.filters[1].iter().cloned().map(rename).collect()),
                 )?;
             }
-            let mut conditions =
-                Vec::from_iter(branch.list_key_conditions().chain(conditions.clone()).map(rename));
+            let mut conditions = Vec::from_iter(
+                branch
+                    .list_key_conditions()
+                    .chain(conditions.clone())
+                    .chain(branch.residual.clone())
+                    .map(rename),
+            );
             // As a key, the left filter is not evaluated for each pair.
             if !branch.filters[0].is_empty() {
                 let constant = Expr::Column(self.compute_column(&mut right, build_bigint(0))?);

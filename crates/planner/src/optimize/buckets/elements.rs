@@ -14,23 +14,24 @@ use crate::relation::{ColumnSet, Expr, JoinKind, Operator, Relation};
 /// The third argument of `compare_any` for `=`.
 const EQUAL_ORDERINGS: Scalar = Scalar::Integer(0b010);
 
+/// The index of the input that has the array, and each input's operand. The value is an array of one element.
+type Membership = (usize, [Expr; 2]);
+
 impl Rewriter<'_> {
-    /// Extends `inputs` if one of `conditions` has that form, and returns the further keys.
+    pub(super) fn find_membership(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Membership> {
+        let membership = conditions.iter().find_map(|condition| self.find_arrays(inputs, condition));
+        membership.filter(|_| self.has_many_matches(inputs, conditions, PAIRS_PER_COPIED_ROW))
+    }
+
+    /// Extends `inputs`, and returns the further keys.
     pub(super) fn add_element_keys(
         &mut self,
         inputs: &mut [Relation],
         kind: JoinKind,
         conditions: &[Expr],
         required: &ColumnSet,
+        (array_index, mut arrays): Membership,
     ) -> Result<Vec<Expr>> {
-        let Some((array_index, mut arrays)) =
-            conditions.iter().find_map(|condition| self.find_arrays(inputs, condition))
-        else {
-            return Ok(vec![]);
-        };
-        if !self.has_many_matches(inputs, conditions, PAIRS_PER_COPIED_ROW) {
-            return Ok(vec![]);
-        }
         if kind == JoinKind::Inner || array_index == 1 {
             return self.unnest_arrays(inputs, array_index, arrays);
         }
@@ -46,8 +47,7 @@ impl Rewriter<'_> {
         )
     }
 
-    /// Returns the index of the input that has the array, and each input's operand. The value is an array of one element.
-    fn find_arrays(&self, inputs: &[Relation], condition: &Expr) -> Option<(usize, [Expr; 2])> {
+    fn find_arrays(&self, inputs: &[Relation], condition: &Expr) -> Option<Membership> {
         let (Function::Named(name), [array, value, Expr::Literal(orderings, _)]) = get_call(condition)?
         else {
             return None;

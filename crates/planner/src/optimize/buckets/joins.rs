@@ -9,9 +9,10 @@ use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
-use crate::expression::{build_predicate, collect_columns, rename_columns};
+use super::disjunctions::Branch;
+use crate::expression::{build_null, build_predicate, collect_columns, rename_columns};
 use crate::optimize::join_conditions::Comparison;
-use crate::relation::{Aggregate, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
 /// underestimate costs quadratic time, and an overestimate only a few stages.
@@ -21,23 +22,110 @@ const MIN_KEYED_PAIR_COUNT: f64 = 1e6;
 /// Copying a row and finding its further keys costs as much as testing this many pairs.
 pub(super) const PAIRS_PER_COPIED_ROW: f64 = 16.0;
 
+/// One of the joins of the same inputs whose union is another join.
+struct Part {
+    kind: JoinKind,
+    /// The input that is its left one.
+    left_index: usize,
+    /// It applies besides the other join's conditions.
+    condition: Option<Expr>,
+}
+
 impl Rewriter<'_> {
-    /// `join` is not a full join. Its inputs must emit `required`.
+    /// The inputs of `join` must emit `required`.
     pub(super) fn rewrite_join(&mut self, join: &mut Relation, required: &ColumnSet) -> Result<()> {
+        use JoinKind::{Anti, Full, Inner, Left};
         let Relation { operator: Operator::Join { kind, conditions }, inputs, .. } = join else {
             return Ok(());
         };
-        if !self.cost_model.is_minimal && conditions.iter().all(is_deterministic) {
-            let keys = match self.find_branches(inputs, conditions) {
-                Some(branches) if !kind.emits_pairs() => {
-                    return self.split_into_marks(join, required, branches);
-                }
-                Some(branches) => self.add_branch_keys(inputs, *kind, conditions, required, branches)?,
-                None => self.add_element_keys(inputs, *kind, conditions, required)?,
-            };
-            conditions.extend(keys);
+        if self.cost_model.is_minimal || !conditions.iter().all(is_deterministic) {
+            return self.rewrite_inequalities(join, required);
         }
+        let build_part = |kind, left_index, condition| Part { kind, left_index, condition };
+        let (branches, membership) =
+            (self.find_branches(inputs, conditions), self.find_membership(inputs, conditions));
+        let keys = match (*kind, branches, membership) {
+            (Full, None, None)
+                if self.find_ranges(inputs, conditions).is_none()
+                    || !self.has_many_matches(inputs, conditions, PAIRS_PER_COPIED_ROW) =>
+            {
+                vec![]
+            }
+            (Full, ..) => {
+                return self.split_into_union(
+                    join,
+                    required,
+                    [build_part(Left, 0, None), build_part(Anti, 1, None)],
+                );
+            }
+            (Inner | Left, Some(branches), _) => {
+                self.add_branch_keys(inputs, *kind, conditions, required, branches)?
+            }
+            (_, Some(branches), _) => return self.split_into_marks(join, required, branches),
+            (_, None, Some(membership)) => {
+                self.add_element_keys(inputs, *kind, conditions, required, membership)?
+            }
+            (kind, None, None) if let Some(cases) = self.split_overlap(inputs, conditions) => {
+                return match kind {
+                    Inner => self.split_into_union(
+                        join,
+                        required,
+                        cases.map(|case| build_part(Inner, 0, Some(case))),
+                    ),
+                    Left => self.split_into_union(
+                        join,
+                        required,
+                        [Inner, Anti].map(|kind| build_part(kind, 0, None)),
+                    ),
+                    _ => self.split_into_marks(join, required, cases.map(Branch::from_residual).into()),
+                };
+            }
+            _ => vec![],
+        };
+        conditions.extend(keys);
         self.rewrite_inequalities(join, required)
+    }
+
+    /// Replaces `join` by the union of `parts`, which are rewritten in turn. The columns that an anti join lacks are NULL.
+    fn split_into_union(
+        &mut self,
+        join: &mut Relation,
+        required: &ColumnSet,
+        parts: [Part; 2],
+    ) -> Result<()> {
+        let outputs = &join.collect_columns() & required;
+        let mut columns = Vec::from_iter(outputs.iter().map(|&output| (output, Vec::new())));
+        let Relation { operator: Operator::Join { conditions, .. }, mut inputs, row_count } =
+            std::mem::take(join)
+        else {
+            unreachable!("only a join has parts")
+        };
+        let mut part_joins = Vec::new();
+        for Part { kind, left_index, condition } in parts {
+            let (mut part, mut renames) = self.duplicate_relation(&mut inputs[left_index], required);
+            let (right, right_renames) = self.duplicate_relation(&mut inputs[1 - left_index], required);
+            renames.extend(right_renames);
+            let conditions =
+                conditions.iter().chain(&condition).map(|condition| rename_columns(condition, &renames));
+            part.add_join(kind, right, conditions.collect());
+            let (emitted, part_row_count) =
+                (part.collect_columns(), if kind.emits_pairs() { row_count } else { part.row_count });
+            self.rewrite_join(
+                &mut part,
+                &required.iter().filter_map(|column| renames.get(column).copied()).collect(),
+            )?;
+            part.row_count = part_row_count;
+            let get_value = |output: &ColumnId| match emitted.contains(&renames[output]) {
+                true => Expr::Column(renames[output]),
+                false => build_null(&self.types[*output]),
+            };
+            let values = outputs.iter().map(get_value).collect();
+            let sources = self.types.compute_columns(&mut part, values);
+            columns.iter_mut().zip(sources).for_each(|((_, sources), source)| sources.push(source));
+            part_joins.push(part);
+        }
+        *join = Relation::new(Operator::Union(columns), part_joins);
+        Ok(())
     }
 
     pub(super) fn rewrite_inequalities(&mut self, join: &mut Relation, required: &ColumnSet) -> Result<()> {
@@ -47,7 +135,10 @@ impl Rewriter<'_> {
         if !kind.emits_pairs() {
             self.reduce_to_extremes(inputs, conditions)?;
         }
-        if let Some(mut ranges) = self.find_ranges(inputs, conditions) {
+        if *kind != JoinKind::Full
+            && let Some(ranges) = self.find_ranges(inputs, conditions)
+            && let Some(mut ranges) = self.convert_bounds(&ranges)
+        {
             let required = &(required | &collect_columns(&*conditions));
             self.protect_bounds(inputs, conditions, required, &mut ranges);
             let keys = self.add_range_keys(inputs, *kind, conditions, required, ranges)?;

@@ -153,9 +153,7 @@ impl Rewriter<'_> {
             Operator::Limit { order, offset, count: Some(count) } if let Some(&key) = order.first() => {
                 self.filter_by_first_keys(&mut relation.inputs[0], key, count.saturating_add(offset))?;
             }
-            Operator::Join { kind, .. } if kind != JoinKind::Full => {
-                self.rewrite_join(relation, &required)?
-            }
+            Operator::Join { .. } => self.rewrite_join(relation, &required)?,
             _ => {}
         }
         if !is_collected {

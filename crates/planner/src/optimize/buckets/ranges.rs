@@ -20,8 +20,8 @@ use crate::optimize::join_conditions::can_precede_keys;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::simplify::remove_widening_cast;
 
-/// With fewer pairs for each row, even cells of the widest range's level cost less than a domain.
-const MIN_PAIRS_PER_ROW_FOR_DOMAIN: f64 = 64.0;
+/// With fewer pairs for each row, even cells of the widest range's level cost less than further joins.
+const MIN_PAIRS_PER_REJOINED_ROW: f64 = 64.0;
 /// The result of `floor_to_cell` and `get_text_prefix`.
 const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(38, 0);
 const EXPECTED_LEVEL_COUNT: f64 = 2.0;
@@ -74,6 +74,7 @@ impl Rewriter<'_> {
         })
     }
 
+    /// Returns ranges whose bounds [`Self::convert_bounds`] accepts. It prefers a point to a range.
     pub(super) fn find_ranges(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Ranges> {
         // An open range also matches a NULL, unless a plain inequality reads that operand.
         let is_compared = |operand: &Expr| {
@@ -97,51 +98,69 @@ impl Rewriter<'_> {
                 reads_input(low, &inputs[index]) && reads_input(high, &inputs[1 - index])
             })
         };
-        let mut candidates = list_inequalities(0).flat_map(|(left_low, right_high)| {
+        let candidates = list_inequalities(0).flat_map(|(left_low, right_high)| {
             list_inequalities(1)
                 .map(move |(right_low, left_high)| [[left_low, left_high], [right_low, right_high]])
         });
-        candidates.find_map(|ranges| {
-            let types = Vec::from_iter(ranges.as_flattened().iter().map(|bound| bound.get_type(self.types)));
-            if types.iter().any(is_numeric_type) && types.iter().all(is_exact_number) {
-                let approximate = |bound| {
-                    build_named_call(
-                        "approximate_numeric",
-                        [remove_widening_cast(bound, self.types).clone()],
-                        APPROXIMATE_TYPE,
-                    )
-                };
-                return Some(ranges.map(|bounds| bounds.map(approximate)));
-            }
-            if types.iter().all(DataType::is_floating) {
-                // With all bits of the mantissa, each float has a bucket of its own.
-                let bit_count =
-                    Expr::Literal(Scalar::Integer((f64::MANTISSA_DIGITS - 1).into()), DataType::Int32);
-                let get_bucket = |bound: &Expr| {
-                    build_named_call(
-                        "get_bucket",
-                        [bit_count.clone(), build_float(0.0), bound.clone()],
-                        DataType::Int64,
-                    )
-                };
-                return Some(ranges.map(|bounds| bounds.map(get_bucket)));
-            }
-            if types.iter().all(|data_type| *data_type == DataType::Utf8View) {
-                let get_prefix =
-                    |bound: &Expr| build_named_call("get_text_prefix", [bound.clone()], WIDE_INTEGER_TYPE);
-                return Some(ranges.map(|bounds| bounds.map(get_prefix)));
-            }
-            let has_cells = types[0].is_integer()
-                || matches!(
-                    types[0],
-                    DataType::Decimal128(..)
-                        | DataType::Date32
-                        | DataType::Time64(_)
-                        | DataType::Timestamp(..)
-                );
-            (has_cells && types.iter().all(|other| *other == types[0]))
-                .then(|| ranges.map(|bounds| bounds.map(Expr::clone)))
+        let candidates = candidates.map(|ranges| ranges.map(|bounds| bounds.map(Expr::clone)));
+        let candidates = candidates.filter(|ranges| self.convert_bounds(ranges).is_some());
+        candidates.min_by_key(|ranges| ranges.iter().all(|[low, high]| low != high))
+    }
+
+    /// If both inputs have ranges, returns two conditions of which each pair satisfies one. Each makes a low bound a point in
+    /// the other range, so that one wide range does not widen all cells.
+    pub(super) fn split_overlap(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<[Expr; 2]> {
+        let [[left_low, left_high], [right_low, right_high]] = self.find_ranges(inputs, conditions)?;
+        let lows = [left_low, right_low];
+        let is_split = lows[0] != left_high
+            && lows[1] != right_high
+            && lows[0].get_type(self.types) == lows[1].get_type(self.types)
+            && lows.iter().all(|low| can_precede_keys(low, self.types))
+            && self.has_many_matches(inputs, conditions, MIN_PAIRS_PER_REJOINED_ROW);
+        is_split.then(|| {
+            [Function::GreaterOrEqual, Function::Less].map(|function| build_predicate(function, lows.clone()))
         })
+    }
+
+    /// Maps the bounds to a type that has cells. A greater bound never gets a smaller value.
+    pub(super) fn convert_bounds(&self, ranges: &Ranges) -> Option<Ranges> {
+        let ranges = ranges.each_ref().map(|bounds| bounds.each_ref());
+        let types = Vec::from_iter(ranges.as_flattened().iter().map(|bound| bound.get_type(self.types)));
+        if types.iter().any(is_numeric_type) && types.iter().all(is_exact_number) {
+            let approximate = |bound| {
+                build_named_call(
+                    "approximate_numeric",
+                    [remove_widening_cast(bound, self.types).clone()],
+                    APPROXIMATE_TYPE,
+                )
+            };
+            return Some(ranges.map(|bounds| bounds.map(approximate)));
+        }
+        if types.iter().all(DataType::is_floating) {
+            // With all bits of the mantissa, each float has a bucket of its own.
+            let bit_count =
+                Expr::Literal(Scalar::Integer((f64::MANTISSA_DIGITS - 1).into()), DataType::Int32);
+            let get_bucket = |bound: &Expr| {
+                build_named_call(
+                    "get_bucket",
+                    [bit_count.clone(), build_float(0.0), bound.clone()],
+                    DataType::Int64,
+                )
+            };
+            return Some(ranges.map(|bounds| bounds.map(get_bucket)));
+        }
+        if types.iter().all(|data_type| *data_type == DataType::Utf8View) {
+            let get_prefix =
+                |bound: &Expr| build_named_call("get_text_prefix", [bound.clone()], WIDE_INTEGER_TYPE);
+            return Some(ranges.map(|bounds| bounds.map(get_prefix)));
+        }
+        let has_cells = types[0].is_integer()
+            || matches!(
+                types[0],
+                DataType::Decimal128(..) | DataType::Date32 | DataType::Time64(_) | DataType::Timestamp(..)
+            );
+        (has_cells && types.iter().all(|other| *other == types[0]))
+            .then(|| ranges.map(|bounds| bounds.map(Expr::clone)))
     }
 
     /// Cells need the bounds of every row, but a bound may fail only for a pair that passes the keys and the earlier `conditions`.
@@ -198,7 +217,7 @@ impl Rewriter<'_> {
         let needs_domain = kind != JoinKind::Inner
             && ranges.each_ref().map(|[low, high]| low == high) == [true, false]
             && !self.cost_model.is_minimal
-            && self.has_many_matches(inputs, conditions, MIN_PAIRS_PER_ROW_FOR_DOMAIN);
+            && self.has_many_matches(inputs, conditions, MIN_PAIRS_PER_REJOINED_ROW);
         match needs_domain {
             true => self.pair_ranges_with_cells(inputs, conditions, required, ranges),
             false => Ok(vec![self.add_cells(inputs, kind, required, ranges)?]),
