@@ -44,7 +44,7 @@ mod wire;
 pub use endpoint::TransportMetrics;
 pub use inbox::{Frame, Inbox};
 pub use limits::{TransportLimits, get_network_thread_count};
-pub use outbox::Outbox;
+pub use outbox::{Outbox, OutboxReservation};
 use plimsoll_protocol::execution::ExecutionId;
 use plimsoll_protocol::plan::StageId;
 use serde::{Deserialize, Serialize};

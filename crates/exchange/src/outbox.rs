@@ -66,21 +66,37 @@ pub(crate) struct OutboxCore {
     partial_frames_enabled: Notify,
 }
 
+/// The minimum of an outbox whose destinations are not known yet.
+pub struct OutboxReservation {
+    reservation: Arc<ExchangeReservation>,
+    memory: QueryMemory,
+}
+
+impl OutboxReservation {
+    pub(crate) fn new(
+        endpoint: &SharedEndpoint,
+        max_destination_count: usize,
+        memory: &QueryMemory,
+    ) -> Result<Self> {
+        let reservation = ExchangeReservation::reserve_minimum(
+            memory,
+            get_guaranteed_bytes(max_destination_count),
+            max_destination_count * DESTINATION_STATE_BYTES,
+            endpoint.limits.may_borrow,
+        )?;
+        Ok(Self { reservation, memory: memory.clone() })
+    }
+}
+
 impl Outbox {
     pub(crate) fn open(
         endpoint: Arc<SharedEndpoint>,
         exchange_id: ExchangeId,
         destinations: &[Peer],
-        memory: &QueryMemory,
+        OutboxReservation { reservation, memory }: OutboxReservation,
         space: &SpillSpace,
     ) -> Result<Self> {
         let count = destinations.len();
-        let reservation = ExchangeReservation::reserve_minimum(
-            memory,
-            get_guaranteed_bytes(count),
-            count * DESTINATION_STATE_BYTES,
-            endpoint.limits.may_borrow,
-        )?;
         reservation.wakeup_backlog_bytes.store(get_resume_bytes(endpoint.limits.window_bytes), SeqCst);
         let status = Arc::new(Status { failure: Default::default(), changed: reservation.changed.clone() });
         let class = memory.get_priority().class;

@@ -12,7 +12,7 @@ use plimsoll_spill::SpillSpace;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::network::Network;
-use crate::{ExchangeId, Inbox, Outbox, TransportLimits, TransportMetrics};
+use crate::{ExchangeId, Inbox, Outbox, OutboxReservation, TransportLimits, TransportMetrics};
 
 pub struct TransportConfig {
     pub worker_id: WorkerId,
@@ -96,8 +96,28 @@ impl Transport {
         memory: &QueryMemory,
         space: &SpillSpace,
     ) -> Result<Outbox> {
+        let reservation = self.reserve_outbox(destinations.len(), memory)?;
+        self.open_reserved_outbox(exchange_id, destinations, reservation, space)
+    }
+
+    /// Does the first half of [`Self::open_outbox`], before the destinations are known.
+    pub fn reserve_outbox(
+        &self,
+        max_destination_count: usize,
+        memory: &QueryMemory,
+    ) -> Result<OutboxReservation> {
+        OutboxReservation::new(&self.network.endpoint, max_destination_count, memory)
+    }
+
+    pub fn open_reserved_outbox(
+        &self,
+        exchange_id: ExchangeId,
+        destinations: &[Peer],
+        reservation: OutboxReservation,
+        space: &SpillSpace,
+    ) -> Result<Outbox> {
         let mut outbox =
-            Outbox::open(self.network.endpoint.clone(), exchange_id, destinations, memory, space)?;
+            Outbox::open(self.network.endpoint.clone(), exchange_id, destinations, reservation, space)?;
         let task = self.network.runtime.spawn(self.network.clone().run_outbox_task(outbox.state.clone()));
         outbox.background_task = Some(AbortOnDropHandle::new(task));
         Ok(outbox)

@@ -355,6 +355,14 @@ impl QueryMemory {
         pool.released.notify_waiters();
     }
 
+    /// Gives up the whole minimum and all kept bytes, once only revocable holders remain.
+    pub fn release_minimum(&self) {
+        let (kept_bytes, minimum_bytes) =
+            self.update_account(|account| (account.kept_bytes, account.minimum_bytes));
+        self.release_kept_bytes(kept_bytes);
+        self.lower_minimum(minimum_bytes);
+    }
+
     /// Fails if one of the query's holders has panicked in a revocation, which may have run in another query's task.
     pub fn check_revocations(&self) -> Result<()> {
         if self.update_account(|account| account.has_holder_panicked) {

@@ -38,7 +38,9 @@ pub fn format_plan(plan: &QueryPlan, member_index: usize, metrics: Option<&[Vec<
         let plural = if stage.width == 1 { "" } else { "s" };
         let output = format_output(&stage.output, &names);
         let mut lines = std::mem::take(&mut formatter.lines);
-        lines.push(format!("Stage {index} on {} worker{plural}: {output}", stage.width));
+        let step =
+            plan.steps.get(index).map_or(String::new(), |step| format!("  ({step:?} step)").to_lowercase());
+        lines.push(format!("Stage {index} on {} worker{plural}: {output}{step}", stage.width));
         let stage_metrics = metrics.and_then(|stages| stages.get(index)).into_iter().flatten();
         lines
             .iter_mut()

@@ -60,6 +60,8 @@ pub struct SlotRequest {
     pub spill_index_share: u32,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
+    /// Whether that memory is a [task's](crate::steps), which each worker admits alone after the execution has started.
+    pub has_tasks: bool,
     pub precedence: Precedence,
 }
 
@@ -77,6 +79,8 @@ pub enum Precedence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExecutionStart {
     pub execution_id: ExecutionId,
+    /// An execution of the same stages whose [retained](CoordinatorMessage::Retain) spools this one reads too.
+    pub checkpoint_id: Option<ExecutionId>,
     /// The encoded [`crate::plan::QueryPlan`], which the worker decodes once it has reserved the memory.
     pub plan: Bytes,
     pub peers: Arc<[Peer]>,
@@ -151,6 +155,9 @@ pub enum CoordinatorMessage {
     AssignRanges(Vec<(ExecutionId, RangeAssignment)>),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
+    /// Ends the execution and frees its slot, but keeps the spools of its [input and task steps](crate::steps) until its
+    /// [`Self::Release`].
+    Retain(ExecutionId),
     Release(ExecutionId),
     Cache(CacheCommand),
     /// Asks for a [`WorkerMessage::PeersProbed`] after a new connection to each of `peers` has opened or failed.

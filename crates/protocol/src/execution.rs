@@ -126,10 +126,12 @@ pub enum StageCommand {
         stage: StageId,
         hashes: Vec<u64>,
     },
+    /// The execution's partition for each partition of the [merge stages](crate::steps). It precedes their [`Self::Start`].
+    PlaceMerge(Vec<u32>),
     SetPriority(Priority),
-    /// Every split is assigned, so the execution is not expected to need more memory.
+    /// Every split, or every range of the tasks, is assigned, so the execution is not expected to need more memory.
     FinishReading,
-    /// From the worker to itself: whether scans wait before they ask for their next splits.
+    /// From the worker to itself: whether scans and tasks wait before they ask for more input.
     SetSuspended(bool),
 }
 
@@ -181,7 +183,7 @@ pub struct ExecutionMetrics {
     pub memory_bytes: u64,
     /// The part of its minimum that belonged to members that have ended.
     pub released_minimum_bytes: u64,
-    /// Whether [`StageCommand::FinishReading`] has arrived.
+    /// Whether [`StageCommand::FinishReading`] has arrived, or this worker has committed its task.
     pub has_read_input: bool,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,

@@ -7,6 +7,7 @@ pub mod cache;
 pub mod clock;
 pub mod control;
 pub mod data_files;
+pub mod early_rows;
 pub mod error;
 pub mod exchange;
 pub mod execution;
@@ -23,6 +24,7 @@ pub mod runtime_filter;
 pub mod scan;
 pub mod sharing;
 pub mod speed;
+pub mod steps;
 mod validation;
 pub mod window;
 

@@ -90,6 +90,20 @@ impl RoutingTable {
         Self { owners: Some(BucketOwners(Arc::new(owners))), ..table }
     }
 
+    /// Returns the table in which partition `i` is partition `order[i]` of this one.
+    pub fn reorder_partitions(&self, order: &[u32]) -> Self {
+        let positions = invert_order(order);
+        Self {
+            weights: order.iter().map(|&partition| self.weights[partition as usize]).collect(),
+            node_order: self
+                .node_order
+                .iter()
+                .map(|&partition| positions[usize::from(partition)] as u16)
+                .collect(),
+            owners: self.owners.clone(),
+        }
+    }
+
     /// Returns the most memory that a decoded table for `width` partitions takes.
     pub fn bound_bytes(width: usize) -> usize {
         width * (size_of::<Weight>() + size_of::<u16>())
@@ -160,6 +174,13 @@ impl RoutingTable {
             )),
         }
     }
+}
+
+/// Returns the position in `order` of each of its elements, which are a permutation of their indexes.
+pub fn invert_order(order: &[u32]) -> Vec<u32> {
+    let mut positions = vec![0; order.len()];
+    order.iter().zip(0..).for_each(|(&element, position)| positions[element as usize] = position);
+    positions
 }
 
 /// The destination of each hash in one exchange.

@@ -7,7 +7,8 @@
 //! order, and then starts the last stage. An [`Output::Exchange`] stage starts once every partition of its
 //! consumer has reached the matching [`NodeKind::Receive`], so its rows can always be drained.
 //!
-//! A plan may serve [several queries](crate::sharing), each with a result stage of its own.
+//! A plan may serve [several queries](crate::sharing), each with a result stage of its own, and may have
+//! [steps](crate::steps).
 
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use crate::routing::Hop;
 use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
 use crate::sharing::{JoinSharing, Subscription};
+use crate::steps::Step;
 use crate::window::{RankFilterSpec, WindowSpec};
 
 define_id! {
@@ -39,6 +41,8 @@ define_id! {
 pub struct QueryPlan {
     /// Producers come before their consumers. The last stage has [`Output::Result`] or [`Output::Cache`].
     pub stages: Vec<Stage>,
+    /// By stage, or empty if the plan streams.
+    pub steps: Vec<Step>,
     pub scans: Vec<ScanSpec>,
     pub cached_inputs: Vec<CachedInput>,
     /// The reservation on each worker with which the query can finish.
@@ -47,7 +51,7 @@ pub struct QueryPlan {
     pub fixed_memory_bytes: u64,
     /// By stage, the part of that which a worker releases if the stage is dropped.
     pub stage_memory_bytes: Vec<u64>,
-    /// The peak memory on one worker if nothing spills. It affects only scheduling.
+    /// The peak memory on one worker if nothing spills, or that of its task if it has steps. It affects only scheduling.
     pub estimated_memory_bytes: u64,
     /// The CPU time summed over all workers. It affects only scheduling.
     pub estimated_cpu_ms: u64,
@@ -265,6 +269,11 @@ impl Node {
             NodeKind::ReadCache(_) | NodeKind::ForEachBucket { .. } => vec![self.list_cache_reads()],
             _ => self.get_inputs().into_iter().flat_map(Self::list_loops).collect(),
         }
+    }
+
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = &Node> {
+        let mut nodes = vec![self];
+        std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
     }
 
     pub fn get_inputs(&self) -> Vec<&Node> {

@@ -4,6 +4,7 @@ use crate::cache::plan::{CacheRead, CachedRows};
 use crate::plan::{Node, NodeKind, Output, QueryPlan, RowOutput, Stage, StageId};
 use crate::routing::Hop;
 use crate::sharing::find_first_waiting_fan_out;
+use crate::steps::find_invalid_stage;
 use crate::{Result, bail};
 
 fn require_condition(is_met: bool, stage: StageId, defect: &str) -> Result<()> {
@@ -55,6 +56,9 @@ impl QueryPlan {
         };
         require_condition(!self.stages.is_empty(), StageId(0), "is missing")?;
         self.check_cached_inputs()?;
+        if let Some(stage) = find_invalid_stage(&self.stages, &self.steps) {
+            bail!(Internal, "invalid plan: stage {stage} does not belong to its step");
+        }
         for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
             let is_last = id.to_index() + 1 == self.stages.len();
             require_condition(
@@ -219,6 +223,7 @@ mod tests {
     fn create_plan(stages: Vec<Stage>) -> QueryPlan {
         QueryPlan {
             stages,
+            steps: Vec::new(),
             scans: Vec::new(),
             cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,

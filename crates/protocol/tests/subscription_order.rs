@@ -24,6 +24,7 @@ fn a_subscription_must_precede_the_sources_of_the_next_one() {
                 create_stage(&[first_source, 2], Output::Result),
             ],
             scans: vec![],
+            steps: Vec::new(),
             cached_inputs: Vec::new(),
             minimum_reservation_bytes: 0,
             fixed_memory_bytes: 0,

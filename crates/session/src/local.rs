@@ -141,7 +141,9 @@ impl LocalExecutor {
             results: vec![Some((attempt_id, result))],
         };
         let (sender, mut events) = mpsc::unbounded_channel();
-        let execution = self.executor.start_execution(spec, memory, move |event| _ = sender.send(event));
+        let execution = self
+            .executor
+            .start_execution(spec, memory, Default::default(), move |event| _ = sender.send(event));
         let mut last_parts = Vec::new();
         for stage in (0..stage_count).map(StageId) {
             execution.handle_command(StageCommand::Start(stage));

@@ -34,6 +34,8 @@ fn format_stage(stage: &StageSpan) -> String {
         ("first split", stage.first_split_us),
         ("first finish", stage.first_finish_us),
         ("median finish", stage.median_finish_us),
+        // On fewer than ten workers it is the last finish.
+        ("90% finish", stage.p90_finish_us.filter(|_| stage.worker_count >= 10)),
     ];
     let times =
         times.into_iter().filter_map(|(name, time_us)| Some(format!("{name} {}", format_time(time_us?))));
@@ -43,5 +45,8 @@ fn format_stage(stage: &StageSpan) -> String {
     };
     let traffic = (stage.sent_frame_count > 0)
         .then(|| format!("sent {}, frames {}", ByteSize(stage.sent_bytes), stage.sent_frame_count));
-    Vec::from_iter(times.chain([end]).chain(traffic)).join(", ")
+    let awaited = Vec::from_iter(stage.awaited_workers.iter().map(ToString::to_string)).join(" ");
+    let awaited = (!awaited.is_empty()).then(|| format!("waiting for {awaited}"));
+    let moved = (stage.moved_range_count > 0).then(|| format!("moved ranges {}", stage.moved_range_count));
+    Vec::from_iter(times.chain([end]).chain(awaited).chain(traffic).chain(moved)).join(", ")
 }

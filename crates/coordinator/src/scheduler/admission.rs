@@ -8,6 +8,7 @@ use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::execution::{Priority, QueryClass, QueryId, UserId};
 
+use super::execution::Execution;
 use super::merging::SharingMode;
 use super::plan::Plan;
 use super::priority::{ClientActivity, PriorityState, identify_clients};
@@ -16,7 +17,7 @@ use super::queue::{FairQueue, QueueLimits};
 use super::workload::Workload;
 
 /// A query asks for its slots once fewer than this many of its class are asking ahead of it. For a short query, only
-/// those of its own user count.
+/// those of its own user count. For a query with tasks, only those with tasks do, since it waits for no other's memory.
 const MAX_REQUESTING_COUNT: usize = 4;
 
 pub struct Admission {
@@ -81,12 +82,15 @@ impl Admission {
         now: Duration,
     ) -> Option<(QueryId, Duration)> {
         let requests = LazyCell::new(|| list_requests(class, workload, now));
-        let (query_id, origin) = self.queue.pop(class, now, |user_name, deadline| {
+        let (query_id, origin) = self.queue.pop(class, now, |query_id, user_name, deadline| {
+            let has_tasks = workload.queries[&query_id].has_tasks();
             let priority = Priority { class, deadline: clock.convert_time(deadline).as_micros() as u64 };
             let user_id = (class == QueryClass::Short).then(|| UserId::from_name(user_name));
-            let earlier = requests
-                .iter()
-                .filter(|(other_id, other)| *other <= priority && user_id.is_none_or(|id| id == *other_id));
+            let earlier = requests.iter().filter(|request| {
+                request.priority <= priority
+                    && user_id.is_none_or(|id| id == request.user_id)
+                    && (request.has_tasks || !has_tasks)
+            });
             earlier.count() < MAX_REQUESTING_COUNT
         })?;
         Some((query_id, clock.convert_time(origin)))
@@ -118,9 +122,15 @@ impl Admission {
     }
 }
 
+struct Request {
+    user_id: UserId,
+    priority: Priority,
+    has_tasks: bool,
+}
+
 /// Returns the admitted queries and groups of `class` that will get their slots soon. A short query's
 /// request counts for one tick, since later ones may fit in the workers' reserve for small queries.
-fn list_requests(class: QueryClass, workload: &Workload, now: Duration) -> Vec<(UserId, Priority)> {
+fn list_requests(class: QueryClass, workload: &Workload, now: Duration) -> Vec<Request> {
     let queries = workload.queries.values().filter(|query| {
         matches!(query.phase, Phase::Planning(_) | Phase::Blocked(Obstacle::NoWorker))
             && !query.get_requirements().may_wait_long()
@@ -131,8 +141,13 @@ fn list_requests(class: QueryClass, workload: &Workload, now: Duration) -> Vec<(
             && (class != QueryClass::Short || now < execution.requested_at + TICK_INTERVAL)
     });
     let queries = queries.filter_map(|query| {
-        query.get_priority().map(|priority| (UserId::from_name(&query.submission.user_name), priority))
+        let user_id = UserId::from_name(&query.submission.user_name);
+        Some(Request { user_id, priority: query.get_priority()?, has_tasks: query.has_tasks() })
     });
-    let executions = executions.map(|execution| (execution.unit.user_id, execution.unit.get_priority()));
-    queries.chain(executions).filter(|(_, priority)| priority.class == class).collect()
+    let executions = executions.map(|Execution { unit, .. }| Request {
+        user_id: unit.user_id,
+        priority: unit.get_priority(),
+        has_tasks: unit.plan.decoded.has_tasks(),
+    });
+    queries.chain(executions).filter(|request| request.priority.class == class).collect()
 }

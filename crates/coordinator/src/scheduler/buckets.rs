@@ -88,11 +88,19 @@ impl Ownership {
         }
     }
 
-    /// `connections` lists the owners by partition.
+    /// `connections` lists the owners by partition. They share the buckets of any other owner.
     pub fn build_routing_table(&self, connections: &[ConnectionId]) -> RoutingTable {
         let owners = connections.iter().map(|connection| &self.owners[connection]);
-        let (nodes, buckets): (Vec<_>, Vec<_>) =
+        let (nodes, mut buckets): (Vec<_>, Vec<_>) =
             owners.map(|owner| ((owner.node_id, FULL_WEIGHT), owner.buckets.clone())).unzip();
+        if connections.len() < self.owners.len() {
+            let unowned = BucketSet::create_full().compute_difference(&BucketSet::from_union(&buckets));
+            let unowned = Vec::from_iter(unowned.iterate_buckets());
+            let shares = unowned.chunks(unowned.len().div_ceil(buckets.len()).max(1));
+            for (set, share) in buckets.iter_mut().zip(shares) {
+                *set = set.compute_union(&BucketSet::from_iter(share.iter().copied()));
+            }
+        }
         RoutingTable::from_buckets(&nodes, &buckets)
     }
 }

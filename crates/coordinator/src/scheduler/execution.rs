@@ -12,6 +12,7 @@ use plimsoll_protocol::execution::{
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_store::{QueryStatistics, StageSpan};
 
+use super::checkpoints::Checkpoint;
 use super::heartbeat::MIN_SILENCE_TIMEOUT;
 use super::merging::{GroupId, MergeState};
 use super::placement::Requirements;
@@ -39,6 +40,8 @@ pub struct Unit {
     pub priority_state: PriorityState,
     pub user_id: UserId,
     pub merging: MergeState,
+    /// What an interrupted execution of the unit has left on its workers, until the next one starts.
+    pub checkpoint: Option<Arc<Checkpoint>>,
 }
 
 impl Unit {
@@ -93,6 +96,8 @@ pub struct Run {
     pub stragglers: StragglerMonitor,
     pub link_failure: Option<LinkFailure>,
     pub storage_failure: Option<StorageFailure>,
+    /// When it began [fencing](super::checkpoints).
+    pub fencing_start_time: Option<Duration>,
 }
 
 impl Run {
@@ -106,6 +111,7 @@ impl Run {
             stragglers: StragglerMonitor::default(),
             link_failure: None,
             storage_failure: None,
+            fencing_start_time: None,
         }
     }
 
@@ -173,9 +179,14 @@ pub struct Execution {
     pub requested_at: Duration,
     /// By partition.
     pub connections: Vec<ConnectionId>,
+    /// Without the workers that are fenced.
     pub partitions: BTreeMap<ConnectionId, u32>,
+    /// Whether its workers have been told to end it, and to retain its outputs.
+    pub is_retained: bool,
     is_granted: Vec<bool>,
     granted_count: usize,
+    /// Whether the timeline shows that it has all its slots, and waits to share a pass.
+    pub is_hold_recorded: bool,
     /// `None` until it starts.
     pub run: Option<Box<Run>>,
     /// The members that have left in order to be placed again.
@@ -201,6 +212,8 @@ impl Execution {
             is_granted: vec![false; connections.len()],
             connections,
             granted_count: 0,
+            is_retained: false,
+            is_hold_recorded: false,
             run: None,
             former_members: Vec::new(),
         }
@@ -220,6 +233,7 @@ impl Execution {
             scratch_bytes: self.requirements.scratch.task_bytes,
             spill_index_share: self.requirements.scratch.spill_index_share,
             estimated_memory_bytes: self.unit.plan.decoded.estimated_memory_bytes,
+            has_tasks: self.unit.plan.decoded.has_tasks(),
             precedence: self.precedence,
         }
     }
@@ -258,8 +272,11 @@ impl Execution {
         self.run.as_mut()?.storage_failure.take_if(|failure| now >= failure.reported_at + TICK_INTERVAL)
     }
 
-    /// Returns `None` once the execution has started.
+    /// Returns `None` once the execution has started, unless it is fencing.
     pub fn describe_wait(&self) -> Option<String> {
+        if self.is_fencing() {
+            return Some("waiting for workers to commit their tasks".into());
+        }
         let worker_count = self.connections.len();
         self.run.is_none().then(|| match worker_count - self.granted_count {
             _ if self.unit.is_shared() => "waiting for the turn of a shared pass".into(),
@@ -295,7 +312,7 @@ impl Execution {
         let actions = self.run.iter_mut().flat_map(|run| run.driver.take_actions());
         effects.extend(actions.map(|action| match action {
             StageAction::Send(partitions, command) => Effect::Send(
-                self.connections[partitions.start as usize..partitions.end as usize].to_vec(),
+                partitions.into_iter().map(|partition| self.connections[partition as usize]).collect(),
                 CoordinatorMessage::Command(self.id, command),
             ),
             StageAction::ListSplits(scan, predicate) => {

@@ -159,7 +159,7 @@ pub fn has_barely_started(workload: &Workload, execution: &Execution, now: Durat
 /// Whether the execution keeps the bottleneck of its kind of query busy on all workers, or is about to.
 fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
     run.as_ref().map_or(unit.merging.is_chosen, |run| {
-        run.driver.is_reading()
+        run.driver.has_work_ahead()
             && !run.stragglers.is_occupying()
             && unit.plan.width == unit.plan.shape.worker_count as usize
     })
@@ -167,6 +167,7 @@ fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
 
 /// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged. It also waits
 /// for the merge that a compatible one leads: two merges would plan for the same units, and only one would get them.
+/// Tasks do not wait behind a streaming execution, which leaves each worker idle while it waits for the slowest.
 fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) -> bool {
     let unit = &execution.unit;
     let may_wait = !is_overdue(workload, unit);
@@ -174,6 +175,7 @@ fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) 
         let mut offered = other.unit.merging.pending.iter().flat_map(|(request, _)| &request.units);
         let is_ahead = execution.run.is_none()
             && is_saturating(other)
+            && (other.unit.plan.decoded.has_tasks() || !unit.plan.decoded.has_tasks())
             && other.unit.get_priority() < unit.get_priority();
         offered.any(|(id, _)| *id == unit.id)
             || may_wait
@@ -407,6 +409,7 @@ fn build_group(
         plan: Arc::new(Plan { cache, ..plan }),
         user_id: UserId::from_name(&submission.user_name),
         merging: MergeState::default(),
+        checkpoint: None,
     };
     if units.clone().all(|unit| unit.priority_state.class == QueryClass::Medium) {
         group.priority_state.make_medium(group.members.len() as u32);

@@ -21,6 +21,7 @@
 //! | [`Admission`] | The fair queue | When a query asks for slots |
 //! | [`Merger`] | | Which queries run together |
 //! | [`fills`] | | When the partition cache is filled, and who waits for that |
+//! | [`checkpoints`] | | Which outputs of an interrupted execution are kept |
 //! | [`retry`] | Each query's history | Whether, when and where it runs again |
 //! | [`Workload`] | Queries and executions | |
 //!
@@ -32,6 +33,7 @@ mod assignment;
 mod blame;
 mod buckets;
 mod cache_reads;
+mod checkpoints;
 mod connectivity;
 mod execution;
 mod faults;
@@ -455,7 +457,7 @@ impl Scheduler {
         for (execution_id, claim) in claims {
             let Some((_, partition)) = self.workload.find_partition(execution_id, from) else { continue };
             self.drive_stages(execution_id, now, |driver| {
-                assignments.push((execution_id, driver.claims.handle_claim(partition, &claim)))
+                assignments.push((execution_id, driver.handle_claim(partition, &claim)))
             });
         }
         self.workload.effects.push(Effect::Send(vec![from], CoordinatorMessage::AssignRanges(assignments)));
@@ -487,9 +489,15 @@ impl Scheduler {
         let Some(execution) = self.workload.executions.get_mut(&execution_id) else { return };
         let Some(driver) = execution.run.as_mut().map(|run| &mut run.driver) else { return };
         driver.set_time(now);
-        let was_reading = driver.is_reading();
+        let had_work_ahead = driver.has_work_ahead();
         update(driver);
-        self.workload.has_changed |= was_reading && !driver.is_reading();
+        self.workload.has_changed |= had_work_ahead && !driver.has_work_ahead();
+        // Its tasks leave ranges unread, so its results must not be published.
+        if execution.is_fencing() {
+            self.workload.has_changed = true;
+            return execution.apply_stage_actions(&mut self.workload.effects);
+        }
+        let driver = &mut execution.run.as_mut().expect("the execution is running").driver;
         if let Some(cache_reads::Defect { error, corrupted_segments }) = driver.claims.take_defect() {
             self.workload.effects.push(Effect::DropSegments(corrupted_segments));
             return self.handle_failure(execution_id, None, None, error, now);

@@ -85,17 +85,26 @@ impl Plan {
         let plan_bytes = self.encoded.len()
             + self.decoded.fixed_memory_bytes as usize
             + self.width * size_of::<Peer>()
-            + RoutingTable::bound_bytes(self.width);
+            + RoutingTable::bound_bytes(self.width)
+            + usize::from(self.decoded.has_tasks()) * self.width * 2 * size_of::<u32>();
         self.decoded.minimum_reservation_bytes + plan_bytes as u64
     }
 
     /// Returns `None` unless the plan's bounds on memory hold for the workers of `shape`, and it needs no cache.
     pub fn adapt_to_workers(&self, shape: ClusterShape) -> Option<Self> {
-        (self.fits_workers(shape) && self.cache.ownership.is_none()).then(|| {
-            let mut plan = QueryPlan::clone(&self.decoded);
-            limit_plan_width(&mut plan, shape.worker_count);
-            Self::new(Arc::new(plan), shape, self.sharing_keys.clone())
+        (self.fits_workers(shape) && self.cache.ownership.is_none()).then(|| Self {
+            shape,
+            cache: CacheUsage::default(),
+            ..self.limit_width(shape.worker_count)
         })
+    }
+
+    /// Returns the plan for `worker_count` of its workers.
+    pub fn limit_width(&self, worker_count: u32) -> Self {
+        let mut plan = QueryPlan::clone(&self.decoded);
+        limit_plan_width(&mut plan, worker_count);
+        let shape = ClusterShape { worker_count, ..self.shape };
+        Self { cache: self.cache.clone(), ..Self::new(Arc::new(plan), shape, self.sharing_keys.clone()) }
     }
 }
 

@@ -125,6 +125,10 @@ impl Query {
         &self.requirements
     }
 
+    pub fn has_tasks(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.decoded.has_tasks())
+    }
+
     /// Returns `None` until the query has left the queue.
     pub fn get_priority(&self) -> Option<Priority> {
         self.priority_state.as_ref()?.get_priority()
@@ -146,6 +150,7 @@ impl Query {
             priority_state,
             user_id: UserId::from_name(&self.submission.user_name),
             merging: MergeState::default(),
+            checkpoint: None,
         }
     }
 

@@ -123,18 +123,18 @@ impl FairQueue {
         Ok(())
     }
 
-    /// Takes the next query of `class` whose user and deadline `is_due` accepts, and returns it with the time from which its
+    /// Takes the next query of `class` whose id, user and deadline `is_due` accepts, and returns it with the time from which its
     /// age counts. It counts as running until [`Self::remove`].
     pub fn pop(
         &mut self,
         class: QueryClass,
         now: Duration,
-        is_due: impl Fn(&str, Duration) -> bool,
+        is_due: impl Fn(QueryId, &str, Duration) -> bool,
     ) -> Option<(QueryId, Duration)> {
         let limit = self.limits.max_running_queries_per_user.get();
         let candidates = self.users.iter_mut().filter_map(|(user_name, user)| {
             let (entry, origin) = user.find_next(class, limit)?;
-            is_due(user_name, origin + entry.delay).then_some((entry, origin, user))
+            is_due(entry.query_id, user_name, origin + entry.delay).then_some((entry, origin, user))
         });
         let (entry, origin, user) = candidates.min_by_key(|(entry, origin, _)| *origin + entry.delay)?;
         let queue = &mut user.queues[class as usize];

@@ -27,6 +27,7 @@ impl Scheduler {
                 self.revise_query(query_id, now);
             }
         }
+        self.resume_executions(now);
         loop {
             let mut query_ids = self.workload.find_queries(|query| query.phase == Phase::Unplaced);
             if query_ids.is_empty() {
@@ -40,6 +41,7 @@ impl Scheduler {
             }
             query_ids.into_iter().for_each(|query_id| self.place_query(query_id, now));
         }
+        self.workload.record_holds();
         self.workload.release_unneeded_slots();
         self.workload.has_changed = false;
     }
@@ -60,7 +62,7 @@ impl Scheduler {
     fn revise_execution(&mut self, execution_id: ExecutionId, now: Duration) {
         let execution = &self.workload.executions[&execution_id];
         let candidates = self.list_candidates(&self.workload.get_requirements(&execution.unit));
-        if !execution.unit.plan.suits_workers(&candidates)
+        if execution.unit.checkpoint.is_none() && !execution.unit.plan.suits_workers(&candidates)
             || !candidates.contains_all(&execution.connections)
             || execution.precedence != self.workload.get_precedence(&execution.unit)
         {
@@ -141,16 +143,23 @@ impl Scheduler {
     }
 
     /// Asks for the unit's slots. If its plan does not suit the workers, its members are placed one by one instead.
-    pub(super) fn place_unit(&mut self, unit: Unit, now: Duration) {
+    pub(super) fn place_unit(&mut self, mut unit: Unit, now: Duration) {
         let requirements = self.workload.get_requirements(&unit);
         let candidates = self.list_candidates(&requirements);
-        if !unit.plan.suits_workers(&candidates) {
+        let placement = match &unit.checkpoint {
+            Some(checkpoint) => checkpoint.place_on(&candidates),
+            None => unit.plan.suits_workers(&candidates).then(|| {
+                let workers =
+                    self.placer.choose_workers(&self.membership, &candidates, &requirements, unit.plan.width);
+                (workers, unit.plan.clone())
+            }),
+        };
+        let Some((connections, plan)) = placement else {
             return unit
                 .iterate_members()
                 .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
-        }
-        let connections =
-            self.placer.choose_workers(&self.membership, &candidates, &requirements, unit.plan.width);
+        };
+        unit.plan = plan;
         let registrations = connections.iter().map(|connection| &self.membership[*connection].registration);
         let smallest =
             registrations.min_by_key(|worker| worker.admission_bytes).expect("a plan has a worker");
@@ -176,6 +185,7 @@ impl Scheduler {
     }
 
     fn start_execution(&mut self, execution_id: ExecutionId, now: Duration) {
+        let checkpoint = self.workload.get_execution_mut(execution_id).unit.checkpoint.take();
         let Execution { unit, connections, .. } = &self.workload.executions[&execution_id];
         let peers: Arc<[Peer]> =
             connections.iter().map(|connection| self.membership.get_peer(*connection).clone()).collect();
@@ -196,14 +206,25 @@ impl Scheduler {
             &self.split_reassignments,
             &self.split_memory,
             recorder,
+            checkpoint.as_ref().map(|checkpoint| checkpoint.build_claims(connections)),
         );
         let results = self.workload.begin_run(execution_id, Run::new(driver, peers.len(), now), now);
 
         let execution @ Execution { unit, .. } = &self.workload.executions[&execution_id];
         let (plan, priority, user_id) = (unit.plan.encoded.clone(), unit.get_priority(), unit.user_id);
         let user_priority = unit.priority_state.user_priority;
-        let start =
-            ExecutionStart { execution_id, plan, peers, routing, priority, user_id, user_priority, results };
+        let checkpoint_id = checkpoint.map(|checkpoint| checkpoint.execution_id);
+        let start = ExecutionStart {
+            execution_id,
+            checkpoint_id,
+            plan,
+            peers,
+            routing,
+            priority,
+            user_id,
+            user_priority,
+            results,
+        };
         self.workload.effects.push(execution.build_broadcast(CoordinatorMessage::Start(start)));
         if let bytes @ 1.. = execution.requirements.scratch.condition_bytes {
             let command = CoordinatorMessage::Command(execution_id, StageCommand::SetConditionScratch(bytes));

@@ -11,6 +11,7 @@ use plimsoll_protocol::failure::{Cause, Failure, Resource};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::speed::{RESOURCE_NAMES, SPILL_DISK_INDEX};
+use plimsoll_protocol::steps::Step;
 use plimsoll_protocol::{Error, ErrorKind, error};
 
 use super::Scheduler;
@@ -48,6 +49,10 @@ fn find_outage_error(history: &History, run: &Run, now: Duration) -> Option<Erro
 /// Whether `error` is a data exception or a cardinality violation.
 fn is_caused_by_rows(error: &Error) -> bool {
     matches!(&error.kind.get_sqlstate()[..2], "21" | "22")
+}
+
+fn is_link_error(error: &Error) -> bool {
+    matches!(error.get_failure(), Some(Failure { resource: Resource::Peer(_), .. }))
 }
 
 impl Scheduler {
@@ -122,8 +127,9 @@ impl Scheduler {
                         age,
                         now,
                     );
-                    self.avoid_workers(&[[connection; 2]], &silence, |run| {
+                    self.avoid_workers(&[[connection; 2]], &silence, |execution, run| {
                         age >= run.compute_work_at_risk(age, now).min(LEASE_DURATION)
+                            || execution.may_repeat_task(connection, age, now)
                     });
                 }
                 Diagnosis::SlowLink(age) => {
@@ -134,7 +140,7 @@ impl Scheduler {
                         age,
                         now,
                     );
-                    self.avoid_workers(&[[connection; 2]], &slowness, |run| {
+                    self.avoid_workers(&[[connection; 2]], &slowness, |_, run| {
                         age >= run.compute_work_at_risk(age, now).min(MAX_DETECTION_DURATION)
                     });
                 }
@@ -166,7 +172,7 @@ impl Scheduler {
                 .with_failure(Resource::Peer(worker_id), Cause::Unresponsive);
             tracing::warn!("{error}");
             let interruption = Interruption::new(Symptom::Unreachable, error, now);
-            self.avoid_workers(&[[connection; 2]], &interruption, |run| run.metrics.len() > 1);
+            self.avoid_workers(&[[connection; 2]], &interruption, |_, run| run.metrics.len() > 1);
         }
     }
 
@@ -205,7 +211,7 @@ impl Scheduler {
             age,
             now,
         );
-        self.avoid_workers(&[[connection; 2]], &slowness, |run| {
+        self.avoid_workers(&[[connection; 2]], &slowness, |_, run| {
             age >= outlier.compute_timeout(run.compute_work_at_risk(age, now))
         });
     }
@@ -242,7 +248,7 @@ impl Scheduler {
             );
             pairs.push([reporter, peer]);
         }
-        self.avoid_workers(&pairs, &interruption, |_| true);
+        self.avoid_workers(&pairs, &interruption, |_, _| true);
         self.workload.effects.extend(self.connectivity.start_check(&self.membership, &self.health, now));
         // Probes end attempts in quick succession, each of which may still rule out further links.
         if has_network_failed && !error.has_cause(Cause::Unresponsive) {
@@ -264,7 +270,7 @@ impl Scheduler {
         &mut self,
         pairs: &[[ConnectionId; 2]],
         interruption: &Interruption,
-        is_due: impl Fn(&Run) -> bool,
+        is_due: impl Fn(&Execution, &Run) -> bool,
     ) {
         let may_leave = |query: &Query| {
             interruption.symptom != Symptom::Slowness || query.get_history().may_leave_slow_worker()
@@ -274,7 +280,7 @@ impl Scheduler {
                 |pair: &&[ConnectionId; 2]| pair.iter().all(|worker| execution.is_running_on(*worker));
             let workers = Vec::from_iter(pairs.iter().filter(is_used).flatten().copied());
             !workers.is_empty()
-                && execution.run.as_deref().is_some_and(&is_due)
+                && execution.run.as_deref().is_some_and(|run| is_due(execution, run))
                 && self.workload.iterate_members(&execution.unit).all(may_leave)
                 && is_avoidable(&self.membership, &self.health, &execution.requirements, &workers)
         }) {
@@ -352,12 +358,21 @@ impl Scheduler {
         mut error: Error,
         now: Duration,
     ) {
-        let Some(Execution { run: Some(run), unit, requirements, .. }) =
+        let Some(Execution { run: Some(run), unit, requirements, partitions, .. }) =
             self.workload.executions.get_mut(&execution_id)
         else {
             return;
         };
         if stage.is_some_and(|stage| run.driver.is_dropped(stage)) {
+            return;
+        }
+        // The next execution repeats the merge, and meets again any error that is not this worker's own.
+        if run.fencing_start_time.is_some() {
+            let is_task_lost = stage.map_or(!is_link_error(&error), |stage| {
+                unit.plan.decoded.get_step(stage) != Some(Step::Merge)
+            });
+            partitions.retain(|connection, _| !is_task_lost || Some(*connection) != reporter);
+            self.workload.has_changed = true;
             return;
         }
         let identify_failure =
@@ -484,8 +499,19 @@ impl Scheduler {
         selection: MemberSet,
         interruption: Interruption,
     ) {
+        let was_fencing = self.workload.executions[&execution_id].is_fencing();
+        self.begin_fencing(execution_id, selection, &interruption);
+        if was_fencing && interruption.symptom.keeps_outputs() {
+            return;
+        }
         let execution = &self.workload.executions[&execution_id];
         let query_ids = execution.unit.select_members(selection);
+        // A preemption discards the outputs, but the members are restarts already, and keep their deadline.
+        if was_fencing && interruption.symptom == Symptom::Preemption {
+            return query_ids
+                .into_iter()
+                .for_each(|query_id| self.workload.set_phase(query_id, Phase::Unplaced));
+        }
         let attempt = execution.describe_attempt(query_ids.len(), interruption.noticed_at);
         let connections = execution.connections.as_slice().into();
         let healthy_worker_count = self.membership.count_healthy_workers();
@@ -537,7 +563,9 @@ impl Scheduler {
                     (None, false)
                 }
             };
-            self.workload.set_phase(query_id, Phase::Unplaced);
+            if restart.is_none() || !symptom.keeps_outputs() || !self.workload.is_fencing(query_id) {
+                self.workload.set_phase(query_id, Phase::Unplaced);
+            }
             if is_refusal && !interruption.separates_members() {
                 continue;
             }

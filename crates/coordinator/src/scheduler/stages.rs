@@ -8,25 +8,30 @@
 //! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
 //!   rows it must have received.
 //! - A scan is listed once the summaries that can prune it have arrived, or once a partition asks for a split.
+//! - A [merge](plimsoll_protocol::steps) is placed and starts once a task has committed, or no range is pending.
 //! - A member is complete when its result stage, and each of its other stages that started, has finished.
 //! - A stage is dropped when its last member is complete or has left.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use plimsoll_protocol::cache::claims::{RangeAssignment, RangeClaim};
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::partition_map::{RoutingTable, Weight};
+use plimsoll_protocol::partition_map::{RoutingTable, Weight, invert_order};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
+use plimsoll_protocol::steps::Step;
 
 use super::affinity::SplitReassignments;
-use super::cache_reads::RangeClaims;
+use super::assignment::CommittedTask;
+use super::cache_reads::{InheritedClaims, RangeClaims};
 use super::progress::ProgressEstimator;
 use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
@@ -34,8 +39,12 @@ use super::split_memory::SplitMemory;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
 
+/// The time in which the next pass is planned, is granted its slots and computes its inputs.
+const PASS_STARTUP_DURATION: Duration = Duration::from_millis(500);
+
 pub enum StageAction {
-    Send(Range<u32>, StageCommand),
+    /// To these partitions of the execution.
+    Send(Vec<u32>, StageCommand),
     /// The first one of a scan may have a predicate for pruning.
     ListSplits(ScanId, Option<Expr>),
     StartSplitTimer(ScanId),
@@ -56,6 +65,8 @@ struct StageState {
     /// If the stage started early, its first producer.
     deferred_producer: Option<StageId>,
     unfinished_count: u32,
+    /// By partition, for a task stage.
+    is_committed: Vec<bool>,
     /// By consumer partition, as is `sent_row_counts`.
     inputs: Vec<InputState>,
     sent_row_counts: Vec<u64>,
@@ -87,6 +98,14 @@ impl StageState {
     }
 }
 
+/// How the merge stages number the execution's partitions: those that have claimed the most buckets first.
+struct MergePlacement {
+    /// The execution's partition for each of theirs.
+    order: Vec<u32>,
+    /// The inverse of that.
+    positions: Vec<u32>,
+}
+
 pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
@@ -97,7 +116,14 @@ pub struct StageDriver {
     scan_stages: Vec<StageId>,
     /// By partition.
     weights: Vec<Weight>,
+    caching_workers: Vec<WorkerId>,
+    reassignments: SplitReassignments,
+    split_memory: SplitMemory,
+    merge_placement: Option<MergePlacement>,
     is_reading: bool,
+    first_claim_time: Option<Duration>,
+    /// Whether the tasks will have claimed all ranges before another pass could begin.
+    is_near_end: bool,
     roots: RootQueue,
     /// The members that are neither complete nor gone.
     live_members: MemberSet,
@@ -118,6 +144,7 @@ impl StageDriver {
         reassignments: &SplitReassignments,
         split_memory: &SplitMemory,
         recorder: StageRecorder,
+        inherited: Option<InheritedClaims>,
     ) -> Self {
         let mut stages = Vec::new();
         let mut scan_stages = vec![StageId(0); plan.scans.len()];
@@ -131,6 +158,14 @@ impl StageDriver {
             let mut state = StageState {
                 members,
                 unfinished_count: stage.width,
+                is_committed: vec![
+                    false;
+                    if plan.get_step(stage_id) == Some(Step::Task) {
+                        stage.width as usize
+                    } else {
+                        0
+                    }
+                ],
                 inputs: vec![InputState::Unreached; consumer_width],
                 sent_row_counts: vec![0; consumer_width],
                 ..StageState::default()
@@ -157,12 +192,25 @@ impl StageDriver {
             scans,
             scan_stages,
             weights: routing.weights.clone(),
+            caching_workers: caching_workers.to_vec(),
+            reassignments: reassignments.clone(),
+            split_memory: split_memory.clone(),
+            merge_placement: None,
             is_reading: true,
+            first_claim_time: None,
+            is_near_end: false,
             finished_results: Vec::new(),
             actions: Vec::new(),
             now: recorder.get_start_time(),
             recorder,
         };
+        if let Some(inherited) = inherited {
+            driver.claims.inherit_claims(inherited);
+            for stage in driver.plan.clone().iterate_step_stages(Step::Input) {
+                driver.stages[stage].unfinished_count = 0;
+                driver.roots.remove_stage(stage);
+            }
+        }
         driver.start_roots();
         // Each scan's first splits are listed while the stages before it run.
         ScanId::iterate_ids().take(driver.scans.len()).for_each(|scan| driver.assign_splits(scan));
@@ -186,8 +234,52 @@ impl StageDriver {
     }
 
     /// Whether some split is still unassigned, or no partition has finished some stage that reads the partition cache.
+    /// With tasks, whether a range is pending.
     pub fn is_reading(&self) -> bool {
         self.is_reading
+    }
+
+    /// Whether a compatible query that started now would have to wait for this execution's input to be read.
+    pub fn has_work_ahead(&self) -> bool {
+        self.is_reading && !self.is_near_end && self.merge_placement.is_none()
+    }
+
+    fn iterate_live_stages(&self, step: Step) -> impl Iterator<Item = StageId> + Clone {
+        self.plan.iterate_step_stages(step).filter(|&stage| !self.is_dropped(stage))
+    }
+
+    /// Whether it has tasks, each of which has its inputs and could run on any worker.
+    pub fn is_resumable(&self) -> bool {
+        let stages = &self.plan.stages;
+        let tasks = self.iterate_live_stages(Step::Task);
+        let mut sources = tasks.clone().flat_map(|stage| stages[stage].root.list_source_stages());
+        let is_sent = |stage: StageId| {
+            stages[stage].output == Output::Spool || self.stages[stage].unfinished_count == 0
+        };
+        tasks.count() > 0
+            && sources.all(|source| {
+                stages[source].output == Output::FanOut || stages[source].root.is_replicated(stages)
+            })
+            && self.iterate_live_stages(Step::Input).all(is_sent)
+    }
+
+    /// Makes each task commit what it has claimed.
+    pub fn stop_tasks(&mut self) {
+        self.claims.stop_assignments();
+        if std::mem::take(&mut self.is_reading) {
+            self.send_to_all(StageCommand::FinishReading);
+        }
+    }
+
+    pub fn has_committed(&self, partition: u32) -> bool {
+        self.iterate_live_stages(Step::Task).all(|stage| self.stages[stage].is_committed[partition as usize])
+    }
+
+    /// Returns `None` unless another execution can use the outputs of `partition`.
+    pub fn export_tasks(&self, partition: u32) -> Option<Vec<(StageId, CommittedTask)>> {
+        self.claims
+            .export_tasks(self.iterate_live_stages(Step::Task), partition)
+            .filter(|_| self.has_committed(partition))
     }
 
     pub fn get_scan_stage(&self, scan: ScanId) -> StageId {
@@ -232,8 +324,7 @@ impl StageDriver {
         stages.retain(|&stage| self.is_dropped(stage));
         if !stages.is_empty() {
             stages.iter().for_each(|&stage| self.roots.remove_stage(stage));
-            self.actions
-                .push(StageAction::Send(0..self.weights.len() as u32, StageCommand::DropStages(stages)));
+            self.send_to_all(StageCommand::DropStages(stages));
             self.detect_end_of_reading();
             self.start_roots();
         }
@@ -244,19 +335,41 @@ impl StageDriver {
         self.progress.get_fraction(member_index)
     }
 
+    pub fn handle_claim(&mut self, partition: u32, claim: &RangeClaim) -> RangeAssignment {
+        let assignment = self.claims.handle_claim(partition, claim);
+        if self.plan.has_tasks() {
+            let pending_fraction = self.compute_pending_fraction();
+            if pending_fraction < 1.0 {
+                let duration = self.now - *self.first_claim_time.get_or_insert(self.now);
+                // The first claims precede any work, so only the pace of the first half predicts the rest.
+                self.is_near_end |= pending_fraction <= 0.5
+                    && duration.mul_f64(pending_fraction / (1.0 - pending_fraction)) < PASS_STARTUP_DURATION;
+            }
+            self.detect_end_of_reading();
+        }
+        assignment
+    }
+
     /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
             StageEvent::SplitRequested { scan, lane_count } => {
+                let partition = self.get_stage_partition(self.scan_stages[scan], partition);
                 self.scans[scan].add_request(partition, lane_count as usize, self.now);
                 self.bounds.abandon_missing_summaries(scan);
                 self.assign_splits(scan);
             }
             StageEvent::RangeClaimed(_) => unreachable!("claims arrive in batches"),
             StageEvent::LoopFinished(report) => self.claims.record_report(partition, report),
-            StageEvent::InputOpened { producer } => self.advance_input(producer, partition, InputState::Open),
+            StageEvent::InputOpened { producer } => {
+                self.advance_input(producer, self.get_stage_partition(producer, partition), InputState::Open);
+            }
             StageEvent::InputClosed { producer } => {
-                self.advance_input(producer, partition, InputState::Closed);
+                self.advance_input(
+                    producer,
+                    self.get_stage_partition(producer, partition),
+                    InputState::Closed,
+                );
             }
             StageEvent::Summarized { filter, summary } => self.bounds.add_summary(filter, summary),
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
@@ -264,10 +377,22 @@ impl StageDriver {
             StageEvent::Progressed { stage, nodes } => self.progress.record_progress(stage, partition, nodes),
             StageEvent::HotKeysFound { stage, hashes } => self.stages[stage].hot_hashes.extend(hashes),
             StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
-                self.recorder.record_finish(stage, partition, traffic, self.now);
+                let moved_range_count = nodes.iter().map(|node| node.moved_range_count).sum();
+                self.recorder.record_finish(stage, partition, traffic, moved_range_count, self.now);
                 self.progress.record_finish(stage, partition, &nodes);
                 self.stages[stage].parts.extend(parts);
-                self.finish_partition(stage, partition, &sent_row_counts, &nodes);
+                self.finish_partition(
+                    stage,
+                    self.get_stage_partition(stage, partition),
+                    &sent_row_counts,
+                    &nodes,
+                );
+                if self.plan.get_step(stage) == Some(Step::Task) {
+                    self.stages[stage].is_committed[partition as usize] = true;
+                    if self.is_reading {
+                        self.place_merge();
+                    }
+                }
                 self.detect_end_of_reading();
             }
             StageEvent::Failed { .. } => unreachable!("the scheduler handles failures"),
@@ -285,16 +410,19 @@ impl StageDriver {
     }
 
     fn assign_splits(&mut self, scan: ScanId) {
-        if self.is_dropped(self.scan_stages[scan]) {
+        let stage = self.scan_stages[scan];
+        let is_merge = self.plan.get_step(stage) == Some(Step::Merge);
+        let is_inherited = !self.stages[stage].is_started && self.stages[stage].unfinished_count == 0;
+        if self.is_dropped(stage) || is_inherited || is_merge && self.merge_placement.is_none() {
             return;
         }
-        let queue = &mut self.scans[scan];
+        let (queue, placement) = (&mut self.scans[scan], self.merge_placement.as_ref().filter(|_| is_merge));
         queue.answer_requests(self.now, |partition, split| {
             if split.is_some() {
                 self.recorder.record_split(self.scan_stages[scan], self.now);
             }
             let command = StageCommand::AssignSplit { scan, split };
-            self.actions.push(StageAction::Send(partition..partition + 1, command));
+            self.actions.push(build_send_action(placement, partition..partition + 1, command));
         });
         if queue.begin_timer() {
             self.actions.push(StageAction::StartSplitTimer(scan));
@@ -315,16 +443,70 @@ impl StageDriver {
             self.stages[stage].cached_scans.is_empty()
                 || self.stages[stage].unfinished_count < self.plan.stages[stage].width
         };
-        if scans
-            .all(|(queue, &stage)| queue.is_exhausted() && has_read_cache(stage) || self.is_dropped(stage))
-            && std::mem::take(&mut self.is_reading)
-        {
-            self.actions.push(StageAction::Send(0..self.weights.len() as u32, StageCommand::FinishReading));
+        let has_read_input = match self.plan.has_tasks() {
+            true => self.compute_pending_fraction() == 0.0,
+            false => scans.all(|(queue, &stage)| {
+                queue.is_exhausted() && has_read_cache(stage) || self.is_dropped(stage)
+            }),
+        };
+        if has_read_input && std::mem::take(&mut self.is_reading) {
+            self.send_to_all(StageCommand::FinishReading);
+            self.place_merge();
         }
     }
 
+    /// Returns the fraction of the ranges that tasks have yet to claim.
+    fn compute_pending_fraction(&self) -> f64 {
+        self.claims.compute_pending_fraction(|stage| {
+            !self.is_dropped(stage) && self.stages[stage].unfinished_count > 0
+        })
+    }
+
+    /// Starts the merge stages, unless there are none or they have started.
+    fn place_merge(&mut self) {
+        if !self.plan.has_tasks() || self.merge_placement.is_some() {
+            return;
+        }
+        let mut order = Vec::from_iter(0..self.weights.len() as u32);
+        order.sort_by_cached_key(|&partition| Reverse(self.claims.count_claimed_buckets(partition)));
+        let caching_workers = Vec::from_iter(
+            order.iter().filter_map(|&partition| self.caching_workers.get(partition as usize).copied()),
+        );
+        self.send_to_all(StageCommand::PlaceMerge(order.clone()));
+        self.merge_placement = Some(MergePlacement { positions: invert_order(&order), order });
+        let plan = self.plan.clone();
+        let scans = Vec::from_iter(
+            plan.iterate_step_stages(Step::Merge).flat_map(|stage| self.stages[stage].scans.clone()),
+        );
+        for &scan in &scans {
+            let width = plan.stages[self.scan_stages[scan]].width as usize;
+            self.scans[scan] = SplitQueue::new(width, &caching_workers, self.reassignments.clone())
+                .with_memory(&self.split_memory);
+        }
+        self.roots.release_merge();
+        self.start_roots();
+        scans.into_iter().for_each(|scan| self.assign_splits(scan));
+    }
+
+    fn find_placement(&self, stage: StageId) -> Option<&MergePlacement> {
+        self.merge_placement.as_ref().filter(|_| self.plan.get_step(stage) == Some(Step::Merge))
+    }
+
+    /// Returns the number in `stage` of the execution's `partition`.
+    fn get_stage_partition(&self, stage: StageId, partition: u32) -> u32 {
+        self.find_placement(stage).map_or(partition, |placement| placement.positions[partition as usize])
+    }
+
+    fn send_to_all(&mut self, command: StageCommand) {
+        self.actions.push(build_send_action(None, 0..self.weights.len() as u32, command));
+    }
+
     fn send_to_stage(&mut self, stage: StageId, command: StageCommand) {
-        self.actions.push(StageAction::Send(0..self.plan.stages[stage].width, command));
+        self.actions.push(build_send_action(
+            self.find_placement(stage),
+            0..self.plan.stages[stage].width,
+            command,
+        ));
     }
 
     fn start_roots(&mut self) {
@@ -335,7 +517,9 @@ impl StageDriver {
 
     fn start_stage(&mut self, stage: StageId) {
         self.stages[stage].is_started = true;
-        self.recorder.record_start(stage, self.plan.stages[stage].width, self.now);
+        let partitions =
+            list_execution_partitions(self.find_placement(stage), 0..self.plan.stages[stage].width);
+        self.recorder.record_start(stage, partitions, self.now);
         self.send_to_stage(stage, StageCommand::Start(stage));
         for scan in self.stages[stage].scans.clone() {
             self.assign_splits(scan);
@@ -395,8 +579,12 @@ impl StageDriver {
         state.samples.extend(keys.into_iter().map(|key| (key, weight)));
         state.sampled_count += 1;
         if state.sampled_count == self.plan.stages[stage].width {
-            let boundaries =
-                compute_boundaries(std::mem::take(&mut state.samples), &self.weights[..state.inputs.len()]);
+            let (samples, destination_count) =
+                (std::mem::take(&mut state.samples), state.inputs.len() as u32);
+            let destinations = list_execution_partitions(self.find_placement(stage), 0..destination_count);
+            let weights =
+                Vec::from_iter(destinations.into_iter().map(|partition| self.weights[partition as usize]));
+            let boundaries = compute_boundaries(samples, &weights);
             self.send_to_stage(stage, StageCommand::SetBoundaries { stage, boundaries });
         }
     }
@@ -426,12 +614,17 @@ impl StageDriver {
                 stage,
                 hashes: Vec::from_iter(std::mem::take(&mut state.hot_hashes)),
             };
-            self.actions.push(StageAction::Send(0..self.plan.stages[stage].width, command));
+            self.send_to_stage(stage, command);
         }
+        let state = &self.stages[stage];
         for ((destination, input), &row_count) in (0..).zip(&state.inputs).zip(&state.sent_row_counts) {
             if *input == InputState::Open {
                 let command = StageCommand::CompleteInput { producer: stage, row_count };
-                self.actions.push(StageAction::Send(destination..destination + 1, command));
+                self.actions.push(build_send_action(
+                    self.find_placement(stage),
+                    destination..destination + 1,
+                    command,
+                ));
             }
         }
         if matches!(self.plan.stages[stage].output, Output::Result | Output::Cache(_)) {
@@ -440,6 +633,21 @@ impl StageDriver {
         self.roots.remove_stage(stage);
         self.start_roots();
     }
+}
+
+/// `partitions` are those of a stage with `placement`.
+fn list_execution_partitions(placement: Option<&MergePlacement>, partitions: Range<u32>) -> Vec<u32> {
+    partitions
+        .map(|partition| placement.map_or(partition, |placement| placement.order[partition as usize]))
+        .collect()
+}
+
+fn build_send_action(
+    placement: Option<&MergePlacement>,
+    partitions: Range<u32>,
+    command: StageCommand,
+) -> StageAction {
+    StageAction::Send(list_execution_partitions(placement, partitions), command)
 }
 
 /// Returns the stage whose exchange `node` drains before it does anything else. A limit may skip its input.

@@ -23,7 +23,8 @@ use super::{Directive, Effect};
 pub struct Workload {
     pub queries: BTreeMap<QueryId, Query>,
     pub executions: BTreeMap<ExecutionId, Execution>,
-    /// Ended executions, whose slots no other query may take while their former members are planned again.
+    /// Ended executions, whose slots no other query may take while their former members are planned again, and those
+    /// of [checkpoints](super::checkpoints).
     retained: Vec<Execution>,
     request_count: u64,
     pub effects: Vec<Effect>,
@@ -75,6 +76,10 @@ impl Workload {
     pub fn find_run(&self, query: &Query) -> Option<(&Run, usize)> {
         let Phase::Assigned { execution_id, member_index } = query.phase else { return None };
         Some((self.executions[&execution_id].run.as_ref()?, member_index))
+    }
+
+    pub fn is_fencing(&self, query_id: QueryId) -> bool {
+        matches!(self.queries[&query_id].phase, Phase::Assigned { execution_id, .. } if self.executions[&execution_id].is_fencing())
     }
 
     pub fn is_running(&self, query: &Query) -> bool {
@@ -137,6 +142,17 @@ impl Workload {
         }
     }
 
+    /// Records the new reason for which the members of each execution that has all its slots still wait.
+    pub fn record_holds(&mut self) {
+        for execution_id in
+            self.find_executions(|execution| execution.is_ready() && !execution.is_hold_recorded)
+        {
+            let execution = self.get_execution_mut(execution_id);
+            execution.is_hold_recorded = true;
+            Vec::from_iter(execution.unit.iterate_members()).into_iter().for_each(|id| self.record_span(id));
+        }
+    }
+
     fn record_span(&mut self, query_id: QueryId) {
         let query = &self.queries[&query_id];
         let (kind, reason) = match (query.phase, self.describe_phase(query.phase)) {
@@ -180,7 +196,7 @@ impl Workload {
                 if is_placed_again { 0.0 } else { run.driver.get_progress(member_index) };
             self.effects
                 .push(Effect::Record(query_id, TimelineEvent::AttemptEnded(run.list_stages(member_index))));
-            if !is_last || !execution.former_members.is_empty() {
+            if !execution.is_retained && (!is_last || !execution.former_members.is_empty()) {
                 run.driver.remove_members(1 << member_index);
                 execution.apply_stage_actions(&mut self.effects);
             }
@@ -252,7 +268,11 @@ impl Workload {
     }
 
     fn release_retained(&mut self, is_released: impl Fn(&Execution, &BTreeMap<QueryId, Query>) -> bool) {
-        let released = self.retained.extract_if(.., |execution| is_released(execution, &self.queries));
+        let checkpoints = self.executions.values().flat_map(|execution| &execution.unit.checkpoint);
+        let released = self.retained.extract_if(.., |execution| {
+            is_released(execution, &self.queries)
+                && !checkpoints.clone().any(|checkpoint| checkpoint.execution_id == execution.id)
+        });
         self.effects.extend(
             released.map(|execution| {
                 Effect::Send(execution.connections, CoordinatorMessage::Release(execution.id))

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId};
+use plimsoll_coordinator::scheduler::{
+    CacheUsage, Completion, Directive, Effect, MergeChoice, Plan, Scheduler, UnitId,
+};
 use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
-use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
+use plimsoll_protocol::control::{ClusterShape, CoordinatorMessage, TICK_INTERVAL};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -19,6 +21,7 @@ use rand::Rng;
 use crate::environment::{Environment, Fault, Upstream};
 use crate::fills::CacheModel;
 use crate::plans::{Rows, Statement, build_plan};
+use crate::steps::CACHED_TABLE;
 use crate::store::{Outcome, Store};
 
 /// What a client has observed of one query.
@@ -33,6 +36,8 @@ pub struct QueryRecord {
     pub attempt_ids: BTreeSet<AttemptId>,
     /// Whether one of its passes started without a member that it was planned for.
     pub has_incomplete_pass: bool,
+    /// Whether one of its executions inherited the outputs of another.
+    pub has_resumed: bool,
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
     pub statistics: QueryStatistics,
@@ -53,6 +58,7 @@ impl QueryRecord {
             priorities: Vec::new(),
             attempt_ids: Default::default(),
             has_incomplete_pass: false,
+            has_resumed: false,
             ended_at: None,
             statistics: Default::default(),
             interruption: None,
@@ -208,6 +214,7 @@ impl Coordinator {
                                 "two executions write the same parts"
                             );
                             record.starts.push((environment.now, workers.clone()));
+                            record.has_resumed |= start.checkpoint_id.is_some();
                             record.priorities.push(start.priority);
                             record.has_incomplete_pass |= start.results.iter().any(Option::is_none);
                         }
@@ -254,9 +261,16 @@ impl Coordinator {
                     return;
                 }
                 let statement = records[&query_id].statement;
-                let plan = self.plan_statements(unit_id, &[statement], shape.worker_count);
+                let previous_splits = self.splits.get(&unit_id).cloned();
+                let (plan, cache) = self.plan_queries(unit_id, &[query_id], shape, records);
                 let sharing_keys = statement.table.map(u64::from).into_iter().collect();
-                self.scheduler.submit_plan(query_id, Plan::new(plan, shape, sharing_keys), now);
+                if !self.scheduler.submit_plan(
+                    query_id,
+                    Plan { cache, ..Plan::new(plan, shape, sharing_keys) },
+                    now,
+                ) {
+                    self.splits.extend(previous_splits.map(|splits| (unit_id, splits)));
+                }
             }
             // The plan is still submitted, as it is if it crosses this directive.
             Directive::CancelPlanning => {}
@@ -269,17 +283,14 @@ impl Coordinator {
                     unit_indexes = vec![request.options.due_count - 1];
                 }
                 let members = unit_indexes.iter().flat_map(|&index| &request.units[index].1);
-                let statements = Vec::from_iter(members.map(|member| records[member].statement));
-                let plan = (unit_indexes.len() > 1).then(|| {
-                    self.plan_statements(
-                        UnitId::Group(request.group_id),
-                        &statements,
-                        request.shape.worker_count,
-                    )
-                });
+                let (unit_id, query_ids) =
+                    (UnitId::Group(request.group_id), Vec::from_iter(members.copied()));
+                let (plan, cache) = (unit_indexes.len() > 1)
+                    .then(|| self.plan_queries(unit_id, &query_ids, request.shape, records))
+                    .unzip();
                 self.scheduler.submit_merge(
                     &request,
-                    MergeChoice { unit_indexes, plan, cache: Default::default() },
+                    MergeChoice { unit_indexes, plan, cache: cache.unwrap_or_default() },
                     now,
                 );
             }
@@ -299,15 +310,23 @@ impl Coordinator {
         }
     }
 
-    fn plan_statements(
+    fn plan_queries(
         &mut self,
         unit_id: UnitId,
-        statements: &[Statement],
-        worker_count: u32,
-    ) -> Arc<QueryPlan> {
-        let (plan, splits) = build_plan(statements, worker_count);
+        query_ids: &[QueryId],
+        shape: ClusterShape,
+        records: &Records,
+    ) -> (Arc<QueryPlan>, CacheUsage) {
+        let statements = Vec::from_iter(query_ids.iter().map(|query_id| records[query_id].statement));
+        let is_cached = statements[0].table == Some(CACHED_TABLE);
+        let access = is_cached.then(|| self.scheduler.find_cache_access(query_ids)).flatten();
+        let access = access.filter(|access| access.shape == shape);
+        let (plan, splits) = build_plan(&statements, shape.worker_count, access.is_some());
         self.splits.insert(unit_id, splits);
-        Arc::new(plan)
+        (
+            Arc::new(plan),
+            CacheUsage { ownership: access.map(|access| access.ownership), ..Default::default() },
+        )
     }
 
     fn publish_result(&mut self, query_id: QueryId, completion: Completion) {

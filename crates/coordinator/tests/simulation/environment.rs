@@ -55,6 +55,8 @@ pub enum Fault {
         coordinator: usize,
     },
     StoreOutage,
+    /// The store refuses the writes of each merge that has started.
+    FailMerges,
     /// One worker's requests to the storage fail, or are denied.
     FailStorage {
         worker: usize,
@@ -93,6 +95,10 @@ pub enum PlantedBug {
     DeliverSplitsTwice,
     OmitReleases,
     IgnoreCreateCondition,
+    InheritOutputsTwice,
+    LoseInheritedOutputs,
+    /// The rows that a fenced worker has read arrive in the next execution's merge.
+    AcceptFencedOutputs,
 }
 
 pub enum Upstream {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use plimsoll_link::decode_message;
+use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::control::{ConnectionId, ExecutionStart};
 use plimsoll_protocol::execution::{
     ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent, WorkerId,
@@ -10,10 +11,12 @@ use plimsoll_protocol::execution::{
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::sharing::MemberSet;
+use plimsoll_protocol::steps::Step as PlanStep;
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::plans::Rows;
+use crate::steps::{Outputs, build_claim, build_report, read_buckets};
 
 /// The data plane of the whole cluster.
 #[derive(Default)]
@@ -21,12 +24,21 @@ pub struct Exchanges {
     /// By execution, producer and destination partition.
     rows: BTreeMap<(ExecutionId, StageId, u32), Rows>,
     reached: BTreeSet<(ExecutionId, StageId, u32)>,
+    /// By worker index, the rows that it has read from the partition cache.
+    pub read_row_counts: BTreeMap<usize, u64>,
+    /// By execution, the outputs of each worker that was lost with it.
+    pub lost_outputs: BTreeMap<ExecutionId, Outputs>,
 }
 
 #[derive(Clone, Copy)]
 enum Step {
     RequestSplit(ScanId),
     AwaitSplit(ScanId),
+    ClaimRange(ScanId),
+    AwaitRange(ScanId),
+    /// For the spool of an earlier step.
+    AwaitSpool(StageId),
+    AwaitAdmission,
     Open(StageId),
     AwaitInput(StageId),
     Close(StageId),
@@ -45,6 +57,7 @@ struct Partition {
     steps: VecDeque<Step>,
     rows: Rows,
     limit_depth: u32,
+    read_buckets: BucketSet,
 }
 
 pub struct Execution {
@@ -56,6 +69,10 @@ pub struct Execution {
     plan: QueryPlan,
     stage_members: Vec<MemberSet>,
     pub partition: u32,
+    pub merge_partition: Option<u32>,
+    worker_index: usize,
+    inherited: Outputs,
+    ranges: VecDeque<Option<BucketSet>>,
     running: BTreeMap<StageId, Partition>,
     started: BTreeSet<StageId>,
     closed: BTreeSet<StageId>,
@@ -72,13 +89,25 @@ impl Execution {
         connection: ConnectionId,
         start: ExecutionStart,
         minimum_bytes: u64,
-        worker_id: WorkerId,
+        (worker_id, worker_index): (WorkerId, usize),
+        inherited: Option<Outputs>,
     ) -> Self {
         let plan: QueryPlan = decode_message(&start.plan).unwrap();
+        let partition = start.peers.iter().position(|peer| peer.worker_id == worker_id).unwrap() as u32;
+        let inherited = inherited
+            .or_else(|| plan.has_tasks().then(|| Outputs::new(&start.routing, partition)))
+            .unwrap_or_default();
+        let inputs =
+            inherited.spools.iter().filter(|(stage, _)| plan.get_step(**stage) == Some(PlanStep::Input));
         Self {
+            spools: inputs.map(|(stage, rows)| (*stage, *rows)).collect(),
+            inherited,
+            merge_partition: None,
+            worker_index,
+            ranges: VecDeque::new(),
             stage_members: plan.list_stage_members(),
             plan,
-            partition: start.peers.iter().position(|peer| peer.worker_id == worker_id).unwrap() as u32,
+            partition,
             connection,
             start,
             minimum_bytes,
@@ -91,7 +120,31 @@ impl Execution {
             settled: BTreeSet::new(),
             splits: BTreeMap::new(),
             completed_inputs: BTreeMap::new(),
-            spools: BTreeMap::new(),
+        }
+    }
+
+    pub fn retain_outputs(&self) -> Outputs {
+        let mut spools = self.spools.clone();
+        spools.retain(|&stage, _| {
+            self.plan.get_step(stage).is_some_and(|step| step != PlanStep::Merge)
+                && self.plan.stages[stage].output == Output::Spool
+        });
+        Outputs { spools, readable_buckets: self.inherited.readable_buckets.clone() }
+    }
+
+    pub fn has_tasks(&self) -> bool {
+        self.plan.has_tasks()
+    }
+
+    /// Returns a merge stage that is running.
+    pub fn find_merge_stage(&self) -> Option<StageId> {
+        self.plan.iterate_step_stages(PlanStep::Merge).find(|stage| self.running.contains_key(stage))
+    }
+
+    fn get_partition(&self, stage: StageId) -> u32 {
+        match self.plan.get_step(stage) {
+            Some(PlanStep::Merge) => self.merge_partition.expect("a merge starts before it is placed"),
+            _ => self.partition,
         }
     }
 
@@ -133,11 +186,18 @@ impl Execution {
             StageCommand::Start(id) => {
                 let stage = &self.plan.stages[id];
                 assert!(
-                    self.started.insert(id) && self.partition < stage.width,
+                    self.get_partition(id) < stage.width
+                        && self.started.insert(id)
+                        && !self.spools.contains_key(&id),
                     "invalid start of stage {id}"
                 );
                 let mut steps =
                     VecDeque::from_iter((stage.output == Output::FanOut).then_some(Step::AwaitSubscribers));
+                let sources = stage.root.list_source_stages().into_iter();
+                let earlier = sources.filter(|&source| self.plan.get_step(source) < self.plan.get_step(id));
+                steps.extend(earlier.map(Step::AwaitSpool));
+                steps
+                    .extend((self.plan.get_step(id) == Some(PlanStep::Task)).then_some(Step::AwaitAdmission));
                 add_steps(&stage.root, false, &mut steps, random);
                 // A stage that first waits for an exchange is checked when the producer of that exchange starts.
                 if !matches!(steps.make_contiguous(), [Step::Open(_), Step::AwaitInput(_), ..]) {
@@ -170,10 +230,14 @@ impl Execution {
                 self.settled.extend(stages);
             }
             StageCommand::SetHotKeys { .. }
-            | StageCommand::AssignRange(_)
             | StageCommand::SetConditionScratch(_)
             | StageCommand::SetPriority(_)
             | StageCommand::RestrictScan { .. } => {}
+            StageCommand::AssignRange(assignment) => self.ranges.push_back(assignment.buckets),
+            StageCommand::PlaceMerge(order) => {
+                let position = order.iter().position(|partition| *partition == self.partition).unwrap();
+                assert_eq!(self.merge_partition.replace(position as u32), None, "a merge is placed twice");
+            }
             StageCommand::SetSuspended(value) => self.is_suspended = value,
             StageCommand::FinishReading => self.metrics.has_read_input = true,
         }
@@ -202,12 +266,38 @@ impl Execution {
         exchanges: &mut Exchanges,
         random: &mut StdRng,
     ) -> Option<StageEvent> {
-        let get_key = |producer| (self.start.execution_id, producer, self.partition);
+        let own_partition = self.get_partition(stage);
+        let get_key = |producer| (self.start.execution_id, producer, own_partition);
         let (mut rows, mut event) = (Rows::default(), None);
         match step {
-            Step::RequestSplit(_) | Step::AwaitSplit(_) if self.is_suspended => {
+            Step::RequestSplit(_) | Step::AwaitSplit(_) if self.is_suspended && !self.plan.has_tasks() => {
                 partition.steps.push_front(step)
             }
+            Step::ClaimRange(_) | Step::AwaitAdmission if self.is_suspended => {
+                partition.steps.push_front(step)
+            }
+            Step::AwaitSpool(spool) if !self.spools.contains_key(&spool) => partition.steps.push_front(step),
+            Step::AwaitSpool(_) | Step::AwaitAdmission => {}
+            Step::ClaimRange(scan) => {
+                let is_first = partition.read_buckets.is_empty();
+                event = Some(build_claim(scan, is_first.then(|| self.inherited.readable_buckets.clone())));
+            }
+            Step::AwaitRange(scan) => match self.ranges.pop_front() {
+                Some(Some(buckets)) => {
+                    assert!(
+                        self.inherited.readable_buckets.contains_set(&buckets),
+                        "a range is not readable"
+                    );
+                    rows = read_buckets(&buckets);
+                    *exchanges.read_row_counts.entry(self.worker_index).or_default() += rows.count;
+                    partition.read_buckets = partition.read_buckets.compute_union(&buckets);
+                    [step, Step::ClaimRange(scan)]
+                        .into_iter()
+                        .for_each(|step| partition.steps.push_front(step));
+                }
+                Some(None) => event = Some(build_report(scan, partition.read_buckets.clone())),
+                None => partition.steps.push_front(step),
+            },
             Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested { scan, lane_count: 1 }),
             Step::AwaitSplit(scan) => match self.splits.entry(scan).or_default().pop_front() {
                 Some(Some(split_rows)) => {
@@ -272,7 +362,7 @@ impl Execution {
         exchanges: &mut Exchanges,
         random: &mut StdRng,
     ) -> StageEvent {
-        let (execution_id, partition) = (self.start.execution_id, self.partition);
+        let (execution_id, partition) = (self.start.execution_id, self.get_partition(id));
         for (stage, producer) in self.plan.stages.iter().zip(StageId::iterate_ids()) {
             if matches!(stage.output, Output::Exchange { consumer, .. } if consumer == id) {
                 exchanges.reached.insert((execution_id, producer, partition));
@@ -287,7 +377,12 @@ impl Execution {
                 let received = exchanges.rows.entry((execution_id, id, destination as u32)).or_default();
                 *received = received.add(rows);
             }
-            Output::Spool | Output::FanOut | Output::Cache(_) => _ = self.spools.insert(id, rows),
+            Output::Spool | Output::FanOut | Output::Cache(_) => {
+                self.spools.insert(id, rows.add(self.inherited.spools.get(&id).copied().unwrap_or_default()));
+                let mut tasks = self.plan.iterate_step_stages(PlanStep::Task);
+                self.metrics.has_read_input |=
+                    self.plan.has_tasks() && tasks.all(|stage| self.spools.contains_key(&stage));
+            }
             Output::Result => parts.push(ResultPart {
                 partition,
                 sequence: 0,
@@ -318,6 +413,7 @@ fn add_steps(node: &Node, is_limited: bool, steps: &mut VecDeque<Step>, random: 
             steps.extend(&[Step::Open(producer), Step::AwaitInput(producer)][..step_count]);
             steps.extend(is_limited.then_some(Step::Close(producer)));
         }
+        NodeKind::ReadCache(read) => steps.extend([Step::ClaimRange(read.scan), Step::AwaitRange(read.scan)]),
         NodeKind::ReadSpool(spool) => steps.push_back(Step::ReadSpool(spool)),
         NodeKind::Subscribe(ref subscription) => steps.push_back(Step::Subscribe(subscription.stage)),
         NodeKind::Limit { ref input, .. } => {

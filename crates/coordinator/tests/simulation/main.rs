@@ -17,6 +17,7 @@ mod recovery;
 mod scenarios;
 mod scheduling;
 mod sharing;
+mod steps;
 mod store;
 mod unequal_workers;
 mod worker;
@@ -37,6 +38,8 @@ const FAULT_PHASE_STEP_COUNT: u32 = 6000;
 const FIRST_SHARING_SEED: u64 = 1 << 32;
 /// From this seed on, they also wait for fills.
 const FIRST_FILL_SEED: u64 = 2 << 32;
+/// From this seed on, most queries claim ranges instead.
+const FIRST_STEP_SEED: u64 = 3 << 32;
 const MAX_FAULT_MS: u64 = 40_000;
 
 fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
@@ -82,7 +85,13 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
     let size = (random.random_range(1..=3), random.random_range(1..=6));
     let (fault_rate, query_rate) = (random.random_range(0.0..0.005), random.random_range(0.002..0.03));
     let mut world = World::start(seed, size, parse_limits(&[]), bug);
-    world.environment.has_partition_cache = seed >= FIRST_FILL_SEED;
+    world.environment.has_partition_cache = (FIRST_FILL_SEED..FIRST_STEP_SEED).contains(&seed);
+    world.recognizes_survived_faults = seed >= FIRST_STEP_SEED;
+    let draw_statement = |random: &mut StdRng, may_share| {
+        let statement = draw_statement(random, may_share);
+        let is_cached = seed >= FIRST_STEP_SEED && !statement.seed.is_multiple_of(5);
+        Statement { table: is_cached.then_some(steps::CACHED_TABLE).or(statement.table), ..statement }
+    };
     for _ in 0..FAULT_PHASE_STEP_COUNT {
         if random.random_bool(fault_rate) {
             let duration_ms = random.random_range(20..MAX_FAULT_MS) >> random.random_range(0..3);
@@ -149,6 +158,31 @@ fn promises_hold_for_groups_under_random_faults() {
 fn promises_hold_with_fills_under_random_faults() {
     for seed in get_seeds().map(|seed| seed + FIRST_FILL_SEED) {
         run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+    }
+}
+
+#[test]
+fn promises_hold_with_steps_under_random_faults() {
+    let has_resumed = |seed: &u64| {
+        let history = run_seed(*seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+        history.contains("has_resumed: true")
+    };
+    let seeds = get_seeds().map(|seed| seed + FIRST_STEP_SEED);
+    assert!(seeds.filter(has_resumed).count() >= get_seeds().count() / 10);
+}
+
+#[test]
+fn planted_bugs_in_steps_are_caught() {
+    for (bug, expected_message) in [
+        (PlantedBug::InheritOutputsTwice, "a wrong result is published"),
+        (PlantedBug::LoseInheritedOutputs, "a wrong result is published"),
+        (PlantedBug::AcceptFencedOutputs, "a wrong result is published"),
+    ] {
+        let failure = (0..100).find_map(|seed| run_seed(seed + FIRST_STEP_SEED, Some(bug)).err());
+        assert!(
+            failure.as_ref().is_some_and(|message| message.contains(expected_message)),
+            "{bug:?}: {failure:?}"
+        );
     }
 }
 

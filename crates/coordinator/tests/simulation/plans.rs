@@ -4,15 +4,23 @@
 //! wrapping sum of its rows, so a lost or doubled split changes it. A `Limit` node discards all its input.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 use std::time::Duration;
 
+use plimsoll_protocol::cache::piece::{Digest, SegmentId};
+use plimsoll_protocol::cache::plan::{
+    CacheCoverage, CacheRead, CachedInput, CachedInputId, CachedRows, SegmentRead,
+};
 use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
 use plimsoll_protocol::sharing::Subscription;
+use plimsoll_protocol::steps::assign_steps;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+use crate::steps::{CACHED_TABLE, RANGE_COUNT};
 
 const MAX_DEPTH: u32 = 4;
 
@@ -24,8 +32,12 @@ pub struct Rows {
 
 impl Rows {
     pub fn from_split(split: &Split) -> Self {
+        Self::from_index(split.row_groups[0].rows.start)
+    }
+
+    pub fn from_index(index: u64) -> Self {
         let mut hasher = DefaultHasher::new();
-        split.row_groups[0].rows.start.hash(&mut hasher);
+        index.hash(&mut hasher);
         Self { count: 1, sum: hasher.finish() }
     }
 
@@ -53,11 +65,16 @@ pub struct Statement {
     pub resource: Option<Resource>,
 }
 
-/// Returns the plan whose members are `statements`, and the splits of each of its scans.
-pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Vec<Vec<Split>>) {
+/// Returns the plan whose members are `statements`, and the splits of each of its scans. It has steps if it `reads_cache`.
+pub fn build_plan(
+    statements: &[Statement],
+    worker_count: u32,
+    reads_cache: bool,
+) -> (QueryPlan, Vec<Vec<Split>>) {
     let find_maximum = |get: fn(&Statement) -> u64| statements.iter().map(get).max().unwrap();
     let plan = QueryPlan {
         stages: Vec::new(),
+        steps: Vec::new(),
         scans: Vec::new(),
         cached_inputs: Vec::new(),
         minimum_reservation_bytes: find_maximum(|statement| statement.minimum_bytes)
@@ -68,7 +85,8 @@ pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Ve
         estimated_memory_bytes: find_maximum(|statement| statement.estimated_memory_bytes),
         estimated_cpu_ms: find_maximum(|statement| statement.estimated_cpu_ms),
     };
-    let max_width = worker_count.min(find_maximum(|statement| statement.width.into()) as u32);
+    let statement_width = find_maximum(|statement| statement.width.into()) as u32;
+    let max_width = if reads_cache { worker_count } else { worker_count.min(statement_width) };
     let mut builder = PlanBuilder {
         plan,
         splits: Vec::new(),
@@ -77,7 +95,19 @@ pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Ve
         random: StdRng::seed_from_u64(0),
         max_width,
     };
-    let mut table = statements[0].table.map(|table| builder.add_scan(table.into(), 0));
+    let mut table = statements[0].table.map(|table| match table {
+        CACHED_TABLE if reads_cache => builder.add_cache_read(),
+        // It has the same scans, since a listing for the other plan may still be in progress.
+        CACHED_TABLE => {
+            let input = Box::new(create_node(builder.add_splits(0..2)));
+            let nodes = [
+                NodeKind::Limit { input, offset: 0, count: None },
+                builder.add_splits(0..RANGE_COUNT as u64),
+            ];
+            NodeKind::Union(nodes.map(create_node).into())
+        }
+        _ => builder.add_scan(table.into(), 0),
+    });
     if let Some(scan) = table.take_if(|_| statements.len() > 1) {
         let stage = builder.push_stage(create_node(scan), Output::FanOut, max_width);
         table = Some(NodeKind::Subscribe(Subscription {
@@ -91,12 +121,18 @@ pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Ve
         (builder.seed, builder.scan_count, builder.random) =
             (statement.seed, 0, StdRng::seed_from_u64(statement.seed));
         let mut root = builder.build_node(max_width, 0);
-        if let Some(table) = table.clone() {
+        if let Some(mut table) = table.clone() {
+            if reads_cache {
+                table = builder.add_task_output(table);
+            }
             root = create_node(NodeKind::Union(vec![root, create_node(table)]));
             let spool = create_node(NodeKind::ReadSpool(builder.push_stage(root, Output::Spool, max_width)));
             root = create_node(NodeKind::Union(vec![spool, builder.build_node(max_width, 2)]));
         }
         builder.push_stage(root, Output::Result, max_width);
+    }
+    if reads_cache {
+        builder.plan.steps = assign_steps(&builder.plan.stages);
     }
     builder.plan.validate().unwrap();
     (builder.plan, builder.splits)
@@ -108,7 +144,7 @@ fn create_node(kind: NodeKind) -> Node {
 
 impl Statement {
     pub fn compute_expected_rows(&self) -> Rows {
-        let (plan, splits) = build_plan(&[*self], 1);
+        let (plan, splits) = build_plan(&[*self], 1, false);
         evaluate_node(&plan, &splits, &plan.stages.last().unwrap().root)
     }
 }
@@ -144,6 +180,48 @@ impl PlanBuilder {
 
     fn add_scan(&mut self, seed: u64, first_row: u64) -> NodeKind {
         let split_count = StdRng::seed_from_u64(seed).random_range(0..12);
+        self.add_splits(first_row..first_row + split_count)
+    }
+
+    /// Returns the root of a task, which also reads and discards a broadcast input.
+    fn add_cache_read(&mut self) -> NodeKind {
+        let output = Output::Exchange {
+            consumer: StageId(0),
+            distribution: Distribution::Broadcast,
+            hop: Hop::Direct,
+        };
+        let scan = create_node(self.add_splits(0..2));
+        let receive = create_node(NodeKind::Receive(self.push_stage(scan, output, 1)));
+        let input = create_node(NodeKind::ReadSpool(self.push_stage(receive, Output::Spool, self.max_width)));
+        let NodeKind::Scan(scan) = self.add_splits(0..0) else { unreachable!() };
+        let segment = SegmentRead {
+            segment: SegmentId(Digest([0; 16])),
+            row_count: RANGE_COUNT as u64,
+            excluded_files: Vec::new(),
+            hot_keys: Vec::new(),
+        };
+        self.plan.cached_inputs.push(CachedInput {
+            keys: Vec::new(),
+            coverage: CacheCoverage { columns: Vec::new(), segments: vec![segment] }.into(),
+            hot_hashes: Vec::new(),
+            has_fixed_owners: false,
+        });
+        let read =
+            NodeKind::ReadCache(CacheRead { input: CachedInputId(0), scan, rows: CachedRows::Ordinary });
+        NodeKind::Union(
+            [NodeKind::Limit { input: input.into(), offset: 0, count: None }, read].map(create_node).into(),
+        )
+    }
+
+    /// Spools the rows of a task, and returns the node that receives them.
+    fn add_task_output(&mut self, task: NodeKind) -> NodeKind {
+        let spool = self.push_stage(create_node(task), Output::Spool, self.max_width);
+        let output =
+            Output::Exchange { consumer: StageId(0), distribution: Distribution::Any, hop: Hop::Direct };
+        NodeKind::Receive(self.push_stage(create_node(NodeKind::ReadSpool(spool)), output, self.max_width))
+    }
+
+    fn add_splits(&mut self, rows: Range<u64>) -> NodeKind {
         let build_split = |index| {
             let (url, version, columns, conjuncts) = Default::default();
             Split {
@@ -159,7 +237,7 @@ impl PlanBuilder {
                 }],
             }
         };
-        self.splits.push((first_row..first_row + split_count).map(build_split).collect());
+        self.splits.push(rows.map(build_split).collect());
         self.plan.scans.push(ScanSpec {
             table_name: String::new(),
             has_position_column: false,

@@ -12,8 +12,9 @@ use plimsoll_protocol::speed::Speed;
 use plimsoll_worker::control::state::{ControlState, Effect};
 use rand::Rng;
 
-use crate::environment::{Environment, Fault, Upstream};
+use crate::environment::{Environment, Fault, PlantedBug, Upstream};
 use crate::executor::Execution;
+use crate::steps::Outputs;
 use crate::world::STEP_DURATION;
 
 pub const POOL_BYTES: u64 = 112 << 20;
@@ -36,6 +37,7 @@ pub struct Worker {
     connections: Vec<Option<ConnectionId>>,
     was_reset: Vec<bool>,
     pub executions: BTreeMap<ExecutionId, Execution>,
+    checkpoints: BTreeMap<ExecutionId, Outputs>,
     next_tick_time: Duration,
     next_sample_time: Duration,
     /// Few executions run at a time, so they notice a cut one after another.
@@ -58,6 +60,7 @@ impl Worker {
             connections: vec![None; environment.accepted.len()],
             was_reset: vec![false; environment.accepted.len()],
             executions: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
             next_tick_time: environment.now,
             next_sample_time: Duration::ZERO,
             next_cut_report_time: Duration::ZERO,
@@ -66,7 +69,7 @@ impl Worker {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state.is_idle() && self.executions.is_empty()
+        self.state.is_idle() && self.executions.is_empty() && self.checkpoints.is_empty()
     }
 
     /// Reports an abort in a task of `attempt_id`. Returns false, and does nothing, if that does not run here.
@@ -79,6 +82,8 @@ impl Worker {
     }
 
     pub fn close_connections(&self, environment: &mut Environment) {
+        let outputs = self.executions.iter().map(|(id, execution)| (*id, execution.retain_outputs()));
+        environment.exchanges.lost_outputs.extend(outputs);
         for id in self.connections.iter().flatten() {
             environment.get_connection(*id).upstream.push_back(Upstream::Close);
         }
@@ -211,7 +216,14 @@ impl Worker {
                     self.connections[connection.coordinator] = None;
                 }
                 Effect::Start { connection, start, minimum_bytes } => {
-                    let execution = Execution::new(connection, start, minimum_bytes, self.worker_id);
+                    let inherited = start.checkpoint_id.map(|id| self.inherit_outputs(id, environment));
+                    let execution = Execution::new(
+                        connection,
+                        start,
+                        minimum_bytes,
+                        (self.worker_id, self.index),
+                        inherited,
+                    );
                     assert!(self.executions.insert(execution.start.execution_id, execution).is_none());
                 }
                 Effect::Command(execution_id, command) => {
@@ -219,9 +231,33 @@ impl Worker {
                         self.executions.get_mut(&execution_id).expect("a command follows a start");
                     execution.handle_command(command, &environment.exchanges, &mut environment.random);
                 }
-                Effect::Drop(execution_id) => _ = self.executions.remove(&execution_id),
+                Effect::Retain(execution_id) => {
+                    let execution =
+                        self.executions.remove(&execution_id).expect("a running execution is retained");
+                    self.checkpoints.insert(execution_id, execution.retain_outputs());
+                }
+                Effect::Drop(execution_id) => {
+                    self.executions.remove(&execution_id);
+                    self.checkpoints.remove(&execution_id);
+                }
             }
         }
+    }
+
+    fn inherit_outputs(&self, execution_id: ExecutionId, environment: &mut Environment) -> Outputs {
+        let mut outputs = self.checkpoints[&execution_id].clone();
+        let lost = environment.exchanges.lost_outputs.get(&execution_id);
+        for (stage, rows) in &mut outputs.spools {
+            *rows = match environment.bug {
+                Some(PlantedBug::InheritOutputsTwice) => rows.add(*rows),
+                Some(PlantedBug::LoseInheritedOutputs) => Default::default(),
+                Some(PlantedBug::AcceptFencedOutputs) => {
+                    rows.add(lost.and_then(|lost| lost.spools.get(stage).copied()).unwrap_or_default())
+                }
+                _ => *rows,
+            };
+        }
+        outputs
     }
 
     fn advance_executions(&mut self, environment: &mut Environment) {
@@ -265,7 +301,7 @@ impl Worker {
         for (execution_id, execution) in &mut self.executions {
             let statement = environment.statements[&execution.list_members()[0]];
             execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(self.pool_bytes);
-            if execution.is_suspended && execution.metrics.cpu_microseconds == 0 {
+            if execution.is_suspended && execution.metrics.cpu_microseconds == 0 && !execution.has_tasks() {
                 continue;
             }
             if let Some(resource) = statement.resource
@@ -356,6 +392,11 @@ impl Worker {
                         .with_failure(Resource::Location(LocationId(0)), Cause::Failed),
                     stage: None,
                 }]
+            } else if let stage @ Some(_) =
+                execution.find_merge_stage().filter(|_| environment.has_fault(Fault::FailMerges))
+            {
+                let error = error!(Io, "the write failed").with_failure(Resource::Store, Cause::Failed);
+                vec![StageEvent::Failed { error, stage }]
             } else if environment.has_fault(Fault::StoreOutage) && environment.random.random_bool(0.02) {
                 vec![StageEvent::Failed {
                     error: error!(Io, "the store is down").with_failure(Resource::Store, Cause::Failed),
@@ -365,7 +406,13 @@ impl Worker {
                 execution.advance(&mut environment.exchanges, &mut environment.random)
             };
             for event in events {
-                environment.send_upstream(execution.connection, WorkerMessage::Event(*execution_id, event));
+                let message = match event {
+                    StageEvent::RangeClaimed(claim) => {
+                        WorkerMessage::ClaimRanges(vec![(*execution_id, claim)])
+                    }
+                    event => WorkerMessage::Event(*execution_id, event),
+                };
+                environment.send_upstream(execution.connection, message);
             }
         }
     }

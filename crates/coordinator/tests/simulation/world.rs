@@ -20,6 +20,7 @@ pub const STEP_DURATION: Duration = Duration::from_millis(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a query may stay on a failed worker. If most workers fail at once, it takes the lease.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(12);
+const SURVIVAL_DURATION: Duration = Duration::from_secs(2);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -35,6 +36,9 @@ pub struct World {
     /// `None` while the process is down.
     pub coordinators: Vec<Option<Coordinator>>,
     pub workers: Vec<Option<Worker>>,
+    /// Whether a query that still runs [`SURVIVAL_DURATION`] after a transient fault counts as not hit by it. Otherwise the
+    /// deadline of that fault also applies to an unrelated preemption.
+    pub recognizes_survived_faults: bool,
     /// When a process was last paused. Promised times count from the resumption.
     last_pause_time: Duration,
     /// Every injected fault, and when it was active.
@@ -68,6 +72,7 @@ impl World {
             records: Records::new(),
             coordinators: (0..coordinator_count).map(|_| None).collect(),
             workers: (0..worker_count).map(|_| None).collect(),
+            recognizes_survived_faults: false,
             last_pause_time: Duration::ZERO,
             fault_history: Vec::new(),
             limits,
@@ -155,7 +160,7 @@ impl World {
         }
     }
 
-    fn list_wait_reasons(&self) -> Vec<(usize, Option<String>)> {
+    pub fn list_wait_reasons(&self) -> Vec<(usize, Option<String>)> {
         let coordinators = self.coordinators.iter().flatten();
         let queries =
             coordinators.flat_map(|coordinator| coordinator.live.iter().map(move |id| (coordinator, *id)));
@@ -259,6 +264,12 @@ impl World {
                 let interruption = &mut self.records.get_mut(query_id).unwrap().interruption;
                 let Some((fault, attempt_count, fault_time)) = interruption else { continue };
                 let statistics = coordinator.scheduler.get_statistics(*query_id, coordinator.read_clock(now));
+                let has_survived = self.recognizes_survived_faults
+                    && !matches!(fault, Fault::CrashWorker(_) | Fault::PowerOffWorker(_))
+                    && self
+                        .fault_history
+                        .iter()
+                        .all(|(other, period)| other != fault || now > period.end + SURVIVAL_DURATION);
                 match statistics.filter(|it| it.attempt_count == *attempt_count).map(|it| it.wait_reason) {
                     Some(Some(reason)) => assert!(
                         now < coordinator.active_since.max(*fault_time) + RESTART_TIMEOUT,
@@ -267,7 +278,9 @@ impl World {
                     Some(None) if self.environment.has_fault(*fault) => {
                         *fault_time = now.saturating_sub(DETECTION_TIMEOUT).max(*fault_time);
                     }
-                    Some(None) if now > *fault_time + 2 * DETECTION_TIMEOUT => *interruption = None,
+                    Some(None) if has_survived || now > *fault_time + 2 * DETECTION_TIMEOUT => {
+                        *interruption = None
+                    }
                     _ => {}
                 }
             }

@@ -168,7 +168,10 @@ impl Query {
             let routes = self.get_hop(stage).list_routes(index, width);
             let receivers = Vec::from_iter(routes.iter().map(|route| peers[route.receiver].clone()));
             let open_outbox = || {
-                Outbox::open(worker.endpoint.clone(), create_id(stage), &receivers, memory, space).unwrap()
+                let reservation =
+                    crate::OutboxReservation::new(&worker.endpoint, receivers.len(), memory).unwrap();
+                Outbox::open(worker.endpoint.clone(), create_id(stage), &receivers, reservation, space)
+                    .unwrap()
             };
             let inbox = RefCell::new(stage.checked_sub(1).map(open_inbox).map(Rc::new));
             let outbox = (stage < self.exchange_count).then(open_outbox);

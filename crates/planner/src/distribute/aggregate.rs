@@ -50,6 +50,7 @@ impl Distributor<'_> {
         let partial =
             Size { row_count: input.get_row_count().min(group_count * f64::from(layout.width)), ..groups };
         let width = self.cost_model.choose_width(partial.get_build_cost(), groups.get_state_bytes());
+        let width = width.min(self.get_max_merge_width());
         let is_local = self.is_in_ordinary_branch()
             || layout.match_partitioning(&keys).is_some()
             || layout.width == 1 && (width <= 2 || keys.is_empty());

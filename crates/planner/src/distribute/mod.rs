@@ -16,6 +16,7 @@ mod resources;
 mod result;
 mod runtime_filters;
 mod shared_hot_keys;
+mod steps;
 mod window;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, ScanId,
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_protocol::sharing::MaskTest;
+use plimsoll_protocol::steps::assign_steps;
 use plimsoll_table::Table;
 
 use self::cache::Branch;
@@ -125,7 +127,18 @@ impl<'a> Distributor<'a> {
 
     fn finish_plan(mut self) -> Result<DistributedPlan> {
         self.route_exchanges();
+        let has_tasks = self.cut_steps();
         self.add_runtime_filters();
+        let steps = if has_tasks { assign_steps(&self.stages) } else { Vec::new() };
+        let shape = &self.cost_model.shape;
+        let estimated_memory_bytes = match has_tasks {
+            true => resources::estimate_task_bytes(&self.stages, &steps, shape),
+            false => resources::estimate_memory_bytes(
+                self.state_bytes + estimate_partial_group_bytes(&self.stages, shape),
+                self.total_cost,
+                shape,
+            ),
+        };
         self.stages
             .iter()
             .for_each(|stage| duplicates::mark_ignored_duplicates(&stage.root, false, &mut self.scans));
@@ -140,13 +153,10 @@ impl<'a> Distributor<'a> {
             stage_memory_bytes: (self.stages.iter())
                 .map(|stage| fixed_memory::bound_root_bytes(&stage.root, &self.cost_model.shape) as u64)
                 .collect(),
-            estimated_memory_bytes: resources::estimate_memory_bytes(
-                self.state_bytes + estimate_partial_group_bytes(&self.stages, &self.cost_model.shape),
-                self.total_cost,
-                &self.cost_model.shape,
-            ),
+            estimated_memory_bytes,
             estimated_cpu_ms: (self.total_cost / 1e6).ceil() as u64,
             stages: self.stages,
+            steps,
             scans: self.scans,
             cached_inputs: self.cached_inputs,
         };

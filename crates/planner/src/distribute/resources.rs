@@ -1,9 +1,12 @@
 //! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
+use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::cache::plan::CachedRows;
 use plimsoll_protocol::exchange::estimate_staged_bytes;
 use plimsoll_protocol::plan::{Node, NodeKind, Stage};
+use plimsoll_protocol::steps::Step;
 
+use super::runtime_filters::estimate_size;
 use crate::ClusterShape;
 
 /// What lets an operator spill in extents of a useful size. It also finishes with nothing, but slowly.
@@ -15,6 +18,8 @@ const MAX_OVERHEAD_BYTES: u64 = 256 << 20;
 
 const GROUP_COLUMN_BYTES: f64 = 6.0;
 const MAX_PARTIAL_POOL_FRACTION: f64 = 0.5;
+/// The most state for which a worker sizes a range of buckets.
+const RANGE_STATE_BYTES: f64 = (8 << 20) as f64;
 
 /// What that overhead includes for the buffers of any exchange.
 const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
@@ -44,13 +49,37 @@ pub fn estimate_partial_group_bytes(stages: &[Stage], shape: &ClusterShape) -> f
                 if spec.is_partial
                     && node.list_cache_reads().iter().any(|read| read.rows == CachedRows::Ordinary) =>
             {
-                bytes += node.estimated_row_count as f64 * GROUP_COLUMN_BYTES * node.types.len() as f64;
+                bytes += estimate_group_bytes(node);
             }
             _ => {}
         }
         pending.extend(node.get_inputs());
     }
     (bytes / f64::from(shape.worker_count)).min(shape.pool_bytes as f64 * MAX_PARTIAL_POOL_FRACTION)
+}
+
+fn estimate_group_bytes(node: &Node) -> f64 {
+    node.estimated_row_count as f64 * GROUP_COLUMN_BYTES * node.types.len() as f64
+}
+
+/// Returns the state of one worker's task: that of its ranges, its broadcast joins and its partial aggregations.
+pub fn estimate_task_bytes(stages: &[Stage], steps: &[Step], shape: &ClusterShape) -> u64 {
+    let tasks = stages.iter().zip(steps).filter(|(_, step)| **step == Step::Task);
+    let (worker_count, mut bytes, mut group_bytes) = (f64::from(shape.worker_count), 0.0, 0.0);
+    for node in tasks.flat_map(|(stage, _)| stage.root.iterate_nodes()) {
+        match &node.kind {
+            // Its rows are in the spool and in a table.
+            NodeKind::ReadSpool(_) => bytes += 2.0 * estimate_size(node).get_state_bytes() / worker_count,
+            &NodeKind::ForEachBucket { estimated_state_bytes, .. } => {
+                let state_bytes = estimated_state_bytes as f64;
+                let range_bytes = RANGE_STATE_BYTES.max(state_bytes * worker_count / BUCKET_COUNT as f64);
+                bytes += state_bytes.min(f64::from(shape.thread_count) * range_bytes);
+            }
+            NodeKind::Aggregate { spec, .. } if spec.is_partial => group_bytes += estimate_group_bytes(node),
+            _ => {}
+        }
+    }
+    (bytes + (group_bytes / worker_count).min(shape.pool_bytes as f64 * MAX_PARTIAL_POOL_FRACTION)) as u64
 }
 
 /// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.

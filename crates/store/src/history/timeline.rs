@@ -46,8 +46,16 @@ pub struct StageSpan {
     pub first_split_us: Option<u64>,
     pub first_finish_us: Option<u64>,
     pub median_finish_us: Option<u64>,
+    #[serde(default)]
+    pub p90_finish_us: Option<u64>,
     pub last_finish_us: Option<u64>,
     pub last_worker: Option<SocketAddr>,
+    /// Once a worker has finished, the first few of those that have not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_workers: Vec<SocketAddr>,
+    /// The ranges of buckets that finished workers read in place of their first replicas.
+    #[serde(default)]
+    pub moved_range_count: u64,
     /// What the finished partitions sent to other workers, as is `sent_frame_count`.
     pub sent_bytes: u64,
     pub sent_frame_count: u64,
@@ -92,9 +100,15 @@ impl Timeline {
         let Some(span) = self.get_open_span() else { return };
         for stage in &mut stages {
             let StageSpan {
-                start_us, first_split_us, first_finish_us, median_finish_us, last_finish_us, ..
+                start_us,
+                first_split_us,
+                first_finish_us,
+                median_finish_us,
+                p90_finish_us,
+                last_finish_us,
+                ..
             } = stage;
-            let times = [first_split_us, first_finish_us, median_finish_us, last_finish_us];
+            let times = [first_split_us, first_finish_us, median_finish_us, p90_finish_us, last_finish_us];
             times.into_iter().flatten().chain([start_us]).for_each(|time| *time += span.start_us);
         }
         span.stages = stages;

@@ -14,8 +14,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::claims::ClaimSender;
 use super::worker::Worker;
+use crate::execution::RetainedOutputs;
 
 pub struct ExecutionTask {
+    pub outputs: Arc<RetainedOutputs>,
     /// `None` asks for the execution's metrics.
     commands: mpsc::UnboundedSender<Option<StageCommand>>,
     _task: AbortOnDropHandle<()>,
@@ -27,10 +29,12 @@ impl ExecutionTask {
         worker: Arc<Worker>,
         start: ExecutionStart,
         minimum_bytes: usize,
+        outputs: Arc<RetainedOutputs>,
         frames: mpsc::UnboundedSender<Bytes>,
         claims: ClaimSender,
     ) -> Self {
         let (sender, commands) = mpsc::unbounded_channel();
+        let own_outputs = outputs.clone();
         let task = tokio::spawn(async move {
             let execution_id = start.execution_id;
             // The connection may have closed, in which case this task is about to be aborted.
@@ -38,11 +42,13 @@ impl ExecutionTask {
                 StageEvent::RangeClaimed(claim) => _ = claims.send((execution_id, claim)),
                 event => _ = frames.send(encode_message(&WorkerMessage::Event(execution_id, event))),
             };
-            if let Err(error) = run_execution(&worker, start, minimum_bytes, commands, send_event).await {
+            if let Err(error) =
+                run_execution(&worker, start, minimum_bytes, own_outputs, commands, send_event).await
+            {
                 send_event(StageEvent::Failed { error, stage: None });
             }
         });
-        Self { commands: sender, _task: AbortOnDropHandle::new(task) }
+        Self { outputs, commands: sender, _task: AbortOnDropHandle::new(task) }
     }
 
     pub fn send_command(&self, command: StageCommand) {
@@ -58,11 +64,13 @@ async fn run_execution(
     worker: &Arc<Worker>,
     start: ExecutionStart,
     minimum_bytes: usize,
+    outputs: Arc<RetainedOutputs>,
     mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
     send_event: impl Fn(StageEvent),
 ) -> Result<()> {
-    let ExecutionStart { execution_id, plan, peers, routing, priority, user_id, user_priority, results } =
-        start;
+    let ExecutionStart {
+        execution_id, plan, peers, routing, priority, user_id, user_priority, results, ..
+    } = start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
         bail!(
             ProtocolViolation,
@@ -97,8 +105,9 @@ async fn run_execution(
         user_priority,
         results,
     };
-    let execution =
-        worker.get_executor().start_execution(spec, memory, move |event| _ = event_sender.send(event));
+    let execution = worker
+        .get_executor()
+        .start_execution(spec, memory, outputs, move |event| _ = event_sender.send(event));
     let report_metrics = || {
         let metrics = execution.get_metrics();
         worker.update_state(|state| state.handle_metrics(execution_id, metrics));

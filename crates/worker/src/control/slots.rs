@@ -16,6 +16,9 @@
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
+//! An execution with [tasks](plimsoll_protocol::steps) needs only the former. Its task is suspended on this worker until it fits
+//! beside the earlier tasks, and beside what the other earlier executions really hold, since those often wait for other workers.
+//!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
 //! coordinator sent it.
@@ -38,6 +41,8 @@ const SHORT_RESERVE_DIVISOR: u64 = 16;
 const MAX_SHARED_SLOT_COUNT: u64 = 64;
 /// The fraction of the pool with which an execution can begin while earlier ones are finishing.
 const OVERLAP_DIVISOR: u64 = 5;
+/// The minimum of a task that would be suspended leaves this fraction of the shared capacity to more urgent requests.
+const URGENT_RESERVE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum GrantState {
@@ -123,6 +128,14 @@ struct Claims {
     is_any_reading: bool,
 }
 
+impl Claims {
+    /// `expected_bytes` is `None` for an execution that has read its input.
+    fn add_claim(&mut self, used_bytes: u64, expected_bytes: Option<u64>) {
+        self.bytes += used_bytes.max(expected_bytes.unwrap_or(0));
+        self.is_any_reading |= expected_bytes.is_some();
+    }
+}
+
 /// Returns `request` with a minimum that also keeps room for its scratch, on a worker with `pool_bytes`.
 pub fn include_scratch(request: &SlotRequest, pool_bytes: u64) -> SlotRequest {
     let limit_bytes = compute_admission_bytes(pool_bytes);
@@ -200,8 +213,8 @@ impl Slots {
         })
     }
 
-    pub fn remove_slot(&mut self, execution_id: ExecutionId) {
-        self.slots.remove(&execution_id);
+    pub fn remove_slot(&mut self, execution_id: ExecutionId) -> Option<Slot> {
+        self.slots.remove(&execution_id)
     }
 
     /// Updates [`Slot::starved_tick_count`], promotes requests, and preempts for the slots that are starved.
@@ -273,15 +286,20 @@ impl Slots {
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| slot.get_rank());
 
-        let mut class_claims = [[Claims::default(); 2]; QueryClass::ALL.len()];
+        let mut class_claims = [[Claims::default(); 3]; QueryClass::ALL.len()];
         for slot in slots {
-            let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
+            let SlotRequest { execution_id, estimated_memory_bytes, has_tasks, .. } = slot.request;
             let (used_bytes, is_reading) = (slot.metrics.memory_bytes, !slot.metrics.has_read_input);
             let is_passable = slot.get_precedence() != Precedence::OverdueRestart;
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
-            let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
+            let [all_claims, running_claims, task_claims] = &mut class_claims[slot.priority.class as usize];
             // A request suspends nothing, because it may be waiting for the minimum of a later execution.
-            let claims = if slot.is_running() { *running_claims } else { *all_claims };
+            let claims = match (slot.is_running(), has_tasks) {
+                (true, true) => *task_claims,
+                (true, false) => *running_claims,
+                (false, _) => *all_claims,
+            };
+            let urgent_reserve_bytes = self.capacity.shared_bytes / URGENT_RESERVE_DIVISOR;
             // Executions that have read their input are about to free their memory.
             let needed_bytes = match claims.is_any_reading {
                 true => expected_bytes,
@@ -290,7 +308,10 @@ impl Slots {
             let mut fits = !is_reading
                 || slot.get_precedence() != Precedence::Normal
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
-                || claims.bytes + needed_bytes <= self.pool_bytes;
+                || claims.bytes + needed_bytes <= self.pool_bytes
+                || has_tasks
+                    && !slot.is_running()
+                    && planned.shared_bytes >= slot.request.minimum_bytes + urgent_reserve_bytes;
             let required_bytes = slot.request.minimum_bytes + slot.request.scratch_bytes;
             let scratch_capacity_bytes = compute_scratch_capacity(self.pool_bytes as usize) as u64;
             // Scratch that a larger worker refused may never fit here. Such an attempt starts, and fails if it needs it.
@@ -311,11 +332,12 @@ impl Slots {
                 fits &= !awaits_index;
             }
             if !is_silent(slot.connection) && !awaits_scratch && !awaits_index {
-                for claims in
-                    [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
-                {
-                    claims.bytes += used_bytes.max(if is_reading { expected_bytes } else { 0 });
-                    claims.is_any_reading |= is_reading;
+                let reading_bytes = is_reading.then_some(expected_bytes);
+                all_claims.add_claim(used_bytes, reading_bytes);
+                if slot.is_running() {
+                    running_claims.add_claim(used_bytes, reading_bytes);
+                    task_claims
+                        .add_claim(used_bytes, reading_bytes.map(|bytes| if has_tasks { bytes } else { 0 }));
                 }
             }
             if slot.is_running() {

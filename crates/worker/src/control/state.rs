@@ -31,7 +31,9 @@ pub enum Effect {
         minimum_bytes: u64,
     },
     Command(ExecutionId, StageCommand),
-    /// Drop the execution, if it has started.
+    /// End the running execution, but keep its outputs.
+    Retain(ExecutionId),
+    /// Drop the execution or its retained outputs, if it has started.
     Drop(ExecutionId),
     ProbePeers {
         connection: ConnectionId,
@@ -55,6 +57,8 @@ pub struct ControlState {
     slots: Slots,
     status: WorkerStatus,
     leases: BTreeMap<ConnectionId, Lease>,
+    /// The ended executions whose outputs are retained.
+    checkpoints: BTreeMap<ExecutionId, ConnectionId>,
     effects: Vec<Effect>,
 }
 
@@ -65,6 +69,7 @@ impl ControlState {
             slots: Slots::new(pool_bytes),
             status: WorkerStatus::default(),
             leases: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
             effects: Vec::new(),
         }
     }
@@ -77,9 +82,9 @@ impl ControlState {
         self.slots.get_limit_bytes()
     }
 
-    /// Returns whether no execution is requested or running.
+    /// Returns whether no execution is requested, running or retained.
     pub fn is_idle(&self) -> bool {
-        self.slots.list_slots().next().is_none()
+        self.slots.list_slots().next().is_none() && self.checkpoints.is_empty()
     }
 
     /// Returns the longest time for which a coordinator would wait for a silent worker.
@@ -96,7 +101,10 @@ impl ControlState {
         if self.leases.remove(&connection).is_some() {
             self.effects.push(Effect::Close(connection));
             let slots = self.slots.list_slots().filter(|slot| slot.connection == connection);
-            for execution_id in Vec::from_iter(slots.map(|slot| slot.request.execution_id)) {
+            let checkpoints = self.checkpoints.iter().filter(|(_, owner)| **owner == connection);
+            let execution_ids =
+                slots.map(|slot| slot.request.execution_id).chain(checkpoints.map(|(id, _)| *id));
+            for execution_id in Vec::from_iter(execution_ids) {
                 self.drop_execution(execution_id);
             }
             self.update_slots();
@@ -154,6 +162,17 @@ impl ControlState {
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
+            CoordinatorMessage::Retain(id) => {
+                if self.slots.remove_slot(id).is_some_and(|slot| slot.is_running()) {
+                    self.checkpoints.insert(id, connection);
+                    self.effects.push(Effect::Retain(id));
+                }
+            }
+            CoordinatorMessage::Start(ExecutionStart { checkpoint_id: Some(id), .. })
+                if !self.checkpoints.contains_key(&id) =>
+            {
+                self.remove_connection(connection)
+            }
             CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
                 Some(minimum_bytes) => self.effects.push(Effect::Start { connection, start, minimum_bytes }),
                 None => self.remove_connection(connection),
@@ -216,6 +235,7 @@ impl ControlState {
 
     fn drop_execution(&mut self, execution_id: ExecutionId) {
         self.slots.remove_slot(execution_id);
+        self.checkpoints.remove(&execution_id);
         self.effects.push(Effect::Drop(execution_id));
     }
 

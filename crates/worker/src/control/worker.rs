@@ -34,7 +34,7 @@ use super::node::NodeIdentity;
 use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
 use super::transfers::TransferQueue;
-use crate::execution::{Executor, ExecutorConfig};
+use crate::execution::{Executor, ExecutorConfig, RetainedOutputs};
 
 /// The input cache's index takes at most this fraction of the unreserved heap.
 const CACHE_INDEX_DIVISOR: usize = 16;
@@ -52,6 +52,7 @@ struct Control {
     connections: HashMap<ConnectionId, Connection>,
     connection_count: u64,
     executions: HashMap<ExecutionId, ExecutionTask>,
+    checkpoints: HashMap<ExecutionId, Arc<RetainedOutputs>>,
 }
 
 pub struct Worker {
@@ -97,6 +98,7 @@ impl Worker {
             connections: HashMap::new(),
             connection_count: 0,
             executions: HashMap::new(),
+            checkpoints: HashMap::new(),
         };
         let spill_directory = config.open_spill_directory(&budget, buffers.clone())?;
         let node = NodeIdentity::open(&config)?;
@@ -319,7 +321,7 @@ impl Worker {
 
     /// Runs `update`, and applies its effects.
     pub fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut ControlState)) {
-        let Control { state, connections, executions, .. } = &mut *self.control.lock();
+        let Control { state, connections, executions, checkpoints, .. } = &mut *self.control.lock();
         update(state);
         for effect in state.take_effects() {
             match effect {
@@ -346,12 +348,14 @@ impl Worker {
                 Effect::Start { connection, start, minimum_bytes } => {
                     let (execution_id, frames) =
                         (start.execution_id, connections[&connection].frames.clone());
+                    let outputs = start.checkpoint_id.map(|id| checkpoints[&id].create_successor());
                     executions.insert(
                         execution_id,
                         ExecutionTask::spawn(
                             self.clone(),
                             start,
                             minimum_bytes as usize,
+                            Arc::new(outputs.unwrap_or_default()),
                             frames,
                             connections[&connection].claims.clone(),
                         ),
@@ -362,7 +366,16 @@ impl Worker {
                         execution.send_command(command);
                     }
                 }
-                Effect::Drop(execution_id) => _ = executions.remove(&execution_id),
+                Effect::Retain(execution_id) => {
+                    let task =
+                        executions.remove(&execution_id).expect("only a running execution is retained");
+                    task.outputs.detach_from_execution();
+                    checkpoints.insert(execution_id, task.outputs);
+                }
+                Effect::Drop(execution_id) => {
+                    executions.remove(&execution_id);
+                    checkpoints.remove(&execution_id);
+                }
                 Effect::ProbePeers { connection, probe_id, peers, timeout } => {
                     let (worker, frames) = (self.clone(), connections[&connection].frames.clone());
                     let probe = async move {

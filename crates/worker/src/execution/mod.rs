@@ -6,25 +6,27 @@
 
 mod cache_scan;
 mod coalescer;
-mod early_rows;
+mod exchanges;
 mod fan_out;
 mod lanes;
 mod pipeline;
 mod progress;
 mod queued_split;
+mod retained;
 mod sinks;
 mod stage;
+mod steps;
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 pub use plimsoll_cache::PartitionCache;
-use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
+use plimsoll_exchange::{Inbox, Outbox, OutboxReservation, Transport};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
@@ -35,7 +37,7 @@ use plimsoll_protocol::execution::{
     ExecutionMetrics, ExecutionSpec, ScratchDemand, StageCommand, StageEvent,
 };
 use plimsoll_protocol::failure::Resource;
-use plimsoll_protocol::plan::{Node, NodeKind, Output, ScanId, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, ScanId, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
@@ -46,8 +48,11 @@ use tokio::sync::{SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::exchanges::MergePlacement;
 use self::fan_out::Branch;
 use self::progress::ProgressReporter;
+use self::retained::OutputsHandle;
+pub use self::retained::RetainedOutputs;
 use self::stage::{FilterRegistry, StageRunner};
 use crate::scheduler::{CpuCounters, TaskGroup, TaskOwner, TaskScheduler};
 
@@ -115,10 +120,12 @@ impl Executor {
         &self,
         spec: ExecutionSpec,
         memory: QueryMemory,
+        outputs: Arc<RetainedOutputs>,
         report: impl Fn(StageEvent) + Send + Sync + 'static,
     ) -> Execution {
-        let (stage_members, spill_space) =
-            (spec.plan.list_stage_members(), self.config.spill_directory.create_space());
+        let stage_members = spec.plan.list_stage_members();
+        let spill_space =
+            outputs.spill_space.get_or_init(|| self.config.spill_directory.create_space()).clone();
         let owner = TaskOwner {
             execution_id: spec.execution_id,
             user_id: spec.user_id,
@@ -134,6 +141,11 @@ impl Executor {
         let mut state = ExecutionState {
             config: self.config.clone(),
             scheduler: self.scheduler.clone(),
+            exchange_owner: memory.get_owner().create_sibling("Output"),
+            merge_placement: OnceLock::new(),
+            has_read_input: false.into(),
+            retained: OutputsHandle { outputs, memory: memory.clone() },
+            inherited_spill_bytes: spill_space.get_query_written_bytes(),
             memory,
             spill_space,
             member_resources,
@@ -152,13 +164,14 @@ impl Executor {
             runtime_filters: Mutex::default(),
             spec,
         };
-        if let Err(error) = state.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges()) {
+        if let Err(error) = state.exchange_owner.run(|| state.reserve_exchanges()) {
             state.report_failure(error, None);
         }
+        state.inherit_inputs();
         state.open_subscriptions();
         state.count_spool_readers();
         state.detach_roots();
-        Execution { state: Arc::new(state), runners: Mutex::default(), has_read_input: false.into() }
+        Execution { state: Arc::new(state), runners: Mutex::default() }
     }
 }
 
@@ -177,7 +190,6 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
 pub struct Execution {
     state: Arc<ExecutionState>,
     runners: Mutex<Vec<AbortOnDropHandle<()>>>,
-    has_read_input: AtomicBool,
 }
 
 impl Execution {
@@ -212,6 +224,11 @@ impl Execution {
                 state.condition_scratch_bytes.store(bytes as usize, Relaxed)
             }
             StageCommand::SetHotKeys { stage, hashes } => drop(state.get_stage(stage).hot_hashes.set(hashes)),
+            StageCommand::PlaceMerge(order) => {
+                if let Err(error) = state.exchange_owner.run(|| state.place_merge(order)) {
+                    state.report_failure(error, None);
+                }
+            }
             StageCommand::SetPriority(priority) => {
                 state.iterate_task_groups().for_each(|task_group| task_group.set_priority(priority));
                 if let Some(transport) = &state.config.transport {
@@ -219,7 +236,7 @@ impl Execution {
                 }
             }
             StageCommand::SetSuspended(value) => _ = state.is_suspended.send_replace(value),
-            StageCommand::FinishReading => self.has_read_input.store(true, Relaxed),
+            StageCommand::FinishReading => state.has_read_input.store(true, Relaxed),
         }
     }
 
@@ -259,9 +276,10 @@ impl Execution {
             cache_read_bytes: self.state.cache_read_bytes.load(Relaxed),
             cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
             memory_bytes: self.state.memory.get_used_bytes() as u64,
-            has_read_input: self.has_read_input.load(Relaxed),
+            has_read_input: self.state.has_read_input.load(Relaxed) || self.state.has_committed_task(),
             peak_memory_bytes: self.state.memory.get_peak_bytes() as u64,
-            spilled_bytes: self.state.spill_space.get_query_written_bytes(),
+            spilled_bytes: self.state.spill_space.get_query_written_bytes()
+                - self.state.inherited_spill_bytes,
             spill_index_share: self.state.spill_space.get_index_share(),
             refused_scratch: self.state.get_refused_scratch(),
             is_suspended: *self.state.is_suspended.borrow(),
@@ -288,6 +306,14 @@ struct StageState {
     inbox: Mutex<Option<Arc<Inbox>>>,
     /// `Some` until this worker's partition of the stage has finished.
     outbox: Mutex<Option<Arc<Outbox>>>,
+    /// `Some` until the outbox is open.
+    outbox_reservation: Mutex<Option<OutboxReservation>>,
+    /// Whether its first rows can end the query.
+    feeds_limit: AtomicBool,
+    /// Set once this worker's partition has succeeded, before that is reported.
+    finished: SetOnce<()>,
+    /// The CPU time for which its tasks have run ahead of other executions.
+    boosted_nanoseconds: AtomicU64,
     /// Fires when no consumer needs more of the stage's rows.
     closed: CancellationToken,
     dropped: CancellationToken,
@@ -325,6 +351,11 @@ struct ExecutionState {
     scheduler: Arc<TaskScheduler>,
     spec: ExecutionSpec,
     memory: QueryMemory,
+    exchange_owner: Owner,
+    merge_placement: OnceLock<MergePlacement>,
+    has_read_input: AtomicBool,
+    /// What earlier executions had written to `spill_space`.
+    inherited_spill_bytes: u64,
     spill_space: SpillSpace,
     member_resources: BTreeMap<MemberSet, MemberResources>,
     condition_scratch_bytes: AtomicUsize,
@@ -339,11 +370,8 @@ struct ExecutionState {
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
     runtime_filters: Mutex<FilterRegistry>,
-}
-
-fn iterate_nodes(root: &Node) -> impl Iterator<Item = &Node> {
-    let mut nodes = vec![root];
-    std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
+    /// It is dropped last, when the plan and the exchanges no longer need the minimum.
+    retained: OutputsHandle,
 }
 
 impl ExecutionState {
@@ -398,44 +426,8 @@ impl ExecutionState {
         self.released_minimum_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
-    /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
-    fn open_exchanges(&self) -> Result<()> {
-        let Some(transport) = &self.config.transport else { return Ok(()) };
-        let (spec, memory) = (&self.spec, &self.memory);
-        let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
-        for ((stage, state), producer) in
-            spec.plan.stages.iter().zip(&self.stages).zip(StageId::iterate_ids())
-        {
-            let Output::Exchange { consumer, hop, ref distribution } = stage.output else { continue };
-            let id = ExchangeId { execution_id: spec.execution_id, producer };
-            let spill_space = &self.get_resources(producer).spill_space;
-            let consumer_width = spec.plan.stages[consumer].width;
-            if spec.partition < consumer_width {
-                let inbox = transport.open_inbox(id, stage.width as usize, memory, spill_space)?;
-                let route_count = stage.width as usize * hop.get_max_route_count(consumer_width as usize);
-                inbox.set_channel_count(route_count / consumer_width as usize);
-                *state.inbox.lock() = Some(Arc::new(inbox));
-            }
-            if spec.partition < stage.width {
-                let routes = spec.routing.list_routes(
-                    distribution,
-                    hop,
-                    spec.partition as usize,
-                    consumer_width as usize,
-                );
-                let receivers = Vec::from_iter(routes.iter().map(|route| spec.peers[route.receiver].clone()));
-                let outbox = transport.open_outbox(id, &receivers, memory, spill_space)?;
-                if feeds_limit[producer] {
-                    outbox.enable_partial_frames();
-                }
-                *state.outbox.lock() = Some(Arc::new(outbox));
-            }
-        }
-        Ok(())
-    }
-
     fn count_spool_readers(&self) {
-        for node in self.spec.plan.stages.iter().flat_map(|stage| iterate_nodes(&stage.root)) {
+        for node in self.spec.plan.stages.iter().flat_map(|stage| stage.root.iterate_nodes()) {
             if let NodeKind::ReadSpool(stage) = node.kind {
                 self.stages[stage].spool_reader_count.fetch_add(1, Relaxed);
             }
@@ -470,10 +462,12 @@ impl ExecutionState {
         state.branch_receivers.lock().clear();
         *state.inbox.lock() = None;
         *state.outbox.lock() = None;
+        *state.outbox_reservation.lock() = None;
         *state.hot_build_rows.lock() = None;
         self.spools.lock().remove(&stage);
+        self.retained.outputs.remove_spools(stage);
         let Some(root) = self.get_root(stage) else { return };
-        iterate_nodes(&root).for_each(|node| self.runtime_filters.lock().remove_node_filters(node));
+        root.iterate_nodes().for_each(|node| self.runtime_filters.lock().remove_node_filters(node));
     }
 
     fn report_failure(&self, error: Error, stage: Option<StageId>) {

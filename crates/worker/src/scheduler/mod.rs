@@ -47,7 +47,7 @@ pub use self::users::TaskOwner;
 
 /// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
 const TIME_SLICE: Duration = Duration::from_millis(1);
-/// A draining task loses its boost after this long, so that an exploding join cannot abuse it.
+/// A task loses its boost after this long, so that an exploding join cannot abuse it.
 const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
 /// How long the oldest request for pool scratch may wait.
 const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -154,12 +154,20 @@ pub enum TaskKind {
 pub struct TaskSpec {
     pub task_group: Arc<TaskGroup>,
     pub kind: TaskKind,
+    /// Whether it runs ahead of the more urgent queries of its class, as every [`TaskKind::Drain`] does.
+    pub is_boosted: bool,
     /// Later stages run first.
     pub stage: StageId,
     pub scratch_bytes: usize,
     /// Whether `scratch_bytes` includes what an earlier attempt reserved for a join's condition. That attempt could
     /// use the whole static budget beside its reservation, so this task can too.
     pub has_condition_scratch: bool,
+}
+
+impl TaskSpec {
+    fn runs_ahead(&self) -> bool {
+        self.is_boosted || self.kind == TaskKind::Drain
+    }
 }
 
 /// A task's work. It returns the notification of its submitter, which runs once the scratch is released.
@@ -247,7 +255,7 @@ impl TaskScheduler {
             });
             Box::new(move || drop(sender.send(result)))
         });
-        let (is_boosted, sequence) = (spec.kind == TaskKind::Drain, self.next_sequence.fetch_add(1, Relaxed));
+        let (is_boosted, sequence) = (spec.runs_ahead(), self.next_sequence.fetch_add(1, Relaxed));
         let (spec, request) = (Arc::new(spec), StartRequest::default());
         let claim_signal = request.claim_signal.clone();
         let (start, action) = (Some(request), Action::Start(job));
@@ -545,7 +553,7 @@ impl Task {
 
     /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue again.
     fn requeue(&self, mut state: MutexGuard<State>, may_nest: bool) -> Turn {
-        let is_boosted = self.spec.kind == TaskKind::Drain && self.get_held_time() < MAX_BOOST_TIME;
+        let is_boosted = self.spec.runs_ahead() && self.get_held_time() < MAX_BOOST_TIME;
         let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
         let (branch_group, sequence) = (self.branch_group.borrow().clone(), self.sequence);
         state.queue.push(Waiter { spec, branch_group, sequence, start: None, is_boosted, action });
@@ -634,6 +642,7 @@ mod tests {
             kind: TaskKind::Scan,
             stage: StageId(0),
             scratch_bytes: 1,
+            is_boosted: false,
             has_condition_scratch: false,
         });
         let action = Action::Resume(Arc::default());

@@ -208,6 +208,7 @@ mod tests {
             kind,
             stage: StageId(0),
             scratch_bytes,
+            is_boosted: false,
             has_condition_scratch: false,
         });
         queue.push(Waiter {

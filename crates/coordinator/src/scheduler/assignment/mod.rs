@@ -85,7 +85,29 @@ struct LoopState {
     claimants: BTreeMap<TaskId, Claimant>,
 }
 
+/// What a committed task has read, and what its worker could read. Both are by loop.
+#[derive(Clone)]
+pub struct CommittedTask {
+    reports: Vec<Option<LoopReport>>,
+    readable_buckets: Vec<BucketSet>,
+}
+
+impl CommittedTask {
+    /// Whether the workers of `tasks` can together read each bucket of each loop that they have run.
+    pub fn cover_all_buckets<'a>(tasks: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let loop_count = tasks.clone().map(|task| task.reports.len()).max().unwrap_or(0);
+        (0..loop_count).all(|index| {
+            tasks.clone().all(|task| task.reports[index].is_none())
+                || BucketSet::from_union(tasks.clone().map(|task| &task.readable_buckets[index]))
+                    .count_buckets()
+                    == BUCKET_COUNT
+        })
+    }
+}
+
 pub struct AssignmentTable {
+    /// Once set, every claim is answered with `None`.
+    pub is_stopped: bool,
     first_replicas: Arc<[BucketSet]>,
     loops: Vec<LoopState>,
     tasks: Vec<Task>,
@@ -99,7 +121,12 @@ impl AssignmentTable {
             pending_count: BUCKET_COUNT,
             claimants: BTreeMap::new(),
         };
-        Self { loops: (0..loop_count).map(create_loop).collect(), first_replicas, tasks: Vec::new() }
+        Self {
+            loops: (0..loop_count).map(create_loop).collect(),
+            first_replicas,
+            tasks: Vec::new(),
+            is_stopped: false,
+        }
     }
 
     pub fn open_task(&mut self, partition: u32) -> TaskId {
@@ -114,7 +141,7 @@ impl AssignmentTable {
         if let Some(buckets) = &claim.readable_buckets {
             claimants.entry(task).or_insert_with(|| Claimant::new(buckets, &self.first_replicas));
         }
-        let claimant = claimants.get_mut(&task)?;
+        let claimant = claimants.get_mut(&task).filter(|_| !self.is_stopped)?;
         let candidates = claimant.queue_indexes.iter().filter_map(|&index| {
             let buckets = queues[index].compute_intersection(&claimant.readable_buckets);
             (!buckets.is_empty()).then_some((index, buckets))
@@ -168,6 +195,63 @@ impl AssignmentTable {
                 state.queues[index] = state.queues[index].compute_union(&returned);
             }
         }
+    }
+
+    /// Returns the tasks of `partition`, or `None` unless each is committed and has reported all that it has read.
+    pub fn export_tasks(&self, partition: u32) -> Option<Vec<CommittedTask>> {
+        let tasks =
+            TaskId::iterate_ids().zip(&self.tasks).filter(|(_, task)| task.partition == partition as usize);
+        let export_task = |(id, task): (TaskId, &Task)| {
+            let claimants = self.loops.iter().map(|state| state.claimants.get(&id));
+            let is_reported = claimants.clone().flatten().all(|claimant| claimant.report.is_some());
+            (task.state == TaskState::Committed && is_reported).then(|| CommittedTask {
+                reports: claimants.clone().map(|claimant| claimant?.report.clone()).collect(),
+                readable_buckets: claimants
+                    .map(|claimant| {
+                        claimant.map(|claimant| claimant.readable_buckets.clone()).unwrap_or_default()
+                    })
+                    .collect(),
+            })
+        };
+        tasks.map(export_task).collect()
+    }
+
+    /// Adds a task of an earlier execution, whose output `partition` retains. Its buckets are no longer pending.
+    pub fn import_task(&mut self, partition: u32, task: CommittedTask) {
+        let id = self.open_task(partition);
+        self.tasks[id].state = TaskState::Committed;
+        for ((state, report), readable_buckets) in
+            self.loops.iter_mut().zip(task.reports).zip(task.readable_buckets)
+        {
+            let Some(report) = report else { continue };
+            let mut claimant = Claimant::new(&readable_buckets, &self.first_replicas);
+            for &index in &claimant.queue_indexes {
+                let remaining = state.queues[index].compute_difference(&report.buckets);
+                state.pending_count -= state.queues[index].count_buckets() - remaining.count_buckets();
+                state.queues[index] = remaining;
+            }
+            claimant.assigned_runs = report.buckets.get_runs().to_vec();
+            claimant.assigned_count = report.buckets.count_buckets();
+            state.claimants.insert(id, Claimant { report: Some(report), ..claimant });
+        }
+    }
+
+    /// Whether the other workers have said that they can read each bucket of each loop that has begun.
+    pub fn is_readable_without(&self, partition: u32) -> bool {
+        self.loops.iter().filter(|state| !state.claimants.is_empty()).all(|state| {
+            let others =
+                state.claimants.iter().filter(|(task, _)| self.tasks[**task].partition != partition as usize);
+            BucketSet::from_union(others.map(|(_, claimant)| &claimant.readable_buckets)).count_buckets()
+                == BUCKET_COUNT
+        })
+    }
+
+    pub fn get_pending_count(&self, loop_index: usize) -> usize {
+        self.loops[loop_index].pending_count
+    }
+
+    pub fn get_assigned_count(&self, task: TaskId, loop_index: usize) -> usize {
+        self.loops[loop_index].claimants.get(&task).map_or(0, |claimant| claimant.assigned_count)
     }
 
     /// Whether a bucket is pending that no task can read, although each that is not fenced has said what it can read.

@@ -89,6 +89,11 @@ impl Symptom {
         self.is_fault() || matches!(self, Self::Drain | Self::Slowness)
     }
 
+    /// Whether the outputs of the attempt's other workers are [kept](super::checkpoints), if they are committed.
+    pub fn keeps_outputs(self) -> bool {
+        self.causes_restart() && !self.is_file_error() && self != Self::Abort
+    }
+
     /// Whether a fill passes it on to its waiters. They may neither spill nor read the file at which it has failed.
     pub fn interrupts_waiters(self) -> bool {
         match self {

@@ -15,7 +15,8 @@ use plimsoll_protocol::plan::{
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::runtime_filter::{ComparisonTarget, FilterId, FilterStep, KeyTarget, SHARD_TYPES};
 
-use self::trace::{Origin, Tracer, estimate_size};
+pub use self::trace::estimate_size;
+use self::trace::{Origin, Tracer};
 use super::Distributor;
 use super::relays::renumber_sources;
 use crate::expression::{collect_columns, get_call, has_identical_equals, mirror_comparison};
@@ -59,10 +60,7 @@ impl Distributor<'_> {
         if !self.cost_model.allows_runtime_filters() {
             return;
         }
-        let mut filters = VecDeque::new();
-        for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
-            self.plan_filters(&stage.root, id, &mut filters);
-        }
+        let filters = self.plan_all_filters();
         self.state_bytes += filters.iter().flatten().map(|filter| filter.memory_bytes).sum::<f64>();
         let prunings = filters.iter().flatten().filter_map(|filter| filter.pruning);
         let costs =
@@ -87,6 +85,32 @@ impl Distributor<'_> {
         }
         self.stages.iter_mut().for_each(|stage| inserter.insert_merges(&mut stage.root));
         self.stages.splice(..0, inserter.senders);
+    }
+
+    /// Returns how many reads of the cache the Bloom filters would target, and the stages that would receive a filter.
+    pub(super) fn inspect_cache_filters(&self) -> (usize, Vec<StageId>) {
+        if !self.cost_model.allows_runtime_filters() {
+            return (0, Vec::new());
+        }
+        let reads = Vec::from_iter(self.stages.iter().flat_map(|stage| stage.root.list_cache_reads()));
+        let (mut targets, mut receivers) = (Vec::new(), Vec::new());
+        for PlannedFilter { step, broadcast, .. } in self.plan_all_filters().into_iter().flatten() {
+            if let FilterStep::Build { targets: local_targets, .. } = step {
+                targets.extend(local_targets);
+            }
+            receivers.extend(broadcast.as_ref().map(|broadcast| broadcast.stage));
+            targets.extend(broadcast.into_iter().flat_map(|broadcast| broadcast.targets));
+        }
+        targets.retain(|target| reads.iter().any(|read| read.scan == target.scan));
+        (targets.len(), receivers)
+    }
+
+    fn plan_all_filters(&self) -> VecDeque<Vec<PlannedFilter>> {
+        let mut filters = VecDeque::new();
+        for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
+            self.plan_filters(&stage.root, id, &mut filters);
+        }
+        filters
     }
 
     /// Appends the filters of each join in `node`, in post-order. A join within a loop never has all its build rows.

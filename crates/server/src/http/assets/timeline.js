@@ -21,6 +21,8 @@ function buildStageRow(stage, attemptEndUs) {
   if (stage.median_finish_us !== null) bars.push(["median", stage.median_finish_us, stage.median_finish_us]);
   let note = `${stage.finished_count} of ${stage.worker_count} finished`;
   if (stage.last_worker) note += `, last ${stage.last_worker}`;
+  if (stage.awaited_workers) note += `, waiting for ${stage.awaited_workers.join(" ")}`;
+  if (stage.moved_range_count) note += `; moved ranges ${stage.moved_range_count}`;
   if (stage.sent_frame_count) note += `; sent ${formatSize(stage.sent_bytes)}, frames ${stage.sent_frame_count}`;
   const name = createElement("span", { className: "stage-name" }, `stage ${stage.stage}`);
   return { name, durationUs: endUs - stage.start_us, note, bars };

@@ -66,10 +66,10 @@ impl<'a> StageRunner<'a> {
         phase: &Arc<ProbePhase>,
         sender: StageId,
     ) -> Result<()> {
-        let (spec, hashes) = (&self.execution.spec, self.wait_for_hot_hashes(&join.context, sender).await?);
-        let width = self.stage.width as usize;
-        let owners = assign_partitions(hashes, &spec.routing.create_partition_map(width));
-        let destination = spec.routing.find_destination(spec.partition as usize, width);
+        let hashes = self.wait_for_hot_hashes(&join.context, sender).await?;
+        let (routing, width) = (self.execution.get_routing(self.id), self.stage.width as usize);
+        let owners = assign_partitions(hashes, &routing.create_partition_map(width));
+        let destination = routing.find_destination(self.execution.get_partition(self.id) as usize, width);
         let hashes: Vec<_> = hashes
             .iter()
             .zip(owners)

@@ -27,14 +27,16 @@ use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::metrics::WaitCause;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage, StageId};
+use plimsoll_protocol::steps::Step;
 use plimsoll_protocol::{Result, error};
 
 use self::bucket_loop::Iteration;
 pub use self::runtime_filters::FilterRegistry;
 use super::ExecutionState;
 use super::lanes::Lanes;
-use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
+use super::pipeline::{Pipeline, PipelineNode, build_closed_error, ignore_closed_output};
 use super::progress::ProgressReporter;
+use super::retained::RetainedSpool;
 
 /// A plan node with its context.
 struct NodeRun<'a> {
@@ -84,27 +86,43 @@ impl<'a> StageRunner<'a> {
         };
         state.branch_senders.lock().clear();
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
-            Ok(event) => (execution.report)(event),
+            Ok(event) => {
+                _ = state.finished.set(());
+                (execution.report)(event)
+            }
             Err(error) => execution.report_failure(error, Some(id)),
         }
     }
 
     async fn run(&self) -> Result<StageEvent> {
-        let (root, context) =
+        let (root, mut context) =
             (self.create_node_run(self.root, false), self.create_context("Output", Usage::State));
+        if self.execution.is_retained(self.id) {
+            let settings = Arc::get_mut(&mut context).expect("the context is new");
+            settings.spill_space = settings.spill_space.create_separate_sibling();
+        }
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         *self.execution.get_stage(self.id).progress.lock() = ProgressReporter::new(&contexts);
+        if self.execution.spec.plan.get_step(self.id) == Some(Step::Task) {
+            self.wait_unless_closed(&context, WaitCause::Memory, self.execution.wait_for_admission()).await;
+        }
         let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
         let mut subscribers = Vec::new();
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
                 let destination_count = self.execution.spec.plan.stages[*consumer].width as usize;
-                let spec = &self.execution.spec;
-                let routes =
-                    spec.routing.list_routes(distribution, *hop, spec.partition as usize, destination_count);
+                let (routing, partition) =
+                    (self.execution.get_routing(self.id), self.execution.get_partition(self.id));
+                let routes = routing.list_routes(distribution, *hop, partition as usize, destination_count);
                 (sent_row_counts, traffic) =
                     self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
+            }
+            Output::Spool if self.execution.is_retained(self.id) => {
+                let rows = Spool::new(&context, root.node.types.clone());
+                let spool = RetainedSpool { rows, spill_space: context.spill_space.clone() };
+                self.run_into(&root, spool.rows.clone(), &context).await?;
+                self.execution.retained.outputs.add_spool(self.id, spool);
             }
             Output::Spool => {
                 let spool = Spool::new(&context, root.node.types.clone());
@@ -123,12 +141,28 @@ impl<'a> StageRunner<'a> {
             Output::Cache(fill) => self.fill_cache(&root, &context, fill).await?,
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
+        // A task commits only with all its inputs, which a later execution may inherit.
+        if self.execution.spec.plan.get_step(self.id) == Some(Step::Task) {
+            let sources = self.root.list_source_stages().into_iter();
+            for source in sources.filter(|&source| self.execution.is_retained(source)) {
+                self.wait_for_spool(&context, source).await?;
+            }
+        }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
         contexts.iter().try_for_each(|context| context.check_revocations())?;
         context.memory.check_revocations()?;
         subscribers.iter().for_each(|subscriber| subscriber.finish_input());
         let nodes = contexts.iter().map(|context| context.get_metrics()).collect();
         Ok(StageEvent::Finished { stage: self.id, sent_row_counts, traffic, nodes, parts })
+    }
+
+    /// Waits until this worker has the retained spool of `stage`.
+    async fn wait_for_spool(&self, context: &Context, stage: StageId) -> Result<()> {
+        let finished = self.execution.get_stage(stage).finished.wait();
+        self.wait_unless_closed(context, WaitCause::Input, finished)
+            .await
+            .map(drop)
+            .ok_or_else(build_closed_error)
     }
 
     fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
@@ -230,7 +264,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::AssignBuckets { input, spec } => {
                     run_streaming(Arc::new(BucketAssigner::new(spec, &input.types)?)).await
                 }
-                NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
+                NodeKind::Values(_) if self.execution.get_partition(self.id) > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer)
                     if self.execution.get_root(*producer).is_some_and(|root| self.lacks_hot_keys(&root)) =>
@@ -240,6 +274,14 @@ impl<'a> StageRunner<'a> {
                 }
                 NodeKind::ReadHotBuildRows(_) => self.read_hot_build_rows(context, output).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
+                NodeKind::ReadSpool(stage) if self.execution.is_retained(*stage) => {
+                    self.wait_for_spool(context, *stage).await?;
+                    let spools = self.execution.retained.outputs.list_spools(*stage);
+                    for spool in spools.ok_or_else(|| error!(Internal, "spool {stage} is missing"))? {
+                        run_source(spool.create_reader()).await?;
+                    }
+                    Ok(())
+                }
                 NodeKind::ReadSpool(stage) => {
                     let spool = self.share_across_ranges(run, || Ok(self.execution.open_spool(*stage)))?;
                     match (Arc::unwrap_or_clone(spool), &self.execution.spec.plan.stages[*stage].output) {

@@ -22,7 +22,6 @@ use plimsoll_store::OutputWriter;
 use super::{NodeRun, StageRunner};
 use crate::execution::ExecutionState;
 use crate::execution::coalescer::BatchTarget;
-use crate::execution::iterate_nodes;
 use crate::execution::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use crate::execution::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
 use crate::scheduler::{Task, TaskKind, TaskSpec};
@@ -59,7 +58,7 @@ impl<'a> StageRunner<'a> {
             sink.batch_target = BatchTarget::for_pages(routes.len(), pool_bytes);
             Pipeline::new(sink, Some(outbox.clone()))
         };
-        let map = self.execution.spec.routing.create_partition_map(destination_count);
+        let map = self.execution.get_routing(self.id).create_partition_map(destination_count);
         let result = match distribution {
             Distribution::Range(keys) => {
                 self.send_ranges(root, context, keys, destination_count, |routing| {
@@ -83,7 +82,7 @@ impl<'a> StageRunner<'a> {
                 .await
             }
             Distribution::Hash(_) | Distribution::Bucket(_) | Distribution::Any => {
-                let routing = Routing::RoundRobin((self.execution.spec.partition as usize).into());
+                let routing = Routing::RoundRobin((self.execution.get_partition(self.id) as usize).into());
                 self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
         };
@@ -139,7 +138,7 @@ impl<'a> StageRunner<'a> {
         let stages = StageId::iterate_ids().take(execution.stages.len());
         let roots = Vec::from_iter(stages.filter_map(|stage| execution.get_root(stage)));
         let assignment =
-            roots.iter().flat_map(|root| iterate_nodes(root)).find_map(|node| match &node.kind {
+            roots.iter().flat_map(|root| root.iterate_nodes()).find_map(|node| match &node.kind {
                 NodeKind::AssignBuckets { spec, .. } => Some(spec),
                 _ => None,
             });
@@ -179,7 +178,7 @@ impl<'a> StageRunner<'a> {
         let writer = OutputWriter::new(
             config.store.clone(),
             *attempt_id,
-            spec.partition,
+            self.execution.get_partition(self.id),
             result,
             &root.node.types,
             memory,
@@ -191,6 +190,7 @@ impl<'a> StageRunner<'a> {
         let task = TaskSpec {
             task_group: self.execution.get_resources(self.id).task_group.clone(),
             kind: TaskKind::Drain,
+            is_boosted: false,
             stage: self.id,
             scratch_bytes: SOURCE_SCRATCH_BYTES,
             has_condition_scratch: false,

@@ -60,7 +60,7 @@ impl<'a> StageRunner<'a> {
         output: &Pipeline,
     ) -> Result<()> {
         let (context, registry) = (&run.context, &self.execution.runtime_filters);
-        let partition = self.execution.spec.partition;
+        let partition = self.execution.get_partition(self.id);
         let run_input = |operator: Arc<dyn Operator>| async move {
             let mut node = PipelineNode::new(operator, context);
             node.batch_target = BatchTarget::NONE;

@@ -1,12 +1,12 @@
 //! Finds the stages whose first rows can end a query, because they stream into a `LIMIT`.
 
-use plimsoll_protocol::plan::{Node, NodeKind, QueryPlan};
+use crate::plan::{Node, NodeKind, Stage};
 
 /// Returns one flag for each stage.
-pub fn find_stages_feeding_limits(plan: &QueryPlan) -> Vec<bool> {
-    let mut flags = vec![false; plan.stages.len()];
+pub fn find_stages_feeding_limits(stages: &[Stage]) -> Vec<bool> {
+    let mut flags = vec![false; stages.len()];
     // A consumer has a higher index than its producers.
-    for (index, stage) in plan.stages.iter().enumerate().rev() {
+    for (index, stage) in stages.iter().enumerate().rev() {
         mark_producers(&stage.root, flags[index], &mut flags);
     }
     flags
@@ -29,9 +29,8 @@ fn mark_producers(node: &Node, feeds_limit: bool, flags: &mut [bool]) {
 
 #[cfg(test)]
 mod tests {
-    use plimsoll_protocol::plan::{Output, ScanId, Stage, StageId};
-
     use super::*;
+    use crate::plan::{Output, ScanId, StageId};
 
     #[test]
     fn a_limit_reaches_through_exchanges_but_not_through_a_sort() {
@@ -43,18 +42,7 @@ mod tests {
             NodeKind::Receive(StageId(1)),
             NodeKind::Limit { input: receive(2), offset: 0, count: Some(1) },
         ];
-        let plan = QueryPlan {
-            stages: kinds
-                .map(|kind| Stage { root: create_node(kind), output: Output::Result, width: 1 })
-                .into(),
-            scans: vec![],
-            cached_inputs: Vec::new(),
-            minimum_reservation_bytes: 0,
-            fixed_memory_bytes: 0,
-            stage_memory_bytes: Vec::new(),
-            estimated_memory_bytes: 0,
-            estimated_cpu_ms: 0,
-        };
-        assert_eq!(find_stages_feeding_limits(&plan), [false, true, true, false]);
+        let stages = kinds.map(|kind| Stage { root: create_node(kind), output: Output::Result, width: 1 });
+        assert_eq!(find_stages_feeding_limits(&stages), [false, true, true, false]);
     }
 }
