@@ -203,12 +203,16 @@ def test_small_segments_are_merged(cluster, tables):
 
 
 def test_a_segment_that_has_lost_most_files_is_replaced(cluster, tables):
-    full_bytes = check_query(cluster).partition_cache_read_bytes
+    check_query(cluster)
     for day in range(7):
         shutil.rmtree(tables / f"facts/day={day}")
     check_query(cluster)
     wait_for_complete_segments(cluster, 3)
-    assert check_query(cluster).partition_cache_read_bytes < 0.85 * full_bytes
+    check_query(cluster)
+    with cluster.connect(options=FORCE) as connection:
+        plan = "\n".join(line for (line,) in connection.execute(f"EXPLAIN ANALYZE {JOIN_SQL}"))
+    stored_row_count = sum(map(int, re.findall(r"stored rows: (\d+)", plan)))
+    assert stored_row_count == 30 * FILE_ROW_COUNT + KEY_COUNT
 
 
 def test_one_fill_adds_a_column_to_several_segments_and_both_replicas_get_it(cluster, tables):
