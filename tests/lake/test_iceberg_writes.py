@@ -283,12 +283,20 @@ def test_insert_honours_the_definition_of_another_engine(lake):
     assert lake.read_ids() == [1]
 
 
-def test_insert_after_a_partition_column_was_dropped(lake):
-    lake.execute("CREATE TABLE t WITH (partitioning = ARRAY['part']) AS SELECT 1 AS id, 'a' AS part")
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_insert_after_a_partition_field_was_removed(lake, format_version):
+    fields = NestedField(1, "id", types.IntegerType()), NestedField(2, "part", types.StringType())
+    table = lake.create_table(*fields, **{"format-version": str(format_version)})
+    table.update_spec().add_identity("part").commit()
+    lake.execute("INSERT INTO t VALUES (1, 'a')")
+    # Format version 1 keeps the field, with the transform `void`.
     lake.load_table().update_spec().remove_field("part").add_field("id", BucketTransform(2)).commit()
     lake.execute("INSERT INTO t VALUES (2, 'b')")
-    assert lake.read_ids() == [1, 2]
-    assert sorted(file.spec_id for file in lake.list_files()) == [0, 1]
+    lake.append_id(3)
+    assert lake.read_ids() == [1, 2, 3]
+    assert lake.read_rows(row_filter="part = 'b' AND id = 2") == [(2, "b")]
+    assert lake.load_table().format_version == format_version
+    assert sorted(file.spec_id for file in lake.list_files()) == [1, 2, 2]
 
 
 @pytest.mark.parametrize(

@@ -3,16 +3,19 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStoreExt, PutMode, PutOptions};
+use plimsoll_protocol::failure::Cause;
 use plimsoll_protocol::{Error, Result, bail, error};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::{
-    Location, Storage, WriteAttempts, check_mount, commit_content, convert_storage_error, get_path, is_local,
-    is_missing_object, limit_file_request, run_file_access, sleep_while_running,
+    Location, Storage, WriteAttempts, check_mount, commit_content, convert_storage_error, find_cause,
+    get_path, is_local, is_missing_object, limit_file_request, run_file_access, sleep_while_running,
 };
 
 async fn run_request<T>(url: &str, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
@@ -51,20 +54,25 @@ impl Storage {
     pub async fn commit_file(&self, url: &str, content: Bytes) -> Result<bool> {
         let Location { store, path } = self.resolve_attached_url(url).await?;
         let (attempts, denial) = (std::sync::Arc::<WriteAttempts>::default(), tokio::sync::SetOnce::new());
+        let has_attempted = AtomicBool::new(false);
         let create = || async {
             let mut options = PutOptions::from(PutMode::Create);
             options.extensions.insert(attempts.clone());
+            let is_first = !has_attempted.swap(true, Relaxed);
             let creation = async {
                 match store.put_opts(&path, content.clone().into(), options).await {
                     Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                    Err(source)
+                        if attempts.are_all_denied()
+                            || is_first && is_local(url) && find_cause(&source) == Cause::Denied =>
+                    {
+                        _ = denial.set(error!(PermissionDenied, "cannot write {url}: {source}"));
+                        Err(source)
+                    }
                     response => response.map(|_| true),
                 }
             };
-            run_request(url, creation).await.inspect_err(|error| {
-                if attempts.are_all_denied() {
-                    _ = denial.set(error.clone());
-                }
-            })
+            run_request(url, creation).await
         };
         let read = || run_request(url, async { store.get(&path).await?.bytes().await.map(Some) });
         tokio::select! {

@@ -1,4 +1,4 @@
-//! The data files of one statement. They are in a directory that is named after its query id, so all there is its own.
+//! The data files of one statement. They are in a new directory with a unique name, so all there is its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,7 +73,8 @@ impl Execution<'_> {
         plan: Option<Arc<LogicalPlan>>,
         name_prefix: &str,
     ) -> Result<u64> {
-        let name = format!("{name_prefix}{}", self.handle.get_id());
+        // A statement that lacked memory for planning runs again with the same id, while its first directory is deleted.
+        let name = format!("{name_prefix}{}-{:08x}", self.handle.get_id(), rand::random::<u32>());
         let url = format!("{}/{name}", write.data_url);
         let mut directory =
             OwnDirectory { storage: self.session.service.storage.clone(), url, is_kept: false };

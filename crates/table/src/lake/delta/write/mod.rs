@@ -78,8 +78,11 @@ impl DeltaTable {
         let write = prepare_definition(storage, url, None, definition, metadata)?;
         let marker_url = format!("{url}/{LOG_DIRECTORY}/{CREATION_MARKER}");
         let is_own = |name: &String| {
+            let is_number = |text: &str| text.bytes().all(|byte| byte.is_ascii_hexdigit());
             name == LOG_DIRECTORY
-                || name.len() == QUERY_ID_DIGIT_COUNT && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+                || name.split_once('-').is_some_and(|(id, suffix)| {
+                    id.len() == QUERY_ID_DIGIT_COUNT && is_number(id) && is_number(suffix)
+                })
         };
         let names = storage.preview_directory(url).await?.unwrap_or_default().names;
         if storage.describe_file(url).await?.is_some()
