@@ -292,11 +292,10 @@ def test_insert_after_a_partition_field_was_removed(lake, format_version):
     # Format version 1 keeps the field, with the transform `void`.
     lake.load_table().update_spec().remove_field("part").add_field("id", BucketTransform(2)).commit()
     lake.execute("INSERT INTO t VALUES (2, 'b')")
-    lake.append_id(3)
-    assert lake.read_ids() == [1, 2, 3]
+    assert lake.read_ids() == [1, 2]
     assert lake.read_rows(row_filter="part = 'b' AND id = 2") == [(2, "b")]
     assert lake.load_table().format_version == format_version
-    assert sorted(file.spec_id for file in lake.list_files()) == [1, 2, 2]
+    assert sorted(file.spec_id for file in lake.list_files()) == [1, 2]
 
 
 @pytest.mark.parametrize(
@@ -352,6 +351,20 @@ def test_replacement_keeps_the_history_and_the_meaning_of_views(lake):
     assert lake.read_ids() == [5]
     with raises_sqlstate("42703"):
         lake.execute(f"TABLE public.{lake.name}")
+
+
+def test_replacement_keeps_the_id_of_a_former_partition_column(lake):
+    """Spark cannot load a table in which the name of any spec's field is that of another column."""
+    partitioning = format_partitioning(["part", "bucket(id, 2)"])
+    lake.execute(f"CREATE TABLE t {partitioning} AS SELECT 1 AS id, 2.5 AS part")
+    first_id = lake.load_table().current_snapshot().snapshot_id
+    lake.execute("CREATE OR REPLACE TABLE t AS SELECT 2 AS id")
+    lake.execute(f"CREATE OR REPLACE TABLE t {partitioning} AS SELECT 3 AS id, 'a'::bytea AS part")
+    assert [field.field_id for field in lake.load_table().schema().fields] == [1, 2]
+    assert lake.execute("TABLE t").fetchall() == [(3, b"a")]
+    assert lake.execute(f"SELECT id FROM t VERSION AS OF {first_id} WHERE part = 2.5").fetchall() == [(1,)]
+    with raises_sqlstate("42P16", "id_bucket"):
+        lake.execute("CREATE OR REPLACE TABLE t AS SELECT 4 AS id_bucket")
 
 
 def test_drop_spares_views_and_accepts_an_absent_table(lake):

@@ -83,12 +83,18 @@ impl ManifestReader {
             )
         };
         let source_types = spec.fields().iter().map(|field| {
-            let source = metadata.schemas_iter().find_map(|schema| schema.field_by_id(field.source_id));
+            // A replacement of the table may have given the id another type.
+            let source = table.schema.find_field(field.source_id).map(|(source, _)| source).or_else(|| {
+                metadata
+                    .schemas_iter()
+                    .find_map(|schema| schema.field_by_id(field.source_id))
+                    .map(AsRef::as_ref)
+            });
             source
                 .filter(|_| field.transform != Transform::Unknown)
                 .map(|source| Type::clone(&source.field_type))
         });
-        Ok(Self { table, manifest, source_types: source_types.collect(), spec })
+        Ok(Self { source_types: source_types.collect(), table, manifest, spec })
     }
 
     pub async fn read_files(self, storage: &MetadataStorage) -> Result<ManifestFiles> {

@@ -74,7 +74,7 @@ impl RestCatalog {
         location: Option<&str>,
         mut properties: HashMap<String, String>,
     ) -> Result<LakeWrite> {
-        let schema = create_schema(definition, None, 0)?;
+        let schema = create_schema(definition, None)?;
         properties.insert("format-version".into(), FORMAT_VERSION.to_string());
         let mut request = json!({
             "name": name,
@@ -171,7 +171,7 @@ impl IcebergTable {
             );
         }
         let (metadata, mut updates) = (&self.metadata, Vec::new());
-        let schema = create_schema(definition, Some(metadata.current_schema()), metadata.last_column_id())?;
+        let schema = create_schema(definition, Some(metadata))?;
         let is_same = |other: &&Arc<Schema>| {
             other.as_struct() == schema.as_struct() && other.identifier_field_ids().len() == 0
         };

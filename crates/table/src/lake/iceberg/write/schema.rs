@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use iceberg::spec::{
     ListType, MapType, NestedField, NestedFieldRef, PartitionSpec, PrimitiveType, Schema, StructType,
-    Transform, Type,
+    TableMetadata, Transform, Type,
 };
 use plimsoll_expr::SqlType;
 use plimsoll_protocol::data_files::UUID_ANNOTATION;
@@ -57,19 +57,29 @@ fn create_field(name: &str, sql_type: &SqlType, is_required: bool, last_id: &mut
     Arc::new(NestedField::new(id, name, field_type, is_required))
 }
 
-/// As in Java's replacement of a table, a column of `replaced` keeps its id, unless it is nested or gets another type. New
-/// ids follow `last_id`.
-pub fn create_schema(table: &NewTable, replaced: Option<&Schema>, mut last_id: i32) -> Result<Schema> {
-    let fields = table.columns.iter().map(|column| {
-        let field = create_field(&column.name, &column.sql_type, column.is_not_null, &mut last_id);
-        match replaced.and_then(|schema| schema.as_struct().field_by_name(&column.name)) {
-            Some(earlier) if earlier.field_type == field.field_type => {
-                last_id -= 1;
-                Arc::new(NestedField { id: earlier.id, ..Arc::unwrap_or_clone(field) })
-            }
-            _ => field,
+/// Java binds every partition spec of a table to the current schema, and fails if a field's name is that of another column
+/// than its source. So in a replacement a column keeps the id of its name, even with another type.
+pub fn create_schema(table: &NewTable, replaced: Option<&TableMetadata>) -> Result<Schema> {
+    let earlier_columns = replaced.map(|metadata| metadata.current_schema().as_struct());
+    let specs = replaced.into_iter().flat_map(TableMetadata::partition_specs_iter);
+    let keys = Vec::from_iter(specs.flat_map(|spec| spec.fields()));
+    let (mut last_id, mut fields) = (replaced.map_or(0, TableMetadata::last_column_id), Vec::new());
+    for column in &table.columns {
+        let mut named_keys = keys.iter().filter(|key| key.name == column.name);
+        let earlier = earlier_columns.and_then(|columns| columns.field_by_name(&column.name));
+        let identity_key = named_keys.clone().find(|key| key.transform == Transform::Identity);
+        let id = earlier.map(|earlier| earlier.id).or(identity_key.map(|key| key.source_id));
+        if named_keys.any(|key| Some(key.source_id) != id) {
+            bail!(
+                InvalidTableDefinition,
+                "column \"{}\" has the name of an earlier partition field of the table",
+                column.name
+            );
         }
-    });
+        let field = create_field(&column.name, &column.sql_type, column.is_not_null, &mut last_id);
+        fields.push(Arc::new(NestedField { id: id.unwrap_or(field.id), ..Arc::unwrap_or_clone(field) }));
+        last_id -= i32::from(id.is_some() && column.sql_type.list_parts().is_empty());
+    }
     Schema::builder().with_fields(fields).build().map_err(convert_definition_error)
 }
 
